@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/clock"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // maxConcurrentGetRetries bounds the unary calls that replace failed batches.

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // The numbers behind these constants are in journal/client-batching.md.
@@ -36,8 +36,8 @@ type getStream struct {
 	client   *Client
 	session  *session
 	stub     api.TidemarkClient
-	sendable notify.Wakeup
-	hasSpace notify.Signal
+	sendable syncutil.Wakeup
+	hasSpace syncutil.Signal
 
 	mutex sync.Mutex
 	// batches holds every unanswered get, oldest first. The first sentCount are in flight.
@@ -50,7 +50,7 @@ type getStream struct {
 }
 
 func newGetStream(c *Client, s *session, stub api.TidemarkClient) *getStream {
-	return &getStream{client: c, session: s, stub: stub, sendable: notify.NewWakeup()}
+	return &getStream{client: c, session: s, stub: stub, sendable: syncutil.NewWakeup()}
 }
 
 // enqueueGet returns false if the get was not queued and should be offered again.

@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/parallel"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // readAheadPageCount is the number of pages that List requests beyond the one that it yields.
@@ -82,7 +82,7 @@ func (l lister) readAhead(ctx context.Context, firstKey []byte) iter.Seq[listedP
 			}
 		}
 		readPage := func(startKey []byte) (listedPage, error) { return l.readPage(ctx, startKey, false) }
-		for page, err := range parallel.MapInOrder(startKeys, readAheadPageCount, readPage) {
+		for page, err := range syncutil.MapInOrder(startKeys, readAheadPageCount, readPage) {
 			if err != nil || !yield(page) {
 				cancel() // MapInOrder waits for startKeys.
 				return

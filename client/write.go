@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // Transaction is an atomic write: the operations run in order, at one cursor, if

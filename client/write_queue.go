@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 const (
@@ -47,7 +47,7 @@ type writeQueue struct {
 	capacity        *semaphore.Weighted
 	requestIDPrefix string
 	requestIDCount  atomic.Uint64
-	hasUnsent       notify.Wakeup
+	hasUnsent       syncutil.Wakeup
 
 	mutex sync.Mutex
 	// pending holds every write whose callback is still due, and is nil once the
@@ -64,7 +64,7 @@ func newWriteQueue(c *Client) *writeQueue {
 		client:          c,
 		capacity:        semaphore.NewWeighted(maxPendingWriteBytes),
 		requestIDPrefix: rand.Text() + "-",
-		hasUnsent:       notify.NewWakeup(),
+		hasUnsent:       syncutil.NewWakeup(),
 		pending:         map[*pendingWrite]struct{}{},
 		unanswered:      map[uint64]*pendingWrite{},
 	}

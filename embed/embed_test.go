@@ -15,7 +15,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 var discardingLogger = slog.New(slog.DiscardHandler)

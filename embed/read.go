@@ -10,8 +10,8 @@ import (
 	"unsafe"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/kv"
-	"github.com/dosmark/tidemark/internal/service"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 )
 

@@ -13,9 +13,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/service"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
 const startPollInterval = 5 * time.Millisecond

@@ -65,7 +65,7 @@ every put pay three ordered searches for a rare operation. They are now in a has
 scans the queue of all pending writes: about 2,000 at peak, and bounded by the writer's window.
 Building the tree only when a range arrives was considered, but that costs more than the scan.
 
-`go test ./internal/sequencer -bench Add -benchtime 500000x -cpu 4`, alternating, on a busy machine:
+`go test ./internal/voter/sequencer -bench Add -benchtime 500000x -cpu 4`, alternating, on a busy machine:
 
 | Pending writes in | µs for each write, with its share of `Seal` |
 |---|---|

@@ -21,7 +21,7 @@ What option 2 gave for free:
 It costs about 300 bytes for each acknowledgement, where 20 would do: 1.2 MB/s from each voter at 1,000 batches/s.
 
 ## Failover in virtual time
-`go test ./internal/consensus -run TestFailoverTakesOneElection -v`: 2+2+1 voters, round trips of 80 and 140 ms, 5 ms for
+`go test ./internal/voter/consensus -run TestFailoverTakesOneElection -v`: 2+2+1 voters, round trips of 80 and 140 ms, 5 ms for
 each sync, from the fault until the new writer has saved a batch of its own after the epoch start.
 
 | Fault | Time |

@@ -63,7 +63,7 @@ Lock-free reads with a sequence lock were not built: a torn slice header is not 
 
 ## Garbage collection
 The index has no pointers, so marking is cheap, but `GOGC=100` lets garbage grow as large as the index: a replica used 770-990 MB.
-`internal/gcpacer` sets the percentage after each cycle for a fixed headroom. With 64 MiB, a replica of a three-region cluster at 20,000 writes/s
+`internal/platform/gcpacer` sets the percentage after each cycle for a fixed headroom. With 64 MiB, a replica of a three-region cluster at 20,000 writes/s
 held 397-425 MB while its history filled to 70% (one run); the headroom is now 48 MiB. Its peak during the import was 577 MB: the 5 s minimum of history and the
 write backlog are not bounded by the steady-state limits.
 Moving the index out of the heap would also help embedded replicas, whose process keeps its own policy, but needs manual lifetimes. Not built.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // The checker's clients each use one endpoint, and so count failures while that node is down.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // The documented exit statuses.

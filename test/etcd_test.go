@@ -21,8 +21,8 @@ import (
 	"go.etcd.io/etcd/client/v3/mirror"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dosmark/tidemark/internal/devcluster"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 // farthestRegion has the longest round trip to the writer.

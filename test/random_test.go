@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/devcluster"
-	"github.com/dosmark/tidemark/internal/topology"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 func TestRandomFaults(t *testing.T) {

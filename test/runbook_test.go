@@ -9,8 +9,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/devcluster"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // These tests follow the runbooks of docs/operations.md under load.

@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/dosmark/tidemark/internal/bench/command"
+	"github.com/dosmark/tidemark/internal/testing/bench/command"
 )
 
 func main() {

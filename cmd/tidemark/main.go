@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/dosmark/tidemark/internal/cli"
-	"github.com/dosmark/tidemark/internal/timerslack"
+	"github.com/dosmark/tidemark/internal/platform/timerslack"
 )
 
 func init() {

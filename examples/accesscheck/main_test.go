@@ -12,7 +12,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 func TestAccessFollowsThePolicyAndFailsClosed(t *testing.T) {

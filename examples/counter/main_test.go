@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 func TestConcurrentIncrementsGetDistinctCounts(t *testing.T) {

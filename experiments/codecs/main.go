@@ -15,8 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 
-	"github.com/dosmark/tidemark/internal/bench/workload"
-	"github.com/dosmark/tidemark/internal/compression"
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/bench/workload"
-	"github.com/dosmark/tidemark/internal/gcpacer"
+	"github.com/dosmark/tidemark/internal/platform/gcpacer"
+	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
 
 type settings struct {

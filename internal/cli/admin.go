@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/admin"
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/jsonl"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 const epochPollInterval = 20 * time.Millisecond

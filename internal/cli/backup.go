@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/backup"
-	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/vfs"
 )
 
 func newBackupCommand() *cobra.Command {

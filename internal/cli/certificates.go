@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/internal/auth"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 
 func newCertificatesCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/checker"
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/devcluster"
-	"github.com/dosmark/tidemark/internal/jsonl"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/testing/checker"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 type checkOptions struct {

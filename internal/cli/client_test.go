@@ -13,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
 )
 

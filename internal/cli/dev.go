@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/internal/devcluster"
-	"github.com/dosmark/tidemark/internal/topology"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const (

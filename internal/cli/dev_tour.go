@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/devcluster"
-	"github.com/dosmark/tidemark/internal/topology"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/jsonl"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
 )
 
 const (

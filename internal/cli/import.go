@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/importer"
-	"github.com/dosmark/tidemark/internal/jsonl"
+	"github.com/dosmark/tidemark/internal/cli/importer"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
 )
 
 func newImportCommand() *cobra.Command {

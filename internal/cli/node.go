@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/gcpacer"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 )
 
 // The garbage that may accumulate between two collections. Voters are few and

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/jsonl"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
 )
 
 // readFlags are the flags of the commands that read at one cursor.

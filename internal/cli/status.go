@@ -10,7 +10,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/jsonl"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
 )
 
 func newStatusCommand() *cobra.Command {

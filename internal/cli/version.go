@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/internal/version"
+	"github.com/dosmark/tidemark/internal/platform/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/vfs"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
 // LockDataDirectory creates the directory if needed, and holds it for this

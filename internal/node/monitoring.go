@@ -3,10 +3,10 @@ package node
 import (
 	"net/http"
 
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/monitoring"
-	"github.com/dosmark/tidemark/internal/statuspage"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/node/monitoring"
+	"github.com/dosmark/tidemark/internal/node/statuspage"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 
 // registerMonitoring adds the probes, the metrics and the status page to mux.

@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica"
-	"github.com/dosmark/tidemark/internal/service"
-	"github.com/dosmark/tidemark/internal/vfs"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/voter"
 )
 

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const reloadInterval = 2 * time.Second

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // callMethod opens a stream to any kind of method without a request, so that an allowed call changes nothing.

@@ -19,15 +19,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/admin"
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/faults"
-	"github.com/dosmark/tidemark/internal/server"
-	"github.com/dosmark/tidemark/internal/server/etcd"
-	"github.com/dosmark/tidemark/internal/server/httpapi"
-	"github.com/dosmark/tidemark/internal/server/native"
-	"github.com/dosmark/tidemark/internal/stripe"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/etcd"
+	"github.com/dosmark/tidemark/internal/serving/httpapi"
+	"github.com/dosmark/tidemark/internal/serving/native"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/testing/faults"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 const (

@@ -14,12 +14,12 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/auth"
-	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func TestReplicaBuffersOnlyItsWindowOfAnUnreadStream(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // attachTimeout is how long an upstream may take to answer an Attach request.

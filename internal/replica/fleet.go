@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dosmark/tidemark/internal/peerpb"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // walkConcurrency bounds the probes that a walk of the fleet has in flight.

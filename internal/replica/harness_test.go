@@ -15,18 +15,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/batch/batchtest"
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/faultfs"
-	"github.com/dosmark/tidemark/internal/kv"
-	"github.com/dosmark/tidemark/internal/liveness"
-	"github.com/dosmark/tidemark/internal/netfault"
-	"github.com/dosmark/tidemark/internal/notify"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testnode"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
@@ -57,7 +57,7 @@ type testCluster struct {
 	random  *rand.ChaCha8
 	// published holds every batch, with the time at which it was saved.
 	published []publishedBatch
-	appended  notify.Signal
+	appended  syncutil.Signal
 }
 
 type publishedBatch struct {
@@ -122,7 +122,7 @@ func (c *testCluster) feedVoter(ctx context.Context, voter *testNode) {
 			}
 		}
 		next += len(pending)
-		notify.Wait(ctx, appended, testTimeout)
+		syncutil.Wait(ctx, appended, testTimeout)
 	}
 }
 

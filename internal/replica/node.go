@@ -15,15 +15,15 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/fanout"
-	"github.com/dosmark/tidemark/internal/liveness"
-	"github.com/dosmark/tidemark/internal/notify"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/snapshot"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/replica/fanout"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/snapshot"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/stripe"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 const (
@@ -62,7 +62,7 @@ type Node struct {
 	upstream  upstreamState
 	children  fanout.Registry
 	// statusChanged is broadcast when children must hear of a change at once.
-	statusChanged notify.Signal
+	statusChanged syncutil.Signal
 	// mismatch holds the first proof that this node's data differs from the cluster's.
 	mismatch chan error
 	// catchUpSource is nil unless CatchUp is running.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/dosmark/tidemark/internal/clock"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 // pacer allows an action about once in each interval.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/fanout"
-	"github.com/dosmark/tidemark/internal/notify"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/replica/fanout"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
@@ -73,7 +73,7 @@ func (f *follower) runAsRelay(ctx context.Context, claim *attachment) (*attachme
 				return parent, nil
 			}
 		}
-		notify.Wait(ctx, chosen.ended, reviewInterval)
+		syncutil.Wait(ctx, chosen.ended, reviewInterval)
 	}
 	return nil, nil
 }

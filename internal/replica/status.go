@@ -3,11 +3,11 @@ package replica
 import (
 	"time"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/liveness"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/snapshot"
-	"github.com/dosmark/tidemark/internal/version"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/version"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/snapshot"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // Phase is the step of the bootstrap that a node is in.

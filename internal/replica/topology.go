@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // The background copy slows down at these lags behind the upstream, which include a round trip to it.

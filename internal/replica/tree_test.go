@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/fanout"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/replica/fanout"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/stripe"
-	"github.com/dosmark/tidemark/internal/stripe/losstest"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
+	"github.com/dosmark/tidemark/internal/transport/stripe/losstest"
 )
 
 // startTree starts replicaCount replicas at once, and waits until they have formed a tree.

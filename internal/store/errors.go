@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dosmark/tidemark/internal/batch"
+	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
 var (

@@ -3,9 +3,9 @@ package store
 import (
 	"fmt"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/compression"
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // HeadCursor makes a read use the head at the time of the call.
@@ -50,7 +50,7 @@ func (r *Reader) GetBatchChannel(batchIndex uint64) <-chan struct{} {
 	return r.getBatchSignal(batchIndex).GetChannel()
 }
 
-func (r *Reader) getBatchSignal(batchIndex uint64) *notify.Signal {
+func (r *Reader) getBatchSignal(batchIndex uint64) *syncutil.Signal {
 	return &r.batchSignals[batchIndex%uint64(len(r.batchSignals))]
 }
 

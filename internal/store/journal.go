@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/compression"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/store/deque"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"

@@ -4,9 +4,9 @@ import (
 	"math"
 	"sync/atomic"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/kv"
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 	"github.com/dosmark/tidemark/internal/store/rwlock"
@@ -21,9 +21,9 @@ type Reader struct {
 	// head is replaced only under mutex. Revisions beyond it may already be in the
 	// index, where no read can select them.
 	head    atomic.Pointer[Head]
-	changed notify.Signal
+	changed syncutil.Signal
 	// batchSignals is a ring that is addressed by batch index.
-	batchSignals [32]notify.Signal
+	batchSignals [32]syncutil.Signal
 
 	// mutex guards the fields below. It is never held across I/O, a page fault in
 	// a segment, or a caller's function.

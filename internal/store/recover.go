@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/dosmark/tidemark/internal/batch"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"

@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/index"
 )
 

@@ -18,8 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/rwlock"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
@@ -38,7 +38,7 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	maintenance      maintenance
 	// flushNeeded wakes Run when a segment is sealed.
-	flushNeeded notify.Wakeup
+	flushNeeded syncutil.Wakeup
 	closed      atomic.Bool
 }
 
@@ -58,7 +58,7 @@ func Open(options Options) (*Store, error) {
 			segments:  map[uint32]*segment.Segment{},
 			pins:      map[*Export]struct{}{},
 		},
-		flushNeeded: notify.NewWakeup(),
+		flushNeeded: syncutil.NewWakeup(),
 	}
 	if err := s.recoverState(names); err != nil {
 		return nil, err

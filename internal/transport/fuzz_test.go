@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	_ "github.com/dosmark/tidemark/api"
-	_ "github.com/dosmark/tidemark/internal/peerpb"
+	_ "github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func listMessageTypes() (types []protoreflect.MessageType) {

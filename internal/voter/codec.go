@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/consensus"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/wire"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 const (

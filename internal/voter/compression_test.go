@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/forward"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testnode"
-	"github.com/dosmark/tidemark/internal/txn"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 const policyCount = 500

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/consensus"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/sequencer"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 const (

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/consensus"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/vfs"
-	"github.com/dosmark/tidemark/internal/wal"
-	"github.com/dosmark/tidemark/internal/wire"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
 // LogDirectoryName is the subdirectory of a data directory that holds the log.

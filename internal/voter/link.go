@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/consensus"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/stripe"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 const (

@@ -3,9 +3,9 @@ package voter
 import (
 	"slices"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/peerpb"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // A batch can exceed transport.MaxRequestSize, which clients share with voters.

@@ -16,18 +16,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/combiner"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/consensus"
-	"github.com/dosmark/tidemark/internal/liveness"
-	"github.com/dosmark/tidemark/internal/notify"
-	"github.com/dosmark/tidemark/internal/peerpb"
-	"github.com/dosmark/tidemark/internal/sequencer"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/vfs"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // Options configures a Voter.
@@ -55,7 +54,7 @@ type Voter struct {
 	compressor *sequencer.Compressor
 
 	// lock guards the fields down to problem.
-	lock combiner.Combiner
+	lock syncutil.Combiner
 	core *Core
 	// isRunning is true from the start of Run until it begins to return.
 	isRunning bool
@@ -77,11 +76,11 @@ type Voter struct {
 	// Each of these holds at most one request of the core.
 	diskTasks       chan *consensus.DiskTask
 	applyTasks      chan []batch.Batch
-	catchUpRequests notify.Wakeup
-	restartRequests notify.Wakeup
+	catchUpRequests syncutil.Wakeup
+	restartRequests syncutil.Wakeup
 	haltErrors      chan error
 	// forwardRetry wakes the requests that got ErrBusy, once the writer has room or its epoch has ended.
-	forwardRetry notify.Signal
+	forwardRetry syncutil.Signal
 }
 
 // Format prepares the data directory of a voter of a new cluster.
@@ -98,8 +97,8 @@ func New(options Options) (*Voter, error) {
 		forwardStreams:  map[*forwardStream]struct{}{},
 		diskTasks:       make(chan *consensus.DiskTask, 1),
 		applyTasks:      make(chan []batch.Batch, 1),
-		catchUpRequests: notify.NewWakeup(),
-		restartRequests: notify.NewWakeup(),
+		catchUpRequests: syncutil.NewWakeup(),
+		restartRequests: syncutil.NewWakeup(),
 		haltErrors:      make(chan error, 1),
 	}
 	err := v.startIncarnation()

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/consensus"
-	"github.com/dosmark/tidemark/internal/faultfs"
-	"github.com/dosmark/tidemark/internal/forward"
-	"github.com/dosmark/tidemark/internal/testnode"
-	"github.com/dosmark/tidemark/internal/wal"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
 // smallLimits retains so little that a voter that misses a few batches must catch up from its peers' stores.

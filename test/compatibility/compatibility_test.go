@@ -20,16 +20,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/backup"
 	"github.com/dosmark/tidemark/internal/cli"
-	"github.com/dosmark/tidemark/internal/clock"
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/cli/backup"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testnode"
-	"github.com/dosmark/tidemark/internal/vfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 var recordedVersion = flag.String("record", "", "write the archive of this `version` to testdata")

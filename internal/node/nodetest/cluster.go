@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/loopback"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/testing/loopback"
 )
 
 // Cluster is a set of three voters.

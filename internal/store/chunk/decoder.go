@@ -9,12 +9,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/internal/batch"
-	"github.com/dosmark/tidemark/internal/compression"
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
-	"github.com/dosmark/tidemark/internal/wire"
 )
 
 // errUnknownVersion is not corruption: recovery must not discard a checkpoint of a newer release.

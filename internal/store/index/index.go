@@ -19,7 +19,7 @@ import (
 	"cmp"
 	"hash/maphash"
 
-	"github.com/dosmark/tidemark/internal/kv"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/deque"
 	"github.com/dosmark/tidemark/internal/store/hashtable"
 )

@@ -6,7 +6,7 @@ import (
 	"hash/maphash"
 	"sort"
 
-	"github.com/dosmark/tidemark/internal/batch"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/store/deque"
 	"github.com/dosmark/tidemark/internal/store/hashtable"
 )

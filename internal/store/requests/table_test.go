@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/batch"
+	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
 func newEntry(cursor uint64) Entry {

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/dosmark/tidemark/internal/notify"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 const (
@@ -35,12 +35,12 @@ type Mutex struct {
 	// awaitedShard, if not nil, is the shard on which a writer has stopped spinning.
 	// Its last reader notifies readerLeft.
 	awaitedShard atomic.Pointer[Reader]
-	readerLeft   notify.Wakeup
+	readerLeft   syncutil.Wakeup
 	_            cpu.CacheLinePad
 
 	writerMutex sync.Mutex
 	// writerLeft wakes the readers that have stopped spinning.
-	writerLeft notify.Signal
+	writerLeft syncutil.Signal
 	// A writer lets those who are spinning go first, so that a loop of short writes starves nobody.
 	spinningReaderCount atomic.Int32
 	spinningWriterCount atomic.Int32
@@ -56,7 +56,7 @@ type Reader struct {
 
 // New returns an unlocked Mutex.
 func New() *Mutex {
-	m := &Mutex{readerLeft: notify.NewWakeup()}
+	m := &Mutex{readerLeft: syncutil.NewWakeup()}
 	for i := range m.shards {
 		m.shards[i].mutex = m
 	}

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/dosmark/tidemark/internal/vfs"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
 // Kind is what a file holds, and the extension of its name.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/internal/kv"
-	"github.com/dosmark/tidemark/internal/vfs"
-	"github.com/dosmark/tidemark/internal/wire"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
 // Every file has this layout. The body protects itself: batches and chunks carry

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/dosmark/tidemark/internal/wire"
+	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
 // The body of a values file is the values, back to back. Its footer has one

@@ -1,0 +1,137 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
+)
+
+// MaxMutationOverhead bounds the bytes that a mutation needs besides its key and value.
+const MaxMutationOverhead = 2 + 2*binary.MaxVarintLen64 + 8 + 2*3
+
+// Builder encodes a chain of batches in one epoch.
+type Builder struct {
+	clusterID ClusterID
+	epoch     uint64
+	previous  Position
+	// cursor and digest describe the state after the entries appended so far.
+	cursor uint64
+	digest uint64
+	// entries is reused for every batch; Seal copies it.
+	entries []byte
+}
+
+// Change is a mutation to encode, with the metadata that it replaces.
+type Change struct {
+	// Record is the key's new state. Its Metadata is zero for a delete.
+	kv.Record
+	// CompressedValue, if not nil, is stored in place of Value.
+	CompressedValue []byte
+	Previous        kv.Metadata
+}
+
+// NewBuilder returns a builder whose first batch follows previous.
+func NewBuilder(clusterID ClusterID, previous Position, epoch uint64) *Builder {
+	return &Builder{clusterID: clusterID, epoch: epoch, previous: previous, cursor: previous.Cursor, digest: previous.Digest}
+}
+
+// BuildControl returns a batch without entries: an epoch start or an
+// admission, or a heartbeat if membership is nil.
+func BuildControl(clusterID ClusterID, previous Position, epoch uint64, membership *Membership) Batch {
+	return NewBuilder(clusterID, previous, epoch).Seal(membership)
+}
+
+// GetPrevious returns the position that the open batch follows.
+func (b *Builder) GetPrevious() Position { return b.previous }
+
+// GetCursor returns the cursor after the entries appended so far.
+func (b *Builder) GetCursor() uint64 { return b.cursor }
+
+// GetEntriesSize returns the encoded size of the open batch's entries.
+func (b *Builder) GetEntriesSize() int { return len(b.entries) }
+
+// AppendEntry adds an entry to the open batch. With changes, entry.Cursor and
+// the Version of each put must be GetCursor() + 1.
+func (b *Builder) AppendEntry(entry Entry, changes []Change) {
+	if len(changes) > 0 {
+		if b.cursor++; entry.Cursor != b.cursor {
+			panic(fmt.Sprintf("entry has cursor %d, expected %d", entry.Cursor, b.cursor))
+		}
+	}
+	buffer := appendEntryHeader(b.entries, &entry)
+	sizeFieldOffset := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	for i := range changes {
+		change := &changes[i]
+		buffer = appendMutation(buffer, change)
+		b.digest += kv.HashRecord(change.Key, change.Metadata) - kv.HashRecord(change.Key, change.Previous)
+	}
+	binary.LittleEndian.PutUint32(buffer[sizeFieldOffset:], uint32(len(buffer)-sizeFieldOffset-4))
+	b.entries = buffer
+}
+
+func appendEntryHeader(buffer []byte, entry *Entry) []byte {
+	flagsOffset := len(buffer) + 1
+	buffer = append(buffer, byte(entry.Outcome), 0)
+	buffer = binary.LittleEndian.AppendUint64(buffer, entry.Session)
+	buffer = binary.AppendUvarint(buffer, entry.Sequence)
+	buffer = binary.AppendUvarint(buffer, entry.Cursor)
+	if !entry.RequestID.IsZero() {
+		buffer[flagsOffset] |= flagRequestID
+		buffer = append(buffer, entry.RequestID[:]...)
+		buffer = binary.LittleEndian.AppendUint32(buffer, entry.Fingerprint)
+	}
+	if entry.CompactCursor != 0 {
+		buffer[flagsOffset] |= flagCompact
+		buffer = binary.AppendUvarint(buffer, entry.CompactCursor)
+	}
+	if len(entry.Dictionary) > 0 {
+		buffer[flagsOffset] |= flagDictionary
+		buffer = wire.AppendSized(buffer, entry.Dictionary)
+	}
+	return buffer
+}
+
+func appendMutation(buffer []byte, change *Change) []byte {
+	buffer = wire.AppendSized(buffer, change.Key)
+	buffer = binary.AppendUvarint(buffer, change.CreateVersion)
+	if !change.Exists() {
+		return buffer
+	}
+	buffer = binary.AppendUvarint(buffer, change.PutCount)
+	buffer = binary.LittleEndian.AppendUint64(buffer, change.ValueHash)
+	buffer = binary.AppendUvarint(buffer, uint64(len(change.Value)))
+	if change.CompressedValue != nil {
+		return wire.AppendSized(buffer, change.CompressedValue)
+	}
+	return wire.AppendSized(buffer, change.Value)
+}
+
+// Seal returns the open batch, with membership if that is not nil, and opens the next one.
+func (b *Builder) Seal(membership *Membership) Batch {
+	encodedMembership := membership.Encode()
+	var header [HeaderSize]byte
+	data := slices.Concat(header[:], encodedMembership, b.entries)
+	if len(data) > MaxSize {
+		panic(fmt.Sprintf("batch has %d bytes; the limit is %d", len(data), MaxSize))
+	}
+	binary.LittleEndian.PutUint32(data[sizeOffset:], uint32(len(data)))
+	binary.LittleEndian.PutUint32(data[versionOffset:], FormatVersion)
+	copy(data[clusterIDOffset:], b.clusterID[:])
+	copy(data[previousHashOffset:], b.previous.Hash[:])
+	binary.LittleEndian.PutUint64(data[epochOffset:], b.epoch)
+	binary.LittleEndian.PutUint64(data[indexOffset:], b.previous.Index+1)
+	binary.LittleEndian.PutUint64(data[previousCursorOffset:], b.previous.Cursor)
+	binary.LittleEndian.PutUint64(data[cursorOffset:], b.cursor)
+	binary.LittleEndian.PutUint64(data[digestOffset:], b.digest)
+	binary.LittleEndian.PutUint32(data[membershipSizeOffset:], uint32(len(encodedMembership)))
+	hash := computeHash(data)
+	copy(data, hash[:])
+
+	sealed := Batch{data: data}
+	b.previous, b.entries = sealed.GetPosition(), b.entries[:0]
+	return sealed
+}

@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// State is the data that conditions are evaluated against.
+type State interface {
+	// ScanRecords calls visit for each record in keys, in any order, until it
+	// returns false. A record is valid only during the call.
+	ScanRecords(keys kv.Range, withValues bool, visit func(kv.Record) bool) error
+}
+
+// EvaluateConditions reports whether all conditions hold in state. The writer
+// decides with it, and a node that needs the branches of a saved transaction
+// repeats it on the state before that transaction.
+func EvaluateConditions(state State, conditions []*Condition) (bool, error) {
+	for _, condition := range conditions {
+		comparesValue := condition.Field == Field_FIELD_VALUE
+		holds := !comparesValue && condition.holdsFor(kv.Record{}) // The result for an empty range.
+		err := state.ScanRecords(condition.GetRange(), comparesValue, func(record kv.Record) bool {
+			holds = condition.holdsFor(record)
+			return holds
+		})
+		if err != nil || !holds {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// AppendSelectedOperations appends the puts and deletes of the branches that
+// state selects, in order. It also reports whether the outermost conditions hold.
+func AppendSelectedOperations(selected []*Operation, state State, transaction *Transaction) ([]*Operation, bool, error) {
+	holds, err := EvaluateConditions(state, transaction.GetConditions())
+	if err != nil {
+		return nil, false, err
+	}
+	branch := transaction.GetElse()
+	if holds {
+		branch = transaction.GetThen()
+	}
+	for _, operation := range branch {
+		if operation.Kind != Kind_KIND_NESTED {
+			selected = append(selected, operation)
+		} else if selected, _, err = AppendSelectedOperations(selected, state, operation.Nested); err != nil {
+			return nil, false, err
+		}
+	}
+	return selected, holds, nil
+}
+
+func (c *Condition) holdsFor(record kv.Record) bool {
+	switch order := c.compareWithOperand(record); c.Relation {
+	case Relation_RELATION_EQUAL:
+		return order == 0
+	case Relation_RELATION_NOT_EQUAL:
+		return order != 0
+	case Relation_RELATION_LESS:
+		return order < 0
+	default:
+		return order > 0
+	}
+}
+
+func (c *Condition) compareWithOperand(record kv.Record) int {
+	switch c.Field {
+	case Field_FIELD_VERSION:
+		return cmp.Compare(int64(record.Version), c.Number)
+	case Field_FIELD_CREATE_VERSION:
+		return cmp.Compare(int64(record.CreateVersion), c.Number)
+	case Field_FIELD_PUT_COUNT:
+		return cmp.Compare(int64(record.PutCount), c.Number)
+	case Field_FIELD_VALUE:
+		return bytes.Compare(record.Value, c.Value)
+	default:
+		return cmp.Compare(0, c.Number)
+	}
+}

@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// Validate returns an error that names the first malformed part or exceeded limit.
+func Validate(transaction *Transaction) error {
+	var totals validationTotals
+	if err := totals.addTransaction(transaction, 1); err != nil {
+		return err
+	}
+	switch {
+	case totals.operationCount > kv.MaxOperationCount:
+		return fmt.Errorf("transaction has %d operations; the limit is %d", totals.operationCount, kv.MaxOperationCount)
+	case totals.conditionCount > kv.MaxOperationCount:
+		return fmt.Errorf("transaction has %d conditions; the limit is %d", totals.conditionCount, kv.MaxOperationCount)
+	case totals.size > kv.MaxTransactionSize:
+		return fmt.Errorf("transaction has %d bytes; the limit is %d", totals.size, kv.MaxTransactionSize)
+	}
+	return nil
+}
+
+// validationTotals sums over both branches and all levels of nesting.
+type validationTotals struct {
+	operationCount int
+	conditionCount int
+	size           int
+}
+
+func (t *validationTotals) addTransaction(transaction *Transaction, depth int) error {
+	if depth > kv.MaxTransactionDepth {
+		return fmt.Errorf("transaction is nested more than %d levels deep", kv.MaxTransactionDepth)
+	}
+	for _, condition := range transaction.GetConditions() {
+		if err := t.addCondition(condition); err != nil {
+			return fmt.Errorf("condition: %w", err)
+		}
+	}
+	for _, branch := range [...][]*Operation{transaction.GetThen(), transaction.GetElse()} {
+		for _, operation := range branch {
+			if err := t.addOperation(operation, depth); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *validationTotals) addCondition(condition *Condition) error {
+	t.conditionCount++
+	t.size += len(condition.Key) + len(condition.End) + len(condition.Value)
+	if Field_name[int32(condition.Field)] == "" || Relation_name[int32(condition.Relation)] == "" {
+		return fmt.Errorf("field %d or relation %d is unknown", condition.Field, condition.Relation)
+	}
+	return cmp.Or(condition.GetRange().Validate(), kv.ValidateValue(condition.Value))
+}
+
+func (t *validationTotals) addOperation(operation *Operation, depth int) error {
+	t.operationCount++
+	t.size += len(operation.Key) + len(operation.End) + len(operation.Value)
+	switch operation.Kind {
+	case Kind_KIND_PUT:
+		if len(operation.End) > 0 {
+			return errors.New("put has a range end")
+		}
+		return cmp.Or(kv.ValidateKey(operation.Key), kv.ValidateValue(operation.Value))
+	case Kind_KIND_DELETE:
+		return operation.GetRange().Validate()
+	case Kind_KIND_NESTED:
+		return t.addTransaction(operation.Nested, depth+1)
+	default:
+		return fmt.Errorf("operation kind %d is unknown", operation.Kind)
+	}
+}

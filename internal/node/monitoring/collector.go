@@ -1,0 +1,100 @@
+package monitoring
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// Sources reads the state of a node's components. It is a prometheus.Collector.
+type Sources struct {
+	GetService       func() service.Status
+	GetStore         func() store.Stats
+	GetReplication   func() replica.Status
+	GetPendingWrites func() int
+	// GetMissingVoters is nil on a replica.
+	GetMissingVoters func() []string
+	// GetCertificateExpiry is nil without TLS.
+	GetCertificateExpiry func() time.Time
+}
+
+// Describe sends nothing, which lets Collect choose the metrics at each scrape.
+func (Sources) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (s Sources) Collect(metrics chan<- prometheus.Metric) {
+	output, status := metricSink(metrics), s.GetService()
+	output.addService(status)
+	output.addStore(s.GetStore())
+	output.addReplication(s.GetReplication())
+	output.addGauge("pending_writes", "Writes and read barriers that wait for an outcome on this node.", float64(s.GetPendingWrites()))
+	if status.IsVoter {
+		isWriter := status.IsAdmitted && !status.IsStale() && status.Membership != nil && status.Membership.GetWriter().Name == status.Name
+		output.addFlag("voter_is_writer", "1 if this voter is the writer and is live.", isWriter)
+		output.addFlag("voter_admitted", "1 if this voter counts toward the quorum.", status.IsAdmitted)
+		output.addGauge("voters_missing", "Voters that are down or not admitted, as this voter sees them.", float64(len(s.GetMissingVoters())))
+	}
+	if s.GetCertificateExpiry != nil {
+		output.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(s.GetCertificateExpiry().Unix()))
+	}
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (m metricSink) addService(status service.Status) {
+	role := "replica"
+	if status.IsVoter {
+		role = "voter"
+	}
+	info := prometheus.NewDesc("tidemark_node_info", "Always 1; the labels identify the node.", []string{"name", "region", "role", "cluster_id", "version"}, nil)
+	// Fails for a name that is not valid UTF-8, which then lacks only this metric.
+	if metric, err := prometheus.NewConstMetric(info, prometheus.GaugeValue, 1, status.Name, status.Region, role, status.ClusterID, status.Version); err == nil {
+		m <- metric
+	}
+	m.addFlag("serving", "1 if the node answers reads.", status.IsServing)
+	m.addFlag("live", "1 if the node is applying saved batches near the head of the journal; 0 if it is stale.", !status.IsStale())
+	m.addFlag("complete", "1 if the node holds every value.", status.IsComplete)
+	m.addGauge("cursor", "Cursor of the node's newest state.", float64(status.Cursor))
+	m.addGauge("trim_cursor", "Oldest cursor that the node can read at or watch from.", float64(status.TrimCursor))
+	m.addGauge("epoch", "Epoch of the node's newest state. It rises with each change of writer.", float64(status.Epoch))
+	m.addGauge("keys", "Keys at the node's cursor.", float64(status.KeyCount))
+	m.addGauge("watches", "Open watches.", float64(status.WatchCount))
+	m.addGauge("waiting_reads", "Reads that wait for a cursor or a barrier.", float64(status.WaitingReadCount))
+}
+
+func (m metricSink) addStore(stats store.Stats) {
+	m.addGauge("store_disk_bytes", "Size of the store's segments and checkpoint.", float64(stats.DiskBytes))
+	m.addGauge("store_history_bytes", "Size of the retained history.", float64(stats.HistoryBytes))
+	m.addGauge("store_live_bytes", "Size of the current keys and their values, as stored.", float64(stats.LiveBytes))
+	m.addGauge("store_dictionaries", "Compression dictionaries in the journal. No more are added at 64.", float64(stats.DictionaryCount))
+	m.addCounter("store_written_bytes_total", "Bytes that the store wrote to disk.", stats.WrittenBytes)
+	m.addCounter("store_compacted_bytes_total", "Bytes of values that compaction copied.", stats.CompactedBytes)
+	m.addCounter("store_checkpoints_total", "Index checkpoints written.", stats.CheckpointCount)
+	m.addCounter("store_corrupt_values_total", "Values that failed their checksum, and were fetched from a peer.", stats.CorruptValueCount)
+}
+
+func (m metricSink) addReplication(status replica.Status) {
+	m.addGauge("replication_lag_seconds", "Time by which the node is behind the voter at the root of its path.", status.Lag.Seconds())
+	m.addGauge("replication_children", "Replicas that this node feeds.", float64(status.ChildCount))
+	m.addGauge("join_remaining_bytes", "Bytes of values that the node has yet to copy.", float64(status.TotalBytes-status.CopiedBytes))
+}
+
+func (m metricSink) addGauge(name, help string, value float64) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidemark_"+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (m metricSink) addCounter(name, help string, value int64) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidemark_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (m metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	m.addGauge(name, help, value)
+}

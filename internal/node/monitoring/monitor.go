@@ -1,0 +1,114 @@
+// Package monitoring serves a node's Prometheus metrics and health probes.
+package monitoring
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// Monitor counts a node's requests as they happen. Everything else is read from
+// Sources at each scrape, and costs nothing in between.
+type Monitor struct {
+	registry       *prometheus.Registry
+	callDurations  *prometheus.HistogramVec
+	writeDurations map[forward.Outcome]prometheus.Observer
+	batchedGets    prometheus.Counter
+}
+
+// New returns a Monitor with its own registry, so that one process can run several nodes.
+func New() *Monitor {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	m := &Monitor{
+		registry: registry,
+		callDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidemark_grpc_call_duration_seconds", Help: "Duration of unary gRPC calls.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
+		}, []string{"method", "code"}),
+		batchedGets: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_batched_gets_total", Help: "Keys answered on get streams, which the Go client uses.",
+		}),
+		writeDurations: map[forward.Outcome]prometheus.Observer{},
+	}
+	writeDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tidemark_write_duration_seconds", Help: "Time from forwarding a write to its outcome, for every API.",
+		Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2.5, 10},
+	}, []string{"outcome"})
+	for _, outcome := range []forward.Outcome{forward.Saved, forward.Refused, forward.Unknown} {
+		m.writeDurations[outcome] = writeDurations.WithLabelValues(outcome.String())
+	}
+	return m
+}
+
+// NewMetricsHandler returns the handler of /metrics. Call it once.
+func (m *Monitor) NewMetricsHandler(sources Sources) http.Handler {
+	m.registry.MustRegister(sources)
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+// GetServerOptions returns the interceptors that count gRPC calls.
+func (m *Monitor) GetServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(m.measureCall), grpc.ChainStreamInterceptor(m.measureStream)}
+}
+
+func (m *Monitor) measureCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	start := time.Now()
+	response, err := handler(ctx, request)
+	m.callDurations.WithLabelValues(info.FullMethod, status.Code(err).String()).Observe(time.Since(start).Seconds())
+	return response, err
+}
+
+func (m *Monitor) measureStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if info.FullMethod == api.Tidemark_StreamGets_FullMethodName {
+		stream = measuredGetStream{ServerStream: stream, keyCount: m.batchedGets}
+	}
+	return handler(server, stream)
+}
+
+type measuredGetStream struct {
+	grpc.ServerStream
+	keyCount prometheus.Counter
+}
+
+func (s measuredGetStream) SendMsg(message any) error {
+	s.keyCount.Add(float64(len(message.(*api.GetResultBatch).Versions)))
+	return s.ServerStream.SendMsg(message)
+}
+
+// MeasureWrites returns a forwarder that records the duration and outcome of each write.
+func (m *Monitor) MeasureWrites(forwarder service.Forwarder) service.Forwarder {
+	return measuredForwarder{Forwarder: forwarder, durations: m.writeDurations}
+}
+
+type measuredForwarder struct {
+	service.Forwarder
+	durations map[forward.Outcome]prometheus.Observer
+}
+
+func (f measuredForwarder) Submit(request forward.Request, onResult func(forward.Result)) {
+	start, durations := time.Now(), f.durations
+	f.Forwarder.Submit(request, func(result forward.Result) {
+		durations[result.Outcome].Observe(time.Since(start).Seconds())
+		onResult(result)
+	})
+}
+
+func (f measuredForwarder) Write(ctx context.Context, request forward.Request) forward.Result {
+	start := time.Now()
+	result := f.Forwarder.Write(ctx, request)
+	f.durations[result.Outcome].Observe(time.Since(start).Seconds())
+	return result
+}

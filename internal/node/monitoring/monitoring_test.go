@@ -1,0 +1,76 @@
+package monitoring
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+func serveGet(handler http.Handler, target string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, target, nil))
+	return response
+}
+
+func TestReadiness(t *testing.T) {
+	for name, test := range map[string]struct {
+		status                    service.Status
+		serving, complete, strict bool
+	}{
+		"starting":     {status: service.Status{}},
+		"copying":      {status: service.Status{IsServing: true}, serving: true},
+		"stale":        {service.Status{IsServing: true, IsComplete: true, Header: service.Header{StaleReason: "no quorum"}}, true, true, false},
+		"not admitted": {service.Status{IsServing: true, IsComplete: true, Node: service.Node{IsVoter: true}}, true, true, false},
+		"recovered":    {service.Status{IsServing: true, IsComplete: true}, true, true, true},
+	} {
+		isReady := func(mustBeComplete bool, target string) bool {
+			return serveGet(NewReadinessHandler(func() service.Status { return test.status }, mustBeComplete), target).Code == http.StatusOK
+		}
+		require.Equal(t, test.serving, isReady(false, "/readyz"), name)
+		require.Equal(t, test.complete, isReady(true, "/readyz"), name)
+		require.Equal(t, test.strict, isReady(false, "/readyz?strict"), name)
+	}
+}
+
+type refusingForwarder struct{ service.Forwarder }
+
+func (refusingForwarder) Write(context.Context, forward.Request) forward.Result {
+	return forward.Result{Outcome: forward.Refused}
+}
+
+func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
+	monitor := New()
+	monitor.MeasureWrites(refusingForwarder{}).Write(t.Context(), forward.Request{})
+	monitor.callDurations.WithLabelValues("/tidemark.v1.Tidemark/Get", "OK").Observe(0)
+	metrics := serveGet(monitor.NewMetricsHandler(Sources{
+		GetService:           func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
+		GetStore:             func() store.Stats { return store.Stats{} },
+		GetReplication:       func() replica.Status { return replica.Status{} },
+		GetPendingWrites:     func() int { return 0 },
+		GetMissingVoters:     func() []string { return []string{"a", "b"} },
+		GetCertificateExpiry: time.Now,
+	}), "/metrics").Body.String()
+
+	require.Contains(t, metrics, `tidemark_write_duration_seconds_count{outcome="refused"} 1`)
+	require.Contains(t, metrics, "tidemark_voters_missing 2")
+	for _, path := range []string{"../../../deploy/prometheus/alerts.yaml", "../../../docs/operations.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		names := regexp.MustCompile(`tidemark_\w+`).FindAllString(string(content), -1)
+		require.NotEmpty(t, names, path)
+		for _, name := range names {
+			require.Regexp(t, `(?m)^(# TYPE )?`+name+`[ {]`, metrics, path)
+		}
+	}
+}

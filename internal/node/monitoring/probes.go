@@ -1,0 +1,44 @@
+package monitoring
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// ServeLiveness answers /livez, and always succeeds. A node that cannot recover exits by itself, and
+// restarting a voter because its peers are down would make an outage worse.
+func ServeLiveness(writer http.ResponseWriter, _ *http.Request) {
+	fmt.Fprintln(writer, "ok")
+}
+
+// NewReadinessHandler returns the handler of /readyz. The query parameter
+// "strict" asks whether the node has fully recovered, as a rolling restart must.
+func NewReadinessHandler(getStatus func() service.Status, mustBeComplete bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := checkReadiness(getStatus(), mustBeComplete, request.URL.Query().Has("strict")); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+// checkReadiness accepts a stale node unless isStrict. When the quorum is lost
+// every node is stale, and a load balancer that dropped them all would stop reads.
+func checkReadiness(status service.Status, mustBeComplete, isStrict bool) error {
+	switch {
+	case !status.IsServing:
+		return fmt.Errorf("not serving: %s", cmp.Or(status.StaleReason, "the node is stopping"))
+	case !status.IsComplete && (mustBeComplete || isStrict):
+		return errors.New("still copying values")
+	case isStrict && status.IsStale():
+		return fmt.Errorf("stale: %s", status.StaleReason)
+	case isStrict && status.IsVoter && !status.IsAdmitted:
+		return errors.New("not yet admitted to the quorum")
+	}
+	return nil
+}

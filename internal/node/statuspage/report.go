@@ -1,0 +1,139 @@
+// Package statuspage shows the fleet to operators: as a read-only web page, and
+// as a Report that the command line prints.
+package statuspage
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// The values of Node.State.
+const (
+	stateLive        = "live"
+	stateJoining     = "joining"
+	stateStale       = "stale"
+	stateUnreachable = "unreachable"
+)
+
+// Report describes the fleet. All but Nodes comes from the most advanced node.
+type Report struct {
+	ClusterID string `json:"cluster_id"`
+	Writer    string `json:"writer"`
+	Epoch     uint64 `json:"epoch"`
+	Cursor    uint64 `json:"cursor"`
+	KeyCount  uint64 `json:"key_count"`
+	// Nodes is sorted by region, and within it in depth-first order of the relay tree.
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one row of a Report.
+type Node struct {
+	Name    string `json:"name"`
+	Region  string `json:"region"`
+	Address string `json:"address"`
+	// Role is "writer", "voter", "relay" or "replica".
+	Role  string `json:"role"`
+	State string `json:"state"`
+	// Detail explains any State other than live.
+	Detail   string  `json:"detail"`
+	Upstream string  `json:"upstream"`
+	Cursor   uint64  `json:"cursor"`
+	LagMS    float64 `json:"lag_ms"`
+	Version  string  `json:"version"`
+	// CopiedPercent is the share of the keys whose values the node holds.
+	CopiedPercent uint64 `json:"copied_percent"`
+	// Depth counts the node's ancestors within its region.
+	Depth int `json:"depth"`
+}
+
+// IsReachable reports whether the node answered.
+func (n Node) IsReachable() bool { return n.State != stateUnreachable }
+
+// IsJoining reports whether the node is still copying its snapshot.
+func (n Node) IsJoining() bool { return n.State == stateJoining }
+
+// BuildReport summarizes the result of a fleet walk.
+func BuildReport(fleet []replica.FleetNode) Report {
+	var newest *peerpb.NodeStatus
+	for _, member := range fleet {
+		if newest == nil || member.Status.GetHead().GetIndex() > newest.GetHead().GetIndex() {
+			newest = member.Status
+		}
+	}
+	report := Report{
+		ClusterID: hex.EncodeToString(newest.GetClusterId()), Writer: newest.GetWriterName(),
+		Epoch: newest.GetHead().GetEpoch(), Cursor: newest.GetHead().GetCursor(), KeyCount: newest.GetKeyCount(),
+	}
+	fleet = slices.Clone(fleet)
+	slices.SortStableFunc(fleet, func(a, b replica.FleetNode) int {
+		return cmp.Or(cmp.Compare(a.Peer.Region, b.Peer.Region), slices.Compare(listLineage(a), listLineage(b)))
+	})
+	for _, member := range fleet {
+		report.Nodes = append(report.Nodes, describeNode(member, newest))
+	}
+	return report
+}
+
+// listLineage returns the names from the node's first ancestor in its region down to the node.
+func listLineage(member replica.FleetNode) (names []string) {
+	for _, ancestor := range member.Status.GetPath() {
+		if ancestor.Region == member.Peer.Region {
+			names = append(names, ancestor.Name)
+		}
+	}
+	return append(names, member.Peer.Name)
+}
+
+func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Node {
+	peer, reported := member.Peer, member.Status
+	node := Node{
+		Name: peer.Name, Region: peer.Region, Address: peer.Address, Role: getRole(member, newest),
+		Cursor: reported.GetHead().GetCursor(), Version: reported.GetVersion(), Depth: len(listLineage(member)) - 1,
+		LagMS: float64(time.Duration(reported.GetLagNanos()).Microseconds()) / 1000,
+	}
+	if member.Err != nil {
+		// The innermost cause is enough beside the address.
+		causes := strings.Split(transport.DescribeError(member.Err), ": ")
+		node.State, node.Detail = stateUnreachable, causes[len(causes)-1]
+		return node
+	}
+	if len(reported.Path) > 0 {
+		node.Upstream = reported.Path[len(reported.Path)-1].Name
+	}
+	if reported.Head.GetIndex() > 0 {
+		node.CopiedPercent = 100 * (1 + reported.KeyCount - min(reported.MissingValueCount, reported.KeyCount)) / (1 + reported.KeyCount)
+	}
+	switch {
+	case reported.Head.GetIndex() == 0 && newest.GetHead().GetIndex() > 0:
+		node.State, node.Detail = stateJoining, "copying the index"
+	case reported.StaleReason != "":
+		node.State, node.Detail = stateStale, reported.StaleReason
+	case reported.MissingValueCount > 0:
+		node.State, node.Detail = stateJoining, fmt.Sprintf("serving; %d%% copied", node.CopiedPercent)
+	default:
+		node.State = stateLive
+	}
+	return node
+}
+
+func getRole(member replica.FleetNode, newest *peerpb.NodeStatus) string {
+	isSamePeer := func(voter *peerpb.Peer) bool { return voter.Address == member.Peer.Address }
+	isVoter := member.Status.GetIsVoter() || slices.ContainsFunc(newest.GetVoters(), isSamePeer)
+	switch {
+	case isVoter && member.Peer.Name == newest.GetWriterName():
+		return "writer"
+	case isVoter:
+		return "voter"
+	case len(member.Status.GetPath()) == 1:
+		return "relay"
+	}
+	return "replica"
+}

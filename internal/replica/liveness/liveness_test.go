@@ -1,0 +1,146 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+)
+
+const heartbeatInterval = 100 * time.Millisecond
+
+// testReplica drives a Tracker and a LagMonitor as a replica does.
+type testReplica struct {
+	*Tracker
+	clock   *clock.Manual
+	journal *batchtest.Journal
+	monitor LagMonitor
+}
+
+func newTestReplica() *testReplica {
+	manual := &clock.Manual{}
+	manual.Advance(time.Hour)
+	return &testReplica{Tracker: NewTracker(manual), clock: manual, journal: batchtest.NewJournal()}
+}
+
+func (r *testReplica) getIndex() uint64 { return r.journal.GetPrevious().Index }
+
+// applyHeartbeats applies one batch in each heartbeatInterval for duration, and calls afterEach unless it is nil.
+func (r *testReplica) applyHeartbeats(duration time.Duration, afterEach func()) {
+	for range duration / heartbeatInterval {
+		r.clock.Advance(heartbeatInterval)
+		r.ObserveBatch(r.journal.BuildBatch())
+		if afterEach != nil {
+			afterEach()
+		}
+	}
+}
+
+// receiveReport dates report now, unless it has a date.
+func (r *testReplica) receiveReport(report Report) {
+	now := r.clock.GetElapsed()
+	if report.CreatedAt == 0 {
+		report.CreatedAt = now
+	}
+	r.monitor.ObserveReport(report)
+	r.ObserveLag(r.monitor.MeasureLag(r.getIndex(), now))
+}
+
+func newLiveReplica(t *testing.T) *testReplica {
+	r := newTestReplica()
+	r.applyHeartbeats(time.Second, func() { r.receiveReport(Report{HeadIndex: r.getIndex()}) })
+	require.True(t, r.GetState().Live)
+	return r
+}
+
+func TestSilenceMakesNodeStaleWithoutAnyCall(t *testing.T) {
+	r := newTestReplica()
+	require.Equal(t, State{Reason: startingReason}, r.GetState())
+	r.applyHeartbeats(time.Second, nil)
+	changed := r.GetChangeChannel()
+	r.clock.Advance(SilenceTimeout - 1)
+	require.True(t, r.GetState().Live)
+	r.clock.Advance(1)
+	require.Equal(t, State{Reason: silenceReason, StaleCount: 1, LastStaleReason: silenceReason}, r.GetState())
+	<-changed
+
+	r.applyHeartbeats(recoveryDelay, nil)
+	require.False(t, r.GetState().Live)
+	r.applyHeartbeats(heartbeatInterval, nil)
+	require.True(t, r.GetState().Live)
+}
+
+func TestOnlyAnUnplannedEpochCountsAsStale(t *testing.T) {
+	r := newLiveReplica(t)
+	for _, cause := range []batch.EpochCause{{Planned: true}, {Reason: "sync failed"}} {
+		r.ObserveBatch(r.journal.StartEpoch(&batch.Membership{Voters: []batch.Voter{{}}, EpochCause: &cause}))
+	}
+	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "the writer failed: sync failed"}, r.GetState())
+}
+
+func TestNodeIsStaleUntilEveryFaultIsCleared(t *testing.T) {
+	r := newLiveReplica(t)
+	r.SetFault("b", "second")
+	r.SetFault("a", "first")
+	require.Equal(t, "first", r.GetState().Reason)
+	r.ClearFault("a")
+	require.Equal(t, "second", r.GetState().Reason)
+	r.ClearFault("b")
+	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "second"}, r.GetState())
+}
+
+// Schedule 10: a 14 MB/s link carries a 20 MB/s stream.
+func TestSchedule10GrowingLagMakesReplicaStale(t *testing.T) {
+	r := newLiveReplica(t)
+	start := r.getIndex()
+	r.applyHeartbeats(10*time.Second, func() {
+		appliedCount := r.getIndex() - start
+		headCount := appliedCount * 20 / 14
+		r.receiveReport(Report{HeadIndex: start + headCount})
+		// The upstream had the newest applied batch this long ago.
+		lag := time.Duration(appliedCount-appliedCount*14/20) * heartbeatInterval
+		require.False(t, lag > 2*time.Second && r.GetState().Live, "live at a lag of %v", lag)
+		require.False(t, lag < time.Second && !r.GetState().Live, "stale at a lag of %v", lag)
+	})
+	require.Equal(t, behindReason, r.GetState().Reason)
+}
+
+func TestLagAddsUpAlongAPath(t *testing.T) {
+	r := newLiveReplica(t)
+	r.applyHeartbeats(MaxLag, func() { r.receiveReport(Report{HeadIndex: r.getIndex(), Lag: MaxLag}) })
+	require.Equal(t, behindReason, r.GetState().Reason)
+}
+
+func TestBufferedBatchesAndReportsDoNotMakePausedReplicaLive(t *testing.T) {
+	r := newLiveReplica(t)
+	pausedAt := r.clock.GetElapsed()
+	r.clock.Advance(4 * time.Second)
+	r.applyHeartbeats(time.Second, func() { require.False(t, r.GetState().Live) })
+	r.receiveReport(Report{HeadIndex: r.getIndex(), CreatedAt: pausedAt})
+	require.False(t, r.GetState().Live)
+	r.receiveReport(Report{HeadIndex: r.getIndex()})
+	require.True(t, r.GetState().Live)
+}
+
+func TestHeadOfStaleUpstreamEarnsNoLiveness(t *testing.T) {
+	r := newLiveReplica(t)
+	r.applyHeartbeats(4*time.Second, func() { r.receiveReport(Report{HeadIndex: r.getIndex(), StaleReason: "isolated"}) })
+	require.Equal(t, "isolated", r.GetState().Reason)
+	head := r.getIndex() + 2
+	r.receiveReport(Report{HeadIndex: head})
+	require.Equal(t, behindReason, r.GetState().Reason)
+	r.applyHeartbeats(2*heartbeatInterval, func() { r.receiveReport(Report{HeadIndex: head}) })
+	require.True(t, r.GetState().Live)
+}
+
+func TestAllowancesAlongPathDoNotAddUp(t *testing.T) {
+	const createdAt = time.Minute
+	var monitor LagMonitor
+	monitor.ObserveReport(Report{CreatedAt: createdAt, HeadIndex: 1, ProofAge: 1500 * time.Millisecond})
+	require.Empty(t, monitor.MeasureLag(1, createdAt+300*time.Millisecond).StaleReason)
+	require.Equal(t, behindReason, monitor.MeasureLag(1, createdAt+500*time.Millisecond).StaleReason)
+}

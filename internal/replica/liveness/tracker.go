@@ -1,0 +1,185 @@
+// Package liveness decides whether a node is live, which means that it is
+// applying saved batches and is close to the head of the journal (I9).
+// A stale node keeps serving its saved prefix, and says that it is stale.
+package liveness
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+)
+
+const (
+	// SilenceTimeout is ten heartbeat batches. Silence reaches every level of
+	// the relay tree at once, so detection time does not grow with depth.
+	SilenceTimeout = time.Second
+	// recoveryDelay keeps a node stale after a silence. It keeps the state from
+	// flapping while an upstream delivers only now and then.
+	recoveryDelay = 200 * time.Millisecond
+	checkInterval = 100 * time.Millisecond
+
+	startingReason = "no saved batch has been applied since this node started"
+	behindReason   = "behind the head of the journal"
+	silenceReason  = "no saved batch for 1s: the writer, its quorum or this node's upstream is unavailable"
+)
+
+// State is a node's liveness.
+type State struct {
+	Live bool
+	// Reason says why the node is stale. It is empty if Live.
+	Reason string
+	// StaleCount counts transitions from live to stale, and LastStaleReason is
+	// the reason of the latest. A subscriber that sees the count change has
+	// missed a stale period, however short, and must still report it.
+	StaleCount      uint64
+	LastStaleReason string
+}
+
+// Tracker derives a node's State from the batches that it applies and the
+// faults that its components report. It is safe for concurrent use, and only
+// Run uses real time.
+type Tracker struct {
+	clock   clock.Clock
+	changed syncutil.Signal
+	state   atomic.Pointer[State]
+	// staleAt is the elapsed time at which a live node becomes stale without news. It is written under mutex.
+	staleAt atomic.Int64
+
+	mutex  sync.Mutex
+	faults map[string]string
+	// The batches allow the node to be live from recoveredAt until silentAt.
+	recoveredAt, silentAt time.Duration
+	// lag is the latest measurement of a replica. A voter keeps the initial one, which never expires.
+	lag     Lag
+	history applyHistory
+}
+
+// NewTracker returns a tracker that is stale until it observes a batch.
+func NewTracker(clock clock.Clock) *Tracker {
+	tracker := &Tracker{clock: clock, faults: map[string]string{}, lag: Lag{LiveUntil: math.MaxInt64}}
+	tracker.state.Store(&State{Reason: startingReason})
+	return tracker
+}
+
+// GetState returns the current state. It takes no lock while the state is unchanged.
+func (t *Tracker) GetState() State {
+	// A process that resumes from a pause can serve a read before Run wakes up.
+	if t.state.Load().Live && t.clock.GetElapsed() >= time.Duration(t.staleAt.Load()) {
+		t.CheckTimeouts()
+	}
+	return *t.state.Load()
+}
+
+// GetChangeChannel returns a channel that is closed at the next change of state. Call it before GetState.
+func (t *Tracker) GetChangeChannel() <-chan struct{} { return t.changed.GetChannel() }
+
+// ObserveBatch must be called for each batch, right after the store has applied it.
+func (t *Tracker) ObserveBatch(applied batch.Batch) {
+	membership := applied.GetMembership()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.clock.GetElapsed()
+	if membership != nil && membership.EpochCause != nil && !membership.EpochCause.Planned {
+		t.publishState("the writer failed: " + membership.EpochCause.Reason)
+	}
+	if !t.history.isEmpty() && now >= t.silentAt {
+		t.recoveredAt = now + recoveryDelay
+	}
+	t.history.recordIndex(applied.GetIndex(), now)
+	t.silentAt = now + SilenceTimeout
+	t.publishState(t.findStaleReason(now))
+}
+
+// ObserveLag records a replica's latest measurement.
+func (t *Tracker) ObserveLag(lag Lag) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lag = lag
+	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
+}
+
+// SetFault makes the node stale for reason until ClearFault is called with the same source.
+func (t *Tracker) SetFault(source, reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.faults[source] = reason
+	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
+}
+
+// ClearFault withdraws the fault of source, if there is one.
+func (t *Tracker) ClearFault(source string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.faults, source)
+	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
+}
+
+// CheckTimeouts applies the passage of time to the state.
+func (t *Tracker) CheckTimeouts() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
+}
+
+// Run calls CheckTimeouts periodically until ctx ends.
+func (t *Tracker) Run(ctx context.Context) {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			t.CheckTimeouts()
+		}
+	}
+}
+
+// GetApplyTime returns the elapsed time at which the batch at index was
+// observed. It returns false unless that is one of the recent batches.
+func (t *Tracker) GetApplyTime(index uint64) (time.Duration, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.history.getTime(index)
+}
+
+// findStaleReason returns "" if the node is live. A fault takes precedence because it names the cause.
+func (t *Tracker) findStaleReason(now time.Duration) string {
+	switch {
+	case len(t.faults) > 0:
+		return t.faults[slices.Min(slices.Collect(maps.Keys(t.faults)))]
+	case t.lag.StaleReason != "":
+		return t.lag.StaleReason
+	case t.history.isEmpty():
+		return startingReason
+	case now >= t.silentAt || now < t.recoveredAt:
+		return silenceReason
+	case now >= t.lag.LiveUntil:
+		return behindReason
+	}
+	return ""
+}
+
+func (t *Tracker) publishState(reason string) {
+	t.staleAt.Store(int64(min(t.silentAt, t.lag.LiveUntil)))
+	previous := t.state.Load()
+	if reason == previous.Reason {
+		return
+	}
+	next := *previous
+	next.Live, next.Reason = reason == "", reason
+	if previous.Live {
+		next.StaleCount++
+		next.LastStaleReason = reason
+	}
+	t.state.Store(&next)
+	t.changed.Broadcast()
+}

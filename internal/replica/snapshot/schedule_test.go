@@ -1,0 +1,145 @@
+package snapshot
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const testRegion = "edge"
+
+type versionList []uint64
+
+func (l versionList) GetLength() int              { return len(l) }
+func (l versionList) GetVersion(index int) uint64 { return l[index] }
+
+// newTestSchedule returns a schedule of pieceCount pieces, one for each version from 1.
+func newTestSchedule(address string, pieceCount int, random *rand.Rand) *Schedule {
+	versions := make(versionList, pieceCount)
+	for index := range versions {
+		versions[index] = uint64(index + 1)
+	}
+	return NewSchedule(&peerpb.Peer{Address: address, Region: testRegion}, versions, int64(pieceCount)*minPieceSize, random)
+}
+
+func newCompleteStatus(name, region string, isVoter bool) *peerpb.NodeStatus {
+	return &peerpb.NodeStatus{
+		Peer: &peerpb.Peer{Name: name, Address: name, Region: region}, IsVoter: isVoter, WriterName: "writer",
+		Head: &peerpb.JournalPosition{Index: 1, Cursor: 1 << 20},
+	}
+}
+
+func runProbeRound(schedule *Schedule, statuses []*peerpb.NodeStatus) {
+	var hints []*peerpb.Peer
+	for _, status := range statuses {
+		hints = append(hints, status.Peer)
+	}
+	for _, peer := range schedule.StartProbeRound(hints) {
+		schedule.ObserveStatus(peer.Address, statuses[slices.IndexFunc(hints, func(hint *peerpb.Peer) bool { return hint.Address == peer.Address })])
+	}
+}
+
+func TestPiecesPartitionTheListAtVersionBoundaries(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		versions := versionList(slices.Sorted(slices.Values(rapid.SliceOf(rapid.Uint64Min(1)).Draw(t, "versions"))))
+		pieces := splitIntoPieces(versions, rapid.Int64Range(0, 100*minPieceSize).Draw(t, "bytes"))
+		end, lastVersion := 0, uint64(0)
+		for _, piece := range pieces {
+			require.Equal(t, end, piece.Start)
+			require.Greater(t, piece.FirstVersion, lastVersion)
+			end, lastVersion = piece.End, piece.LastVersion
+			if rapid.Bool().Draw(t, "done") {
+				piece.state = pieceDone
+			}
+		}
+		require.Len(t, versions, end)
+		ranges := listMissingRanges(pieces)
+		for _, piece := range pieces {
+			require.Equal(t, piece.state != pieceDone, overlapsRanges(ranges, piece.FirstVersion, piece.LastVersion))
+		}
+	})
+}
+
+// A source that is ahead may have trimmed a value that this node still needs.
+func TestCostlierSourceSuppliesOnlyWhatCheaperOnesLack(t *testing.T) {
+	statuses := []*peerpb.NodeStatus{
+		newCompleteStatus("replica", testRegion, false), newCompleteStatus("regional", testRegion, true),
+		newCompleteStatus("remote", "elsewhere", true), newCompleteStatus("writer", testRegion, true),
+	}
+	schedule := newTestSchedule("self", 1, rand.New(rand.NewPCG(1, 1)))
+	for range discoveryRounds + 1 {
+		runProbeRound(schedule, statuses)
+	}
+	assignment, _ := schedule.AssignPiece(0)
+	schedule.FinishPiece(assignment, OutcomeSourceBusy, 0)
+	_, isAssigned := schedule.AssignPiece(0)
+	require.False(t, isAssigned, "a busy replica is no reason to load a voter")
+
+	for _, expected := range statuses {
+		assignment, isAssigned := schedule.AssignPiece(busyBackoff)
+		require.True(t, isAssigned)
+		require.Equal(t, expected.Peer, assignment.Peer)
+		schedule.FinishPiece(assignment, OutcomeSourceLacks, busyBackoff)
+	}
+	_, isAssigned = schedule.AssignPiece(busyBackoff)
+	require.False(t, isAssigned)
+	assignment, _ = schedule.AssignPiece(busyBackoff + lackBackoff)
+	require.Equal(t, statuses[0].Peer, assignment.Peer)
+}
+
+func TestPiecesComeFromTheJoinerThatIsFurthestAhead(t *testing.T) {
+	expected := []*peerpb.NodeStatus{
+		newCompleteStatus("finished", testRegion, false), newCompleteStatus("ahead", testRegion, false),
+		newCompleteStatus("behind", testRegion, false), newCompleteStatus("serving", testRegion, false),
+	}
+	expected[0].MissingValueCount, expected[1].MissingValueCount, expected[2].MissingValueCount = 3, 1, 2
+	schedule := newTestSchedule("self", len(expected), rand.New(rand.NewPCG(1, 1)))
+	runProbeRound(schedule, expected)
+	expected[0].MissingValueCount = 0
+	runProbeRound(schedule, expected)
+	for _, status := range expected {
+		assignment, isAssigned := schedule.AssignPiece(0)
+		require.True(t, isAssigned)
+		require.Equal(t, status.Peer.Name, assignment.Peer.Name)
+	}
+}
+
+// In this model every node sends one piece in each round, so one joiner alone needs pieceCount rounds.
+func TestFiftyJoinersShareOneSource(t *testing.T) {
+	const joinerCount, pieceCount = 50, 200
+	random := rand.New(rand.NewPCG(1, 1))
+	schedules := make([]*Schedule, joinerCount)
+	for index := range schedules {
+		schedules[index] = newTestSchedule(fmt.Sprint(index), pieceCount, random)
+	}
+	for round := 0; slices.ContainsFunc(schedules, func(schedule *Schedule) bool { return !schedule.IsDone() }); round++ {
+		require.Less(t, round, 2*pieceCount)
+		now := time.Duration(round) * busyBackoff
+		statuses := []*peerpb.NodeStatus{newCompleteStatus("source", testRegion, false)}
+		for _, schedule := range schedules {
+			status := newCompleteStatus(schedule.self.Address, testRegion, false)
+			status.MissingRanges, status.MissingValueCount = schedule.GetMissingRanges(), uint64(pieceCount-schedule.doneCount)
+			statuses = append(statuses, status)
+		}
+		hasSent := map[string]bool{}
+		for _, index := range random.Perm(joinerCount) {
+			schedule := schedules[index]
+			runProbeRound(schedule, statuses)
+			for assignment, isAssigned := schedule.AssignPiece(now); isAssigned; assignment, isAssigned = schedule.AssignPiece(now) {
+				if !hasSent[assignment.Peer.Address] {
+					hasSent[assignment.Peer.Address] = true
+					schedule.FinishPiece(assignment, OutcomeCopied, now)
+					break
+				}
+				schedule.FinishPiece(assignment, OutcomeSourceBusy, now)
+			}
+		}
+	}
+}

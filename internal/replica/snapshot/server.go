@@ -1,0 +1,182 @@
+package snapshot
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// maxExportCount is small so that a crowd of joiners waits for the first
+	// of them, which then export too, instead of sharing one source's link.
+	maxExportCount = 2
+	// maxCopyStreamCount admits two joiners at full speed, so that the fast machines
+	// of a crowd can send more than they receive. See maxExportCount.
+	maxCopyStreamCount = 2 * copyWorkerCount
+	// stallTimeout ends a transfer whose other end makes no progress, which frees its slot and its pin (I10).
+	stallTimeout = 5 * time.Second
+)
+
+// Server implements the snapshot and value methods of peerpb.ReplicationServer.
+type Server struct {
+	reader           *store.Reader
+	getMissingRanges func() []*peerpb.VersionRange
+	exportSlots      slots
+	copySlots        slots
+
+	exports sync.Map // From snapshot ID to *openExport.
+}
+
+// slots is a counting semaphore.
+type slots chan struct{}
+
+// tryAcquire returns an idempotent function that releases the slot, or nil if none is free.
+func (s slots) tryAcquire() (release func()) {
+	select {
+	case s <- struct{}{}:
+		return sync.OnceFunc(func() { <-s })
+	default:
+		return nil
+	}
+}
+
+// openExport hands the chunks of one export to any number of streams.
+type openExport struct {
+	// stall fires when no chunk was read for stallTimeout.
+	stall       *time.Timer
+	releaseSlot func()
+
+	mutex sync.Mutex
+	// export is nil once it is closed.
+	export       *store.Export
+	nextSequence uint64
+}
+
+// NewServer returns a server for reader. getMissingRanges says which values the node cannot offer.
+func NewServer(reader *store.Reader, getMissingRanges func() []*peerpb.VersionRange) *Server {
+	return &Server{
+		reader:           reader,
+		getMissingRanges: getMissingRanges,
+		exportSlots:      make(slots, maxExportCount),
+		copySlots:        make(slots, maxCopyStreamCount),
+	}
+}
+
+// IsExporting reports whether OpenSnapshot would be refused now.
+func (s *Server) IsExporting() bool { return len(s.exportSlots) == cap(s.exportSlots) }
+
+// OpenSnapshot implements peerpb.ReplicationServer.
+func (s *Server) OpenSnapshot(request *peerpb.OpenSnapshotRequest, stream peerpb.Replication_OpenSnapshotServer) error {
+	releaseSlot := s.exportSlots.tryAcquire()
+	if releaseSlot == nil {
+		return status.Errorf(codes.ResourceExhausted, "%d snapshots are already being sent", maxExportCount)
+	}
+	defer releaseSlot()
+	export, err := s.reader.ExportSnapshot(request.WithRequests)
+	if err != nil {
+		return err
+	}
+	opened := &openExport{export: export, stall: time.NewTimer(stallTimeout), releaseSlot: releaseSlot}
+	defer opened.closeExport()
+	id := rand.Uint64()
+	s.exports.Store(id, opened)
+	defer s.exports.Delete(id)
+	if err := stream.Send(&peerpb.SnapshotHeader{SnapshotId: id}); err != nil {
+		return err
+	}
+	select {
+	case <-stream.Context().Done():
+		return nil
+	case <-opened.stall.C:
+		return status.Errorf(codes.DeadlineExceeded, "no chunk of the snapshot was read for %v", stallTimeout)
+	}
+}
+
+// ReadSnapshot implements peerpb.ReplicationServer.
+func (s *Server) ReadSnapshot(request *peerpb.ReadSnapshotRequest, stream peerpb.Replication_ReadSnapshotServer) error {
+	opened, isOpen := s.exports.Load(request.SnapshotId)
+	if !isOpen {
+		return status.Errorf(codes.NotFound, "snapshot %d is not open", request.SnapshotId)
+	}
+	for {
+		chunk, err := opened.(*openExport).readChunk()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := stream.Send(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *openExport) readChunk() (*peerpb.SnapshotChunk, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.export == nil {
+		return nil, status.Error(codes.NotFound, "the snapshot was closed")
+	}
+	data, err := e.export.ReadChunk()
+	if err != nil {
+		e.releaseSlot()
+		return nil, err
+	}
+	e.stall.Reset(stallTimeout)
+	e.nextSequence++
+	return &peerpb.SnapshotChunk{Sequence: e.nextSequence - 1, Data: data}, nil
+}
+
+func (e *openExport) closeExport() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.export.Close()
+	e.export = nil
+}
+
+// ReadValues implements peerpb.ReplicationServer.
+func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var missingRanges []*peerpb.VersionRange
+	releaseSlot := func() {}
+	if !request.IsUrgent {
+		// A complete node may be serving clients, so it admits one joiner's streams only.
+		if s.reader.GetHead().IsComplete() && len(s.copySlots) >= copyWorkerCount {
+			return status.Errorf(codes.ResourceExhausted, "%d copies are already being sent", copyWorkerCount)
+		}
+		if releaseSlot = s.copySlots.tryAcquire(); releaseSlot == nil {
+			return status.Errorf(codes.ResourceExhausted, "%d copies are already being sent", maxCopyStreamCount)
+		}
+		missingRanges = s.getMissingRanges()
+	}
+	defer releaseSlot()
+	stall := time.AfterFunc(stallTimeout, releaseSlot)
+	defer stall.Stop()
+	for {
+		startedAt := time.Now()
+		response, err := AnswerValuesRequest(s.reader, request)
+		if err != nil {
+			return err
+		}
+		response.MissingRanges, missingRanges = missingRanges, nil
+		response.ReadNanos = int64(time.Since(startedAt))
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		if request, err = stream.Recv(); err != nil {
+			return nil // The caller has what it needs, or is gone.
+		}
+		stall.Reset(stallTimeout)
+	}
+}

@@ -1,5 +1,0 @@
-// Package gateway is the HTTP routing that grpc-gateway generates from
-// api/tidemark.proto and routes.yaml.
-package gateway
-
-//go:generate sh -c "cd ../../../.. && buf generate --template internal/server/httpapi/gateway/buf.gen.yaml"

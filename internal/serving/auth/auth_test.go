@@ -1,0 +1,146 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+)
+
+func TestPermissionsDenyByDefaultAndReload(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "permissions.toml")
+	writeGrants := func(text string) { require.NoError(t, os.WriteFile(path, []byte(text), 0o600)) }
+	writeGrants(`grants = [
+		{client = "billing", read = ["billing/"], write = ["billing/rules/"]},
+		{client = "*", read = ["public/"]},
+		{replica = "edge", write = ["billing/"]}]`)
+	permissions, err := LoadPermissions(path)
+	require.NoError(t, err)
+	getAccess := func(role Role, name string) Access {
+		return permissions.GetAccess(WithIdentity(t.Context(), Identity{Name: name, Role: role}))
+	}
+	prefix := func(text string) kv.Range { return kv.NewPrefixRange([]byte(text)) }
+	billing := getAccess(RoleClient, "billing")
+	allowedPut := txn.NewPut([]byte("billing/rules/1"), nil)
+	nestedPut := &txn.Operation{Kind: txn.Kind_KIND_NESTED, Nested: txn.New(txn.NewPut([]byte("billing/1"), nil))}
+
+	for i, err := range []error{
+		billing.CheckRead(prefix("billing/")), billing.CheckRead(prefix("public/a")), billing.CheckTransaction(txn.New(allowedPut)),
+		getAccess(RoleReplica, "edge").CheckWrite(prefix("billing/")), getAccess(RoleReplica, "other").CheckRead(prefix("")),
+		getAccess(RoleAdministrator, "ops").CheckCompact(), (*Permissions)(nil).GetAccess(t.Context()).CheckCompact(),
+	} {
+		require.NoError(t, err, "check %d", i)
+	}
+	for i, err := range []error{
+		billing.CheckRead(prefix("billing")), billing.CheckRead(kv.Range{Key: []byte("billing/"), End: []byte{0}}),
+		billing.CheckWrite(prefix("billing/")), billing.CheckCompact(),
+		billing.CheckTransaction(&txn.Transaction{Conditions: []*txn.Condition{txn.NewVersionCondition([]byte("secret"), 0)}}),
+		billing.CheckTransaction(&txn.Transaction{Else: []*txn.Operation{allowedPut, nestedPut}}),
+		getAccess(RoleClient, "edge").CheckWrite(prefix("billing/")), getAccess(RoleReplica, "billing").CheckWrite(prefix("billing/rules/")),
+		permissions.GetAccess(t.Context()).CheckRead(prefix("public/")),
+	} {
+		require.ErrorIs(t, err, ErrPermissionDenied, "check %d", i)
+	}
+
+	writeGrants(`grants = [{read = [""]}]`)
+	require.ErrorContains(t, permissions.Reload(), "exactly one of client and replica")
+	require.NoError(t, billing.CheckRead(prefix("billing/")))
+	writeGrants("")
+	require.NoError(t, permissions.Reload())
+	require.ErrorIs(t, billing.CheckRead(prefix("billing/")), ErrPermissionDenied)
+}
+
+func issueCredentials(t *testing.T, authority *Authority, role Role) *Credentials {
+	files, err := authority.IssueCertificate(Identity{Name: "test", Role: role}, nil, time.Hour)
+	require.NoError(t, err)
+	credentials, err := LoadCredentials(files)
+	require.NoError(t, err)
+	return credentials
+}
+
+// runHandshake returns the client identity that server sees, or the error of either side.
+func runHandshake(t *testing.T, server *Credentials, clientConfig *tls.Config) (Identity, error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server.NewServerConfig(tls.RequireAndVerifyClientCert))
+	require.NoError(t, err)
+	defer listener.Close()
+	clientErr := make(chan error, 1)
+	go func() {
+		connection, err := tls.Dial("tcp", listener.Addr().(*net.TCPAddr).String(), clientConfig)
+		if err == nil {
+			_, _ = io.Copy(io.Discard, connection)
+			_ = connection.Close()
+		}
+		clientErr <- err
+	}()
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	serverErr := connection.(*tls.Conn).Handshake()
+	state := connection.(*tls.Conn).ConnectionState()
+	_ = connection.Close()
+	return GetConnectionIdentity(&state), cmp.Or(<-clientErr, serverErr)
+}
+
+func TestHandshakeChecksBothCertificates(t *testing.T) {
+	authority, err := OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	foreignAuthority, err := OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	replica, client := issueCredentials(t, authority, RoleReplica), issueCredentials(t, authority, RoleClient)
+	presentCertificate := func(issuer *Authority, lifetime time.Duration) *tls.Config {
+		files, err := issuer.IssueCertificate(Identity{Name: "other", Role: RoleClient}, nil, lifetime)
+		require.NoError(t, err)
+		certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+		require.NoError(t, err)
+		config := client.NewClientConfig(RoleReplica)
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+		return config
+	}
+	withoutCertificate := client.NewClientConfig(RoleReplica)
+	withoutCertificate.GetClientCertificate = nil
+
+	identity, err := runHandshake(t, replica, client.NewClientConfig(RoleReplica))
+	require.NoError(t, err)
+	require.Equal(t, Identity{Name: "test", Role: RoleClient}, identity)
+	for _, test := range []struct {
+		server   *Credentials
+		client   *tls.Config
+		expected string
+	}{
+		{replica, withoutCertificate, "didn't provide a certificate"},
+		{replica, presentCertificate(authority, -time.Minute), "expired"},
+		{replica, presentCertificate(foreignAuthority, time.Hour), "unknown authority"},
+		{issueCredentials(t, foreignAuthority, RoleReplica), client.NewClientConfig(RoleReplica), "unknown authority"},
+		{replica, client.NewClientConfig(RoleVoter), `server is replica "test"`},
+		{client, replica.NewClientConfig(RoleVoter, RoleReplica), "incompatible key usage"},
+	} {
+		_, err := runHandshake(t, test.server, test.client)
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func TestReloadTakesValidCertificatesOnly(t *testing.T) {
+	authority, err := OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	voter := issueCredentials(t, authority, RoleVoter)
+	getSerialNumber := func() string { return voter.current.Load().certificate.Leaf.SerialNumber.String() }
+	original := getSerialNumber()
+
+	_, err = authority.IssueCertificate(voter.GetIdentity(), nil, -time.Minute)
+	require.NoError(t, err)
+	require.ErrorContains(t, voter.Reload(), "expired")
+	require.Equal(t, original, getSerialNumber())
+
+	_, err = authority.IssueCertificate(voter.GetIdentity(), nil, time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, voter.Reload())
+	require.NotEqual(t, original, getSerialNumber())
+}

@@ -1,0 +1,117 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/node/config"
+)
+
+const (
+	authorityName     = "ca"
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// backdating lets a machine whose clock is behind accept a new certificate.
+	backdating = time.Hour
+)
+
+// Authority is a CA for trials and tests. It keeps its files in one directory.
+type Authority struct {
+	directory string
+	pair      tls.Certificate
+}
+
+// OpenAuthority loads the CA in directory, and first creates it if there is none.
+func OpenAuthority(directory string) (*Authority, error) {
+	authority := &Authority{directory: directory}
+	files := authority.getFiles(authorityName)
+	if _, err := os.Stat(files.CertificateFile); errors.Is(err, fs.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject:  pkix.Name{CommonName: "Tidemark CA"},
+			NotAfter: time.Now().Add(authorityLifetime),
+			KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true,
+		}
+		if err := authority.writePair(files, template); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if authority.pair, err = tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile); err != nil {
+		return nil, fmt.Errorf("load the CA in %s: %w", directory, err)
+	}
+	return authority, nil
+}
+
+// IssueCertificate writes <role>-<name>.pem and its key, replacing earlier ones.
+// hosts are the DNS names and IP addresses that third-party clients check on a node.
+func (a *Authority) IssueCertificate(identity Identity, hosts []string, lifetime time.Duration) (config.TLS, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
+		NotAfter:    time.Now().Add(lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if _, err := parseIdentity(template); err != nil {
+		return config.TLS{}, err
+	}
+	if identity.Name == "" || filepath.Base(identity.Name) != identity.Name {
+		return config.TLS{}, fmt.Errorf("certificate name %q is empty or has a slash", identity.Name)
+	}
+	if identity.Role == RoleVoter || identity.Role == RoleReplica {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		for _, host := range hosts {
+			if address := net.ParseIP(host); address != nil {
+				template.IPAddresses = append(template.IPAddresses, address)
+			} else {
+				template.DNSNames = append(template.DNSNames, host)
+			}
+		}
+	}
+	files := a.getFiles(string(identity.Role) + "-" + identity.Name)
+	return files, a.writePair(files, template)
+}
+
+func (a *Authority) getFiles(baseName string) config.TLS {
+	return config.TLS{
+		CAFile:          filepath.Join(a.directory, authorityName+".pem"),
+		CertificateFile: filepath.Join(a.directory, baseName+".pem"),
+		KeyFile:         filepath.Join(a.directory, baseName+"-key.pem"),
+	}
+}
+
+// writePair generates a key, and signs template with the CA or, if it is the CA, with that key.
+func (a *Authority) writePair(files config.TLS, template *x509.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	issuer, issuerKey := a.pair.Leaf, a.pair.PrivateKey
+	if template.IsCA {
+		issuer, issuerKey = template, key
+	}
+	template.NotBefore = time.Now().Add(-backdating)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey)
+	if err != nil {
+		return err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.MkdirAll(a.directory, 0o700),
+		os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
+		os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644),
+	)
+}

@@ -1,0 +1,71 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// etcdErrors lists the causes for which etcd defines an error that implies no
+// effect. Clients match these by their exact text. The first match applies.
+var etcdErrors = []struct{ cause, status error }{
+	{auth.ErrPermissionDenied, rpctypes.ErrGRPCPermissionDenied},
+	{forward.ErrForbidden, rpctypes.ErrGRPCPermissionDenied},
+	{service.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
+	{forward.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
+	{store.ErrTrimmed, rpctypes.ErrGRPCCompacted},
+	{store.ErrFutureCursor, rpctypes.ErrGRPCFutureRev},
+	{forward.ErrFutureCursor, rpctypes.ErrGRPCFutureRev},
+	{forward.ErrAlreadyCompacted, rpctypes.ErrGRPCCompacted},
+	{forward.ErrKeyNotFound, rpctypes.ErrGRPCKeyNotFound},
+	{txn.ErrDuplicateKey, rpctypes.ErrGRPCDuplicateKey},
+}
+
+func findEtcdError(err error) error {
+	for _, entry := range etcdErrors {
+		if errors.Is(err, entry.cause) {
+			return entry.status
+		}
+	}
+	return nil
+}
+
+func convertReadError(err error) error {
+	if etcdError := findEtcdError(err); etcdError != nil {
+		return etcdError
+	}
+	return server.ConvertReadError(err)
+}
+
+// convertWriteError returns the status of a write that was not saved. It is
+// Unavailable or DeadlineExceeded exactly if the outcome is unknown.
+func convertWriteError(result forward.Result) error {
+	if result.Outcome == forward.Unknown {
+		code := codes.Unavailable
+		if errors.Is(result.Err, context.DeadlineExceeded) {
+			code = codes.DeadlineExceeded
+		}
+		return status.Errorf(code, "the outcome of the write is unknown: %v", result.Err)
+	}
+	if etcdError := findEtcdError(result.Err); etcdError != nil {
+		return etcdError
+	}
+	if errors.Is(result.Err, service.ErrInvalid) {
+		return rpctypes.ErrGRPCRequestTooLarge // The translation has ruled out everything but sizes.
+	}
+	return newRefusal(result.Err.Error())
+}
+
+func newRefusal(reason string) error {
+	return status.Error(codes.Aborted, "the write was refused: "+reason)
+}

@@ -1,0 +1,99 @@
+// Package etcd serves the etcd v3 API. A revision is a cursor, and a key's
+// mod_revision is its version. docs/etcd.md lists the differences from etcd.
+package etcd
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// minCursorKey is the gRPC metadata key that asks for at least a given cursor.
+const minCursorKey = "min-cursor"
+
+// adapter implements the KV, Watch, Cluster and Maintenance services.
+type adapter struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+	pb.UnimplementedClusterServer
+	pb.UnimplementedMaintenanceServer
+	service  *service.Service
+	memberID uint64
+}
+
+// Register adds the etcd services of backend to registrar.
+func Register(registrar grpc.ServiceRegistrar, backend *service.Service) {
+	adapter := &adapter{service: backend, memberID: computeID(backend.GetStatus().Name)}
+	pb.RegisterKVServer(registrar, adapter)
+	pb.RegisterWatchServer(registrar, adapter)
+	pb.RegisterClusterServer(registrar, adapter)
+	pb.RegisterMaintenanceServer(registrar, adapter)
+	registerUnsupported(registrar, pb.Lease_ServiceDesc, "Tidemark does not support etcd leases, or the locks and elections built on them")
+	registerUnsupported(registrar, pb.Auth_ServiceDesc, "Tidemark does not support etcd's Auth service; it identifies clients by their TLS certificates")
+}
+
+// registerUnsupported makes every method of a service fail with reason.
+func registerUnsupported(registrar grpc.ServiceRegistrar, description grpc.ServiceDesc, reason string) {
+	streams := slices.Clone(description.Streams)
+	for _, method := range description.Methods {
+		streams = append(streams, grpc.StreamDesc{StreamName: method.MethodName})
+	}
+	for i := range streams {
+		streams[i].Handler = func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, reason) }
+	}
+	registrar.RegisterService(&grpc.ServiceDesc{ServiceName: description.ServiceName, Streams: streams}, nil)
+}
+
+// computeID maps a node name or a cluster ID to one of etcd's numeric IDs.
+func computeID(name string) uint64 { return xxh3.HashString(name) }
+
+func (a *adapter) convertHeader(header service.Header) *pb.ResponseHeader {
+	return &pb.ResponseHeader{
+		ClusterId: computeID(header.ClusterID),
+		MemberId:  a.memberID,
+		Revision:  int64(header.Cursor),
+		RaftTerm:  header.Epoch,
+	}
+}
+
+// newHeader returns the header of a response at cursor.
+func (a *adapter) newHeader(cursor uint64) *pb.ResponseHeader {
+	header := a.service.GetHeader()
+	header.Cursor = cursor
+	return a.convertHeader(header)
+}
+
+// isLeaderRequired reports whether the client used etcd's require-leader option.
+func isLeaderRequired(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+}
+
+// readState runs readView with the options of the call's metadata, and returns a gRPC status on failure.
+func (a *adapter) readState(ctx context.Context, isSerializable bool, readView func(service.View) error) (*pb.ResponseHeader, error) {
+	options := service.ReadOptions{Linearizable: !isSerializable}
+	for _, text := range metadata.ValueFromIncomingContext(ctx, minCursorKey) {
+		cursor, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "metadata %s is %q, expected a decimal cursor", minCursorKey, text)
+		}
+		options.MinCursor = max(options.MinCursor, cursor)
+	}
+	if a.service.GetHeader().IsStale() && isLeaderRequired(ctx) {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	header, err := a.service.Read(ctx, options, readView)
+	if err != nil {
+		return nil, convertReadError(err)
+	}
+	return a.convertHeader(header), nil
+}

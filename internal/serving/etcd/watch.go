@@ -1,0 +1,209 @@
+package etcd
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// noWatchID marks a response that belongs to no watch, or to all of the stream.
+const noWatchID = -1
+
+// The reasons with which etcd rejects a create request.
+const (
+	emptyRangeReason  = "mvcc: watcher range is empty"
+	duplicateIDReason = "mvcc: duplicate watch ID provided on the WatchStream"
+)
+
+// watchStream is one Watch call, which carries many watches. One goroutine sends
+// all its responses, so a progress response cannot overtake an event.
+type watchStream struct {
+	*adapter
+	stream           pb.Watch_WatchServer
+	isLeaderRequired bool
+	watchers         map[int64]*watcher
+	nextID           int64
+	hasReady         syncutil.Wakeup
+
+	mutex sync.Mutex
+	// ready holds the watchers to poll, each at most once.
+	ready []*watcher
+}
+
+func (a *adapter) Watch(stream pb.Watch_WatchServer) error {
+	ctx := stream.Context()
+	if _, err := a.readState(ctx, true, func(service.View) error { return nil }); err != nil {
+		return err
+	}
+	s := &watchStream{adapter: a, stream: stream, isLeaderRequired: isLeaderRequired(ctx), watchers: map[int64]*watcher{}, hasReady: syncutil.NewWakeup()}
+	defer func() {
+		for _, w := range s.watchers {
+			s.removeWatcher(w)
+		}
+	}()
+	requests := server.StartReceiving(stream)
+	var err error
+	for err == nil {
+		select {
+		case request := <-requests:
+			// A client that closes its side still receives events.
+			if err = request.Err; err == nil {
+				err = s.handleRequest(request.Message)
+			} else if errors.Is(err, io.EOF) {
+				err = nil
+			}
+		case <-s.hasReady:
+			err = s.pollReadyWatchers()
+		case <-a.service.GetStopChannel():
+			err = a.service.CheckServing()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return server.ConvertReadError(err)
+}
+
+func (s *watchStream) handleRequest(request *pb.WatchRequest) error {
+	switch request := request.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		return s.createWatcher(request.CreateRequest)
+	case *pb.WatchRequest_CancelRequest:
+		if w := s.watchers[request.CancelRequest.WatchId]; w != nil {
+			s.removeWatcher(w)
+			return s.sendControl(&pb.WatchResponse{WatchId: w.id, Canceled: true})
+		}
+	case *pb.WatchRequest_ProgressRequest:
+		return s.reportProgress()
+	}
+	return nil
+}
+
+func (s *watchStream) createWatcher(request *pb.WatchCreateRequest) error {
+	keys := getRange(request)
+	if len(keys.Key) == 0 {
+		keys.Key = []byte{0} // The smallest key.
+	}
+	switch {
+	case request.StartRevision < 0:
+		return s.rejectWatcher(rpctypes.ErrCompacted.Error())
+	case !keys.IsSingleKey() && !keys.IsUnbounded() && bytes.Compare(keys.Key, keys.End) >= 0:
+		return s.rejectWatcher(emptyRangeReason)
+	case request.WatchId != 0 && s.watchers[request.WatchId] != nil:
+		return s.rejectWatcher(duplicateIDReason)
+	}
+	w := &watcher{id: request.WatchId, request: request}
+	// A client without a start revision resumes from the header of the created response.
+	header := s.service.GetHeader()
+	options := service.WatchOptions{Keys: keys, FirstCursor: uint64(request.StartRevision)}
+	watch, err := s.service.OpenWatch(s.stream.Context(), options, func() { s.markReady(w) })
+	switch {
+	case errors.Is(err, service.ErrUnavailable):
+		return err // The client reconnects, and resumes all its watches.
+	case err != nil && !errors.Is(err, store.ErrTrimmed):
+		return s.rejectWatcher(convertReadError(err).Error())
+	case err == nil && request.StartRevision == 0:
+		header.Cursor = watch.GetCursor()
+	}
+	if request.WatchId == 0 {
+		w.id = s.allocateID()
+	}
+	if err == nil {
+		w.watch, s.watchers[w.id] = watch, w
+	}
+	if sendError := s.stream.Send(&pb.WatchResponse{Header: s.convertHeader(header), WatchId: w.id, Created: true}); sendError != nil || err == nil {
+		return sendError
+	}
+	return s.sendCancellation(w, err)
+}
+
+func (s *watchStream) allocateID() int64 {
+	for s.watchers[s.nextID] != nil {
+		s.nextID++
+	}
+	s.nextID++
+	return s.nextID - 1
+}
+
+func (s *watchStream) rejectWatcher(reason string) error {
+	return s.sendControl(&pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
+}
+
+func (s *watchStream) removeWatcher(w *watcher) {
+	w.watch.Close()
+	delete(s.watchers, w.id)
+}
+
+// sendCancellation reports the error that ended one watch.
+func (s *watchStream) sendCancellation(w *watcher, cause error) error {
+	response := &pb.WatchResponse{WatchId: w.id, Canceled: true}
+	if errors.Is(cause, store.ErrTrimmed) {
+		response.CompactRevision = int64(s.service.GetFirstWatchCursor())
+	} else {
+		response.CancelReason = status.Convert(convertReadError(cause)).Message()
+	}
+	return s.sendControl(response)
+}
+
+func (s *watchStream) sendControl(response *pb.WatchResponse) error {
+	response.Header = s.convertHeader(s.service.GetHeader())
+	return s.stream.Send(response)
+}
+
+func (s *watchStream) markReady(w *watcher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !w.isReady {
+		w.isReady, s.ready = true, append(s.ready, w)
+		s.hasReady.Notify()
+	}
+}
+
+func (s *watchStream) pollReadyWatchers() error {
+	s.mutex.Lock()
+	ready := s.ready
+	for _, w := range ready {
+		w.isReady = false
+	}
+	s.ready = nil
+	s.mutex.Unlock()
+	for _, w := range ready {
+		if s.watchers[w.id] != w {
+			continue
+		}
+		if err := s.advanceWatcher(w, w.watch.Poll); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportProgress brings every watch to the current revision, then reports it for
+// the whole stream. A client resumes all watches after that revision, so no
+// event beyond it may have been sent, and no watch may start beyond the next one.
+func (s *watchStream) reportProgress() error {
+	header := s.service.GetHeader()
+	for _, w := range s.watchers {
+		if uint64(w.request.StartRevision) > header.Cursor+1 {
+			return nil
+		}
+		for s.watchers[w.id] == w && w.watch.GetCursor() < header.Cursor {
+			if err := s.advanceWatcher(w, func() (service.Update, error) { return w.watch.PollThrough(header.Cursor) }); err != nil {
+				return err
+			}
+		}
+	}
+	if len(s.watchers) == 0 {
+		return nil
+	}
+	return s.stream.Send(&pb.WatchResponse{Header: s.convertHeader(header), WatchId: noWatchID})
+}

@@ -1,0 +1,196 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	readSize     = 1 << 20
+
+	// With busyPendingCount requests pending, the next ones arrive within microseconds. A message then
+	// waits up to gatherTimeout for gatherCount of them, since each message wakes threads on both nodes.
+	busyPendingCount = 2048
+	gatherCount      = 64
+	gatherTimeout    = 500 * time.Microsecond
+)
+
+var errStopped = fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+
+// Options configures a Forwarder.
+type Options struct {
+	Store   *store.Reader
+	Network transport.Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+}
+
+// Forwarder runs a Session over real connections. Its methods may be called concurrently.
+type Forwarder struct {
+	options Options
+
+	mutex     sync.Mutex
+	session   *Session
+	isStopped bool
+	barriers  barrierQueue
+	// isGathering is true while a timer is set to notify sendable.
+	isGathering bool
+
+	// activated wakes Run when the session gets its first pending request.
+	activated syncutil.Signal
+	// sendable wakes one lane when the session may have a message to send.
+	sendable syncutil.Wakeup
+	// copies passes a message from one lane to an idle one, while loss reports a lossy path.
+	// The writer orders the copy that arrives first.
+	copies chan *peerpb.ForwardRequest
+	loss   *stripe.LossMonitor
+}
+
+// New returns a forwarder, which sends nothing until Run is called.
+func New(options Options) *Forwarder {
+	f := &Forwarder{options: options, session: NewSession(rand.Uint64()), sendable: syncutil.NewWakeup(), copies: make(chan *peerpb.ForwardRequest)}
+	f.options.Network, f.loss = stripe.MonitorLoss(options.Network)
+	return f
+}
+
+// Submit forwards request and calls callback once, within ResultTimeout.
+// callback must not block, and may run before Submit returns.
+func (f *Forwarder) Submit(request Request, callback func(Result)) {
+	f.submitRequest(request, callback)
+}
+
+// Write forwards request and waits for its result, or for ctx to end.
+func (f *Forwarder) Write(ctx context.Context, request Request) Result {
+	results := make(chan Result, 1)
+	sequence := f.submitRequest(request, func(result Result) { results <- result })
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		f.updateSession(func(session *Session) { session.Cancel(sequence, ctx.Err()) })
+		return <-results
+	}
+}
+
+// GetPendingCount returns the number of requests without a result.
+func (f *Forwarder) GetPendingCount() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.session.GetPendingCount()
+}
+
+func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
+	pending := newPendingRequest(request, callback)
+	f.updateSession(func(session *Session) {
+		// An idle forwarder does not read the journal, which saves a wake-up per batch on most replicas.
+		if session.GetPendingCount() == 0 {
+			session.SkipTo(f.options.Store.GetHead().Position)
+			f.activated.Broadcast()
+		}
+		if sequence = session.submitPending(pending, f.options.Clock.GetElapsed()); f.isStopped {
+			session.Cancel(sequence, errStopped)
+		}
+	})
+	return sequence
+}
+
+// updateSession runs update under the lock, then wakes a sender and runs the callbacks that became due.
+func (f *Forwarder) updateSession(update func(*Session)) {
+	f.mutex.Lock()
+	update(f.session)
+	completions, isSendDue := f.session.TakeCompletions(), f.scheduleSend()
+	f.mutex.Unlock()
+	if isSendDue {
+		f.sendable.Notify()
+	}
+	for _, completion := range completions {
+		completion.Callback(completion.Result)
+	}
+}
+
+// scheduleSend reports whether a lane should send now, and otherwise sets a timer for what is queued. It requires mutex.
+func (f *Forwarder) scheduleSend() (isDue bool) {
+	queuedCount := len(f.session.sendQueue)
+	if queuedCount == 0 || queuedCount >= gatherCount || f.session.GetPendingCount() < busyPendingCount {
+		return queuedCount > 0
+	}
+	if !f.isGathering {
+		f.isGathering = true
+		time.AfterFunc(gatherTimeout, f.endGathering)
+	}
+	return false
+}
+
+func (f *Forwarder) endGathering() {
+	f.mutex.Lock()
+	f.isGathering = false
+	f.mutex.Unlock()
+	f.sendable.Notify()
+}
+
+// Run reads results from the store and keeps the connections to the writer, until ctx ends.
+func (f *Forwarder) Run(ctx context.Context) {
+	lanes := laneGroup{forwarder: f}
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		wake := f.activated.GetChannel()
+		if changed := f.options.Store.GetChangeChannel(); f.GetPendingCount() > 0 {
+			wake = changed
+			f.readJournal()
+			lanes.connectToWriter(ctx)
+		}
+		select {
+		case <-wake:
+		case <-ticker.C:
+			f.updateSession(func(session *Session) { session.Tick(f.options.Clock.GetElapsed()) })
+			lanes.closeIfIdle()
+		case <-ctx.Done():
+		}
+	}
+	f.updateSession(func(session *Session) {
+		f.isStopped = true
+		session.CancelAll(errStopped)
+	})
+	lanes.closeAll()
+}
+
+// readJournal gives the session every batch up to the store's head.
+func (f *Forwarder) readJournal() {
+	for {
+		f.mutex.Lock()
+		applied := f.session.GetApplied()
+		f.mutex.Unlock()
+		batches, err := f.options.Store.ReadBatches(applied.Index, readSize)
+		if err == nil && len(batches) == 0 {
+			return
+		}
+		if err != nil && !errors.Is(err, store.ErrTrimmed) {
+			f.options.Logger.Error("cannot read write results from the journal", "after", applied, "error", err)
+		}
+		f.updateSession(func(session *Session) {
+			if err != nil && session.GetApplied() == applied {
+				session.SkipTo(f.options.Store.GetHead().Position)
+			}
+			for _, saved := range batches {
+				session.ObserveBatch(saved)
+			}
+		})
+		if err != nil {
+			return
+		}
+	}
+}

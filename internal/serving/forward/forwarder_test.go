@@ -1,0 +1,145 @@
+package forward
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/stripe/losstest"
+)
+
+// messageCollector is a Forwarding server that hands each message to the test.
+type messageCollector struct {
+	peerpb.UnimplementedForwardingServer
+	messages chan *peerpb.ForwardRequest
+}
+
+func (c messageCollector) Forward(stream peerpb.Forwarding_ForwardServer) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		c.messages <- message
+	}
+}
+
+// startWriter begins an epoch whose writer listens on a socket, and returns the messages that it receives.
+func (c *testCluster) startWriter() <-chan *peerpb.ForwardRequest {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	server, collector := transport.NewServer(nil), messageCollector{messages: make(chan *peerpb.ForwardRequest, 100)}
+	peerpb.RegisterForwardingServer(server, collector)
+	go func() { assert.NoError(c.t, server.Serve(listener)) }()
+	c.t.Cleanup(server.Stop)
+	c.writerAddress = listener.Addr().String()
+	c.startEpoch(false)
+	return collector.messages
+}
+
+func (c *testCluster) startForwarder(ctx context.Context) *Forwarder {
+	return c.startForwarderWithDialer(ctx, &net.Dialer{})
+}
+
+func (c *testCluster) startForwarderWithDialer(ctx context.Context, dialer transport.Dialer) *Forwarder {
+	forwarder := New(Options{Store: c.store.Reader, Network: transport.Network{Dialer: dialer}, Clock: &clock.Manual{}, Logger: slog.Default()})
+	var running sync.WaitGroup
+	running.Go(func() { forwarder.Run(ctx) })
+	c.t.Cleanup(running.Wait)
+	return forwarder
+}
+
+// A read must not share a barrier that is already on its way: that one may be
+// ordered before a write which another node acknowledged before the read began.
+func TestBarrierWaitsForABatchAppendedAfterIt(t *testing.T) {
+	cluster := newTestCluster(t)
+	messages, forwarder := cluster.startWriter(), cluster.startForwarder(t.Context())
+	startRead := func() <-chan uint64 {
+		cursors := make(chan uint64, 1)
+		go func() {
+			cursor, err := forwarder.PassBarrier(t.Context())
+			assert.NoError(t, err)
+			cursors <- cursor
+		}()
+		return cursors
+	}
+	earlierRead := startRead()
+	earlierBarrier := cluster.orderMessage(<-messages)
+	_, otherNodesWrite := cluster.startSession(1, Request{Transaction: put})
+	write := cluster.orderMessage(otherNodesWrite)
+
+	laterRead := startRead()
+	laterMessage := <-messages
+	cluster.saveBatch(earlierBarrier)
+	require.Equal(t, uint64(1), <-earlierRead)
+	cluster.saveBatch(write)
+	cluster.saveMessage(laterMessage)
+	require.Equal(t, uint64(2), <-laterRead)
+}
+
+func TestWriteThatNoWriterHasSeenWaitsForTheNextOne(t *testing.T) {
+	cluster := newTestCluster(t) // Its first writer has no address.
+	results := make(chan Result, 1)
+	cluster.startForwarder(t.Context()).Submit(Request{Transaction: put}, func(result Result) { results <- result })
+	cluster.saveMessage(<-cluster.startWriter())
+	require.Equal(t, Result{Outcome: Saved, Cursor: 2, HasMutations: true}, <-results)
+}
+
+func TestBusyForwarderSendsALoneWrite(t *testing.T) {
+	cluster := newTestCluster(t)
+	messages, forwarder := cluster.startWriter(), cluster.startForwarder(t.Context())
+	for _, writeCount := range []int{busyPendingCount, 1, 1} {
+		for range writeCount {
+			forwarder.Submit(Request{Transaction: put}, func(Result) {})
+		}
+		for writeCount > 0 {
+			writeCount -= len((<-messages).Writes)
+		}
+		require.Zero(t, writeCount)
+	}
+}
+
+func TestWriteIsSentTwiceAfterPacketLoss(t *testing.T) {
+	cluster, dialer := newTestCluster(t), &losstest.Dialer{}
+	messages, forwarder := cluster.startWriter(), cluster.startForwarderWithDialer(t.Context(), dialer)
+	submitWrite := func() { forwarder.Submit(Request{Transaction: put}, func(Result) {}) }
+	submitWrite()
+	cluster.saveMessage(<-messages)
+	require.Empty(t, messages)
+
+	// The forwarder's clock stands still, so no timeout resends a write.
+	receivedSequences, hasCopy := map[uint64]bool{}, false
+	for deadline := time.Now().Add(time.Minute); !hasCopy; {
+		require.True(t, time.Now().Before(deadline), "no write arrived twice")
+		dialer.DropPackets(submitWrite)
+		for len(messages) > 0 {
+			message := <-messages
+			hasCopy = hasCopy || receivedSequences[message.Writes[0].Sequence]
+			if !hasCopy {
+				cluster.saveMessage(message)
+			}
+			receivedSequences[message.Writes[0].Sequence] = true
+		}
+	}
+}
+
+func TestStoppedForwarderAnswersEveryWrite(t *testing.T) {
+	cluster := newTestCluster(t)
+	ctx, stop := context.WithCancel(t.Context())
+	messages, forwarder := cluster.startWriter(), cluster.startForwarder(ctx)
+	go func() {
+		<-messages
+		stop()
+	}()
+	require.Equal(t, Result{Outcome: Unknown, Err: errStopped}, forwarder.Write(t.Context(), Request{Transaction: put}))
+	require.Equal(t, Result{Outcome: Refused, Err: errStopped}, forwarder.Write(t.Context(), Request{Transaction: put}))
+}

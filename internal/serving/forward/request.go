@@ -1,0 +1,123 @@
+// Package forward sends a node's writes to the writer, and learns their
+// outcomes from the node's own copy of the journal (I4). A write is saved when
+// it appears there, and refused when a later epoch begins without it.
+package forward
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+)
+
+// Request is a transaction, a compaction or, with neither, a read barrier.
+type Request struct {
+	// Transaction must have passed txn.Validate, and must not change afterwards.
+	Transaction *txn.Transaction
+	// CompactCursor, if not 0, moves the trim point of the whole cluster.
+	CompactCursor uint64
+	// ID, if not empty, makes every attempt return the result of the first.
+	ID string
+	// IsFirstAttempt promises that no node has seen ID before.
+	IsFirstAttempt bool
+	// RetryAfterCursor is a cursor that the client saw before its first attempt,
+	// or 0. It lets the writer detect an attempt past the window of request IDs,
+	// which may be a first attempt that was delayed for longer than its retry.
+	RetryAfterCursor uint64
+}
+
+func (r *Request) isBarrier() bool { return r.Transaction == nil && r.CompactCursor == 0 }
+
+// isOnlyAttempt reports whether the request's outcome follows from this attempt
+// alone. If not, another forwarder may hold an attempt, and only a saved record can refuse it.
+func (r *Request) isOnlyAttempt() bool { return r.ID == "" || r.IsFirstAttempt }
+
+// hashRequestID returns the key of a client's request ID in the request table.
+func hashRequestID(id string) batch.RequestID { return xxh3.HashString128(id).Bytes() }
+
+// Outcome is what a caller may conclude about a request.
+type Outcome uint8
+
+const (
+	// Unknown means that the request may or may not take effect.
+	Unknown Outcome = iota
+	// Saved means that the request's conditions held and its effects are durable.
+	Saved
+	// Refused means that the Then branch never takes effect. With ErrConditionFailed the Else branch did.
+	Refused
+)
+
+func (o Outcome) String() string { return [...]string{"unknown", "saved", "refused"}[o] }
+
+// Result is the answer to a Request.
+type Result struct {
+	Outcome Outcome
+	// Err is nil if Outcome is Saved. Otherwise it wraps one of this package's errors, or a context's.
+	Err error
+	// Cursor is 0 if the journal does not record the request. Otherwise it is the
+	// request's own cursor if it changed data, or the cursor that it was evaluated at.
+	// The node's store has reached it.
+	Cursor uint64
+	// HasMutations reports whether this attempt changed data, and so was evaluated at Cursor - 1.
+	HasMutations bool
+}
+
+// Causes that the writer records in the journal.
+var (
+	ErrConditionFailed  = errors.New("a condition does not hold")
+	ErrRequestClosed    = errors.New("the request ID was closed after its writer failed; use a new ID to write again")
+	ErrRequestExpired   = errors.New("the request ID is older than the window of remembered results")
+	ErrRequestIDReused  = errors.New("the request ID was already used for a different transaction")
+	ErrTooLarge         = fmt.Errorf("the transaction's ranges cover more than %d keys or %d bytes of keys; use narrower ones", kv.MaxScannedKeyCount, kv.MaxEffectSize)
+	ErrKeyNotFound      = errors.New("the key whose value should be kept is absent")
+	ErrUnreadable       = errors.New("the writer could not read a value that the transaction needs")
+	ErrAlreadyCompacted = errors.New("the cursor is already compacted")
+	ErrFutureCursor     = errors.New("the journal has not reached the cursor")
+	ErrForbidden        = errors.New("the voters' permissions do not let this replica forward writes to these keys")
+)
+
+// Causes that the forwarding node determines.
+var (
+	ErrOverloaded    = errors.New("too many writes are waiting on this node")
+	ErrUnavailable   = errors.New("no writer is reachable")
+	ErrStorageFailed = errors.New("the writer's storage failed")
+	ErrWriterChanged = errors.New("the writer changed before the write was saved")
+	ErrResultMissed  = errors.New("this node skipped the part of the journal that would hold the result")
+)
+
+var errorsByOutcome = [...]error{
+	batch.OutcomeConditionFailed:  ErrConditionFailed,
+	batch.OutcomeClosed:           ErrRequestClosed,
+	batch.OutcomeExpired:          ErrRequestExpired,
+	batch.OutcomeIDReused:         ErrRequestIDReused,
+	batch.OutcomeTooLarge:         ErrTooLarge,
+	batch.OutcomeKeyNotFound:      ErrKeyNotFound,
+	batch.OutcomeUnreadable:       ErrUnreadable,
+	batch.OutcomeAlreadyCompacted: ErrAlreadyCompacted,
+	batch.OutcomeFutureCursor:     ErrFutureCursor,
+	batch.OutcomeForbidden:        ErrForbidden,
+}
+
+// newRecordedResult returns the result that entry gives request.
+func newRecordedResult(request *Request, entry *batch.Entry) Result {
+	result := Result{Outcome: Refused, Err: errorsByOutcome[entry.Outcome], Cursor: entry.Cursor, HasMutations: entry.HasMutations()}
+	switch {
+	case entry.Outcome == batch.OutcomeApplied:
+		result.Outcome = Saved
+	case entry.Outcome == batch.OutcomeExpired && !request.isOnlyAttempt():
+		result.Outcome = Unknown
+	}
+	return result
+}
+
+// NewUnorderedResult returns the result of an attempt that can never be ordered.
+func NewUnorderedResult(request *Request, cause error) Result {
+	if request.isOnlyAttempt() {
+		return Result{Outcome: Refused, Err: cause}
+	}
+	return Result{Outcome: Unknown, Err: cause}
+}

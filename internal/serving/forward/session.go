@@ -1,0 +1,264 @@
+package forward
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// MaxPendingCount bounds the requests that wait on one node (I10).
+	MaxPendingCount = 1 << 17
+	// MaxPendingSize bounds their size in bytes.
+	MaxPendingSize = 128 << 20
+	// maxMessageSize keeps one message from delaying others on its connection.
+	maxMessageSize = 256 << 10
+	// minWriteSize keeps a message of barriers or empty transactions within wire.CheckFields.
+	minWriteSize = 32
+
+	// SendTimeout is how long a request waits for a connection to the writer. It outlasts a failover.
+	SendTimeout = 3 * time.Second
+	// ResultTimeout is how long a request waits for its result.
+	ResultTimeout = 15 * time.Second
+	// resendInterval is far above the commit latency, because a broken stream triggers a resend by itself.
+	resendInterval = 2 * time.Second
+)
+
+// Session is the forwarding protocol as a state machine without I/O. Callbacks
+// do not run inside its methods: the caller collects them with TakeCompletions.
+type Session struct {
+	id uint64
+	// applied is the last batch read. No pending request is in it or before it.
+	applied batch.Position
+
+	// window[i] is the request with sequence number firstSequence + i, or nil once it has completed.
+	// window[0] is never nil.
+	window        []*pendingRequest
+	firstSequence uint64
+	pendingCount  int
+	pendingSize   int
+	pendingLimit  int
+	// sendQueue holds the sequence numbers of the requests with isQueued, and of some completed ones.
+	sendQueue   []uint64
+	completions []Completion
+}
+
+type pendingRequest struct {
+	Request
+	write     *peerpb.ForwardedWrite
+	callback  func(Result)
+	size      int
+	startTime time.Duration
+	sendTime  time.Duration
+	isQueued  bool
+	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
+	isSent bool
+}
+
+// Completion is a result that is ready for its callback.
+type Completion struct {
+	Callback func(Result)
+	Result   Result
+}
+
+// NewSession returns a session whose id, which must be random, tags its requests in the journal.
+func NewSession(id uint64) *Session {
+	return &Session{id: id, firstSequence: 1, pendingLimit: MaxPendingCount}
+}
+
+// GetApplied returns the position of the last batch that the session has read.
+func (s *Session) GetApplied() batch.Position { return s.applied }
+
+// GetPendingCount returns the number of requests without a result.
+func (s *Session) GetPendingCount() int { return s.pendingCount }
+
+// GetPendingSize returns their size in bytes.
+func (s *Session) GetPendingSize() int { return s.pendingSize }
+
+// Submit queues request and returns its sequence number, or 0 if it has already completed.
+func (s *Session) Submit(request Request, callback func(Result), now time.Duration) uint64 {
+	return s.submitPending(newPendingRequest(request, callback), now)
+}
+
+func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint64 {
+	// Barriers are exempt: the Forwarder shares them, and reads must not fail because writes are overloaded.
+	if !pending.isBarrier() && (s.pendingCount >= s.pendingLimit || s.pendingSize+pending.size > MaxPendingSize) {
+		s.completions = append(s.completions, Completion{pending.callback, NewUnorderedResult(&pending.Request, ErrOverloaded)})
+		return 0
+	}
+	pending.startTime = now
+	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
+	s.window = append(s.window, pending)
+	s.pendingCount++
+	s.pendingSize += pending.size
+	s.enqueueRequest(pending)
+	return pending.write.Sequence
+}
+
+// Cancel completes a request at once: as refused if it can no longer be ordered, otherwise as unknown.
+func (s *Session) Cancel(sequence uint64, cause error) {
+	if pending := s.findRequest(sequence); pending != nil {
+		s.abandonRequest(pending, cause)
+	}
+}
+
+// CancelAll cancels every request.
+func (s *Session) CancelAll(cause error) {
+	s.visitRequests(func(pending *pendingRequest) { s.abandonRequest(pending, cause) })
+}
+
+// TakeMessage returns the next message for the writer of GetApplied().Epoch, or nil if nothing is queued.
+func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
+	var writes []*peerpb.ForwardedWrite
+	for size := 0; len(s.sendQueue) > 0 && size < maxMessageSize; s.sendQueue = s.sendQueue[1:] {
+		if pending := s.findRequest(s.sendQueue[0]); pending != nil {
+			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
+			writes = append(writes, pending.write)
+			size += max(pending.size, minWriteSize)
+		}
+	}
+	if len(writes) == 0 {
+		return nil
+	}
+	return &peerpb.ForwardRequest{
+		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
+		LowestPendingSequence: s.firstSequence, Writes: writes,
+	}
+}
+
+// TakeCompletions returns the results determined since the last call.
+func (s *Session) TakeCompletions() []Completion {
+	completions := s.completions
+	s.completions = nil
+	return completions
+}
+
+// ObserveBatch reads a saved batch. It ignores any but the one after GetApplied.
+func (s *Session) ObserveBatch(saved batch.Batch) {
+	if saved.GetIndex() != s.applied.Index+1 {
+		return
+	}
+	if saved.GetEpoch() != s.applied.Epoch {
+		s.endEpoch(saved.GetMembership().EpochCause)
+	}
+	s.applied = saved.GetPosition()
+	for entry := range saved.GetEntries() {
+		if entry.Session != s.id {
+			continue
+		}
+		if pending := s.findRequest(entry.Sequence); pending != nil {
+			s.completeRequest(pending, newRecordedResult(&pending.Request, &entry))
+		}
+	}
+}
+
+// endEpoch handles the requests that an epoch ended without. The session has
+// read every batch of that epoch, and no later writer accepts its messages.
+func (s *Session) endEpoch(cause *batch.EpochCause) {
+	s.visitRequests(func(pending *pendingRequest) {
+		if !pending.isSent {
+			return
+		}
+		pending.isSent = false
+		// After a failure a write is not resent, since its sync may be what failed (I3).
+		if !cause.Planned && !pending.isBarrier() {
+			if pending.isOnlyAttempt() {
+				s.abandonRequest(pending, fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason))
+				return
+			}
+			pending.write = newCloseRequest(pending.write)
+		}
+		s.enqueueRequest(pending)
+	})
+}
+
+// SkipTo continues after head without reading the batches up to it. They may
+// hold any request that was sent, so those become unknown.
+func (s *Session) SkipTo(head batch.Position) {
+	s.applied = head
+	s.visitRequests(func(pending *pendingRequest) {
+		if pending.isSent {
+			s.abandonRequest(pending, ErrResultMissed)
+		}
+	})
+}
+
+// ObserveRefusal handles a writer's report that its sync failed. Barriers and
+// requests with other attempts wait for the next epoch instead.
+func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
+	if refusal.Session != s.id || refusal.Epoch != s.applied.Epoch {
+		return
+	}
+	for _, sequence := range refusal.Sequences {
+		if pending := s.findRequest(sequence); pending != nil && !pending.isBarrier() && pending.isOnlyAttempt() {
+			s.completeRequest(pending, Result{Outcome: Refused, Err: fmt.Errorf("%w: %s", ErrStorageFailed, refusal.Reason)})
+		}
+	}
+}
+
+// ResendAll queues every request again, after a stream to the writer broke.
+func (s *Session) ResendAll() { s.visitRequests(s.enqueueRequest) }
+
+// Tick applies the timeouts, resends overdue requests, and adapts the limit on pending ones.
+func (s *Session) Tick(now time.Duration) {
+	var oldestAge time.Duration
+	if len(s.window) > 0 {
+		oldestAge = now - s.window[0].startTime
+	}
+	s.pendingLimit = adaptPendingLimit(s.pendingLimit, oldestAge)
+	s.visitRequests(func(pending *pendingRequest) {
+		switch age := now - pending.startTime; {
+		case age >= ResultTimeout, age >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
+			s.abandonRequest(pending, ErrUnavailable)
+		case now-pending.sendTime >= resendInterval:
+			s.enqueueRequest(pending)
+		}
+	})
+}
+
+func (s *Session) findRequest(sequence uint64) *pendingRequest {
+	if index := sequence - s.firstSequence; index < uint64(len(s.window)) {
+		return s.window[index]
+	}
+	return nil
+}
+
+// visitRequests calls visit for each pending request in order; visit may complete that request.
+func (s *Session) visitRequests(visit func(*pendingRequest)) {
+	for _, pending := range s.window {
+		if pending != nil {
+			visit(pending)
+		}
+	}
+}
+
+func (s *Session) enqueueRequest(pending *pendingRequest) {
+	if !pending.isQueued {
+		pending.isQueued = true
+		s.sendQueue = append(s.sendQueue, pending.write.Sequence)
+	}
+}
+
+func (s *Session) abandonRequest(pending *pendingRequest, cause error) {
+	if pending.isSent {
+		s.completeRequest(pending, Result{Outcome: Unknown, Err: cause})
+	} else {
+		s.completeRequest(pending, NewUnorderedResult(&pending.Request, cause))
+	}
+}
+
+func (s *Session) completeRequest(pending *pendingRequest, result Result) {
+	s.completions = append(s.completions, Completion{pending.callback, result})
+	s.pendingCount--
+	s.pendingSize -= pending.size
+	s.window[pending.write.Sequence-s.firstSequence] = nil
+	for len(s.window) > 0 && s.window[0] == nil {
+		s.window = s.window[1:]
+		s.firstSequence++
+	}
+	for len(s.sendQueue) > 0 && s.findRequest(s.sendQueue[0]) == nil {
+		s.sendQueue = s.sendQueue[1:]
+	}
+}

@@ -1,0 +1,201 @@
+package forward
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
+)
+
+// testCluster is a real sequencer and store with a journal that every batch reaches at once.
+type testCluster struct {
+	t      *testing.T
+	store  *store.Store
+	writer *sequencer.Sequencer
+	// writerAddress is announced by the next epoch-start batch.
+	writerAddress string
+}
+
+func newTestCluster(t *testing.T) *testCluster {
+	saved, err := store.Open(store.Options{FS: faultfs.NewMemory(1), Directory: "/store", Clock: &clock.Manual{}, TrackRequests: true})
+	require.NoError(t, err)
+	cluster := &testCluster{t: t, store: saved}
+	cluster.startEpoch(false)
+	return cluster
+}
+
+func (c *testCluster) startEpoch(planned bool) {
+	head := c.store.GetHead()
+	membership := &batch.Membership{Voters: []batch.Voter{{Name: "writer", Address: c.writerAddress}}, EpochCause: &batch.EpochCause{Planned: planned, Reason: "test"}}
+	start := batch.BuildControl(batchtest.ClusterID, head.Position, head.Epoch+1, membership)
+	c.saveBatch(start)
+	c.writer = sequencer.New(c.store.Reader, batchtest.ClusterID, start.GetEpoch(), start.GetPosition())
+}
+
+func (c *testCluster) saveBatch(sealed batch.Batch) { require.NoError(c.t, c.store.Apply(sealed)) }
+
+func (c *testCluster) orderMessage(message *peerpb.ForwardRequest) batch.Batch {
+	require.NoError(c.t, c.writer.Add(sequencer.Request{ForwardRequest: message}, c.saveBatch))
+	return c.writer.Seal(nil)
+}
+
+func (c *testCluster) saveMessage(message *peerpb.ForwardRequest) {
+	c.saveBatch(c.orderMessage(message))
+}
+
+func (c *testCluster) getCursor() uint64 { return c.store.GetHead().Cursor }
+
+// startSession returns a session that holds request, and the message that it sent.
+func (c *testCluster) startSession(id uint64, request Request) (*Session, *peerpb.ForwardRequest) {
+	session := NewSession(id)
+	session.SkipTo(c.store.GetHead().Position)
+	session.Submit(request, nil, 0)
+	return session, session.TakeMessage(0)
+}
+
+// readResults gives session the journal and returns what it completed.
+func (c *testCluster) readResults(session *Session) (results []Result) {
+	batches, err := c.store.ReadBatches(session.GetApplied().Index, readSize)
+	require.NoError(c.t, err)
+	for _, saved := range batches {
+		session.ObserveBatch(saved)
+	}
+	for _, completion := range session.TakeCompletions() {
+		results = append(results, completion.Result)
+	}
+	return results
+}
+
+func (c *testCluster) requireResult(session *Session, outcome Outcome, cause error) Result {
+	c.t.Helper()
+	results := c.readResults(session)
+	require.Len(c.t, results, 1)
+	require.Equal(c.t, outcome, results[0].Outcome)
+	require.ErrorIs(c.t, results[0].Err, cause)
+	return results[0]
+}
+
+var put = txn.New(txn.NewPut([]byte("k"), []byte("v")))
+
+func TestLostForwardIsResentAndAppliedOnce(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, delayed := cluster.startSession(1, Request{Transaction: put})
+	session.Tick(resendInterval)
+	cluster.saveMessage(session.TakeMessage(resendInterval))
+	session.ResendAll()
+	cluster.saveMessage(session.TakeMessage(resendInterval))
+	cluster.saveMessage(delayed)
+	require.Equal(t, Result{Outcome: Saved, Cursor: 2, HasMutations: true}, cluster.requireResult(session, Saved, nil))
+	require.Equal(t, uint64(2), cluster.getCursor())
+}
+
+func TestFailoverRefusesWhatTheOldEpochDidNotSave(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, delayed := cluster.startSession(1, Request{Transaction: put})
+	cluster.startEpoch(false)
+	cluster.requireResult(session, Refused, ErrWriterChanged)
+	cluster.saveMessage(delayed)
+	require.Equal(t, uint64(1), cluster.getCursor())
+}
+
+func TestHandoverResendsWritesAndFailoverResendsBarriers(t *testing.T) {
+	for planned, request := range map[bool]Request{true: {Transaction: put}, false: {}} {
+		cluster := newTestCluster(t)
+		session, _ := cluster.startSession(1, request)
+		cluster.startEpoch(planned)
+		require.Empty(t, cluster.readResults(session))
+		cluster.saveMessage(session.TakeMessage(0))
+		cluster.requireResult(session, Saved, nil)
+	}
+}
+
+func TestForwarderThatSkippedItsWriteReportsUnknown(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Transaction: put})
+	cluster.saveMessage(message)
+	session.SkipTo(cluster.store.GetHead().Position)
+	cluster.startEpoch(false)
+	cluster.requireResult(session, Unknown, ErrResultMissed)
+}
+
+func TestRefusedRetryClosesTheIDForAWaitingAttempt(t *testing.T) {
+	cluster := newTestCluster(t)
+	retrying, message := cluster.startSession(2, Request{Transaction: put, ID: "request"})
+	retrying.ObserveRefusal(sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(message)}, "sync failed")[0])
+	cluster.startEpoch(false)
+	require.Empty(t, cluster.readResults(retrying), "only a saved record may refuse a retry")
+	cluster.saveMessage(retrying.TakeMessage(0))
+	cluster.requireResult(retrying, Refused, ErrRequestClosed)
+
+	waiting, firstAttempt := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
+	cluster.saveMessage(firstAttempt)
+	cluster.requireResult(waiting, Refused, ErrRequestClosed)
+	require.Equal(t, uint64(1), cluster.getCursor())
+}
+
+func TestRetryAfterFailoverReturnsTheFirstResult(t *testing.T) {
+	cluster := newTestCluster(t)
+	_, firstAttempt := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
+	cluster.saveMessage(firstAttempt)
+	retrying, _ := cluster.startSession(2, Request{Transaction: put, ID: "request", RetryAfterCursor: 1})
+	cluster.startEpoch(false)
+	require.Empty(t, cluster.readResults(retrying))
+	cluster.saveMessage(retrying.TakeMessage(0))
+	require.Equal(t, Result{Outcome: Saved, Cursor: 2}, cluster.requireResult(retrying, Saved, nil))
+}
+
+func TestFailedSyncRefusesAtOnceButOnlyInItsEpoch(t *testing.T) {
+	cluster := newTestCluster(t)
+	refused, message := cluster.startSession(1, Request{Transaction: put})
+	resent, otherMessage := cluster.startSession(2, Request{Transaction: put})
+	refusals := sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(message), cluster.orderMessage(otherMessage)}, "sync failed")
+	refused.ObserveRefusal(refusals[0])
+	cluster.requireResult(refused, Refused, ErrStorageFailed)
+
+	cluster.startEpoch(true)
+	require.Empty(t, cluster.readResults(resent))
+	cluster.saveMessage(resent.TakeMessage(0))
+	resent.ObserveRefusal(refusals[1])
+	cluster.requireResult(resent, Saved, nil)
+}
+
+func TestAbandonedRequestIsRefusedOnlyIfNoAttemptCanBeOrdered(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, _ := cluster.startSession(1, Request{Transaction: put})
+	session.Tick(SendTimeout)
+	require.Empty(t, cluster.readResults(session))
+	session.Tick(ResultTimeout)
+	cluster.requireResult(session, Unknown, ErrUnavailable)
+
+	for expected, request := range map[Outcome]Request{Refused: {Transaction: put}, Unknown: {Transaction: put, ID: "request"}} {
+		session.Submit(request, nil, time.Minute)
+		session.Tick(time.Minute + SendTimeout)
+		cluster.requireResult(session, expected, ErrUnavailable)
+		session.Cancel(session.Submit(request, nil, time.Minute), context.Canceled)
+		cluster.requireResult(session, expected, context.Canceled)
+	}
+	require.Nil(t, session.TakeMessage(time.Minute))
+}
+
+func TestOverloadRefusesWritesButNotBarriers(t *testing.T) {
+	cluster, session := newTestCluster(t), NewSession(1)
+	session.SkipTo(cluster.store.GetHead().Position)
+	large := Request{Transaction: txn.New(txn.NewPut([]byte("k"), make([]byte, kv.MaxValueSize)))}
+	for range MaxPendingSize / kv.MaxValueSize {
+		session.Submit(large, nil, 0)
+	}
+	cluster.requireResult(session, Refused, ErrOverloaded)
+	require.LessOrEqual(t, session.GetPendingSize(), MaxPendingSize)
+	require.NotZero(t, session.Submit(Request{}, nil, 0))
+}

@@ -1,0 +1,121 @@
+// Package httpapi serves the native API as HTTP/JSON. The routes are generated
+// from its protobuf definitions and call the gRPC implementation in process.
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/httpapi/gateway"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// PathPrefix starts the path of every route.
+const PathPrefix = "/v1/"
+
+const (
+	watchPath = PathPrefix + "watch"
+	// maxBodySize admits the largest transaction in base64, or with some JSON escapes.
+	maxBodySize = 2 * kv.MaxTransactionSize
+	// maxBodyMemory bounds the bodies of all requests in progress. Decoding takes several times as much.
+	maxBodyMemory = 8 * maxBodySize
+	bodyTimeout   = 30 * time.Second
+)
+
+// The generated code reads the query parser from a global variable.
+func init() { runtime.SetQueryParameterParser(queryParser{})(nil) }
+
+// NewHandler returns the handler for PathPrefix. Serve it behind RejectBrowserRequests.
+func NewHandler(backend api.TidemarkServer, limiter *server.Limiter) (http.Handler, error) {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
+		runtime.WithForwardResponseOption(writeOutcomeStatus),
+		runtime.WithDisablePathLengthFallback(),
+	)
+	if err := gateway.RegisterTidemarkHandlerServer(context.Background(), mux, backend); err != nil {
+		return nil, err
+	}
+	if err := mux.HandlePath(http.MethodGet, watchPath, newWatchHandler(mux, backend)); err != nil {
+		return nil, err
+	}
+	return http.MaxBytesHandler(handler{mux: mux, limiter: limiter, bodyMemory: semaphore.NewWeighted(maxBodyMemory)}, maxBodySize), nil
+}
+
+type handler struct {
+	mux        *runtime.ServeMux
+	limiter    *server.Limiter
+	bodyMemory *semaphore.Weighted
+}
+
+func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	refuseRequest := func(code codes.Code, format string, arguments ...any) {
+		runtime.HTTPError(request.Context(), h.mux, jsonMarshaler{}, writer, request, status.Errorf(code, format, arguments...))
+	}
+	bodySize := request.ContentLength
+	if bodySize < 0 { // The body is chunked.
+		bodySize = maxBodySize
+	}
+	switch {
+	case request.Method == http.MethodPost && request.URL.RawQuery != "": // The gateway would ignore ?if_version=7.
+		refuseRequest(codes.InvalidArgument, "a POST takes no query parameters; put them in the JSON body")
+	case bodySize > maxBodySize:
+		refuseRequest(codes.InvalidArgument, "request body has %d bytes; the limit is %d", bodySize, maxBodySize)
+	case !h.bodyMemory.TryAcquire(bodySize):
+		refuseRequest(codes.ResourceExhausted, "node is overloaded: it has reached its limit of %d bytes of request bodies", maxBodyMemory)
+	default:
+		defer h.bodyMemory.Release(bodySize)
+		if bodySize > 0 { // A stalled upload must not keep its share. The error only means that deadlines are unsupported.
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
+		}
+		ctx := auth.WithIdentity(request.Context(), auth.GetConnectionIdentity(request.TLS))
+		kind := service.UnaryCall
+		if request.URL.Path == watchPath {
+			kind = service.StreamingCall
+		}
+		if err := h.limiter.ServeCall(h.mux, kind, writer, request.WithContext(ctx)); err != nil {
+			refuseRequest(codes.ResourceExhausted, "%v", err)
+		}
+	}
+}
+
+// writeOutcomeStatus gives a write that was not saved an HTTP error status, so
+// that a caller who checks only the status cannot mistake it for a success.
+func writeOutcomeStatus(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
+	if response, isWrite := message.(*api.WriteResponse); isWrite {
+		writer.WriteHeader(getWriteStatus(response))
+	}
+	return nil
+}
+
+// getWriteStatus returns 4xx exactly for refused writes, and 5xx exactly for unknown outcomes.
+func getWriteStatus(response *api.WriteResponse) int {
+	switch response.Outcome {
+	case api.Outcome_OUTCOME_SAVED:
+		return http.StatusOK
+	case api.Outcome_OUTCOME_UNKNOWN:
+		return http.StatusGatewayTimeout
+	}
+	switch response.Code {
+	case api.WriteCode_WRITE_CODE_CONDITION_FAILED:
+		return http.StatusPreconditionFailed
+	case api.WriteCode_WRITE_CODE_INVALID:
+		return http.StatusBadRequest
+	case api.WriteCode_WRITE_CODE_PERMISSION_DENIED:
+		return http.StatusForbidden
+	case api.WriteCode_WRITE_CODE_OVERLOADED:
+		return http.StatusTooManyRequests
+	default:
+		return http.StatusConflict
+	}
+}

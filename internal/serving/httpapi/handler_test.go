@@ -1,0 +1,165 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+// exchange is one request, which is a POST if it has a body, and its expected response.
+type exchange struct {
+	path, body     string
+	headers        map[string]string
+	expectedStatus int
+	// expectedText is a part of the response's body.
+	expectedText string
+}
+
+func sendRequest(t *testing.T, node *testnode.Node, e exchange) *http.Response {
+	method := http.MethodGet
+	if e.body != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(testnode.NewContext(t), method, node.URL+e.path, strings.NewReader(e.body))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/json; charset=utf-8")
+	for name, value := range e.headers {
+		request.Header.Set(name, value)
+	}
+	request.Host = cmp.Or(e.headers["Host"], request.Host)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	return response
+}
+
+func runExchanges(t *testing.T, node *testnode.Node, exchanges []exchange) {
+	t.Helper()
+	for _, e := range exchanges {
+		response := sendRequest(t, node, e)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, cmp.Or(err, response.Body.Close()))
+		require.Contains(t, string(body), e.expectedText, "%s %.100s", e.path, e.body)
+		require.Equal(t, e.expectedStatus, response.StatusCode, "%s %.100s: %s", e.path, e.body, body)
+	}
+}
+
+func TestKeysAreTextAndCursorsAreNumbers(t *testing.T) {
+	runExchanges(t, testnode.Start(t, testnode.Options{}), []exchange{
+		{"/v1/put", `{"key": "a/é", "value": "<b>"}`, nil, 200, `"cursor":2,"outcome":"saved"`},
+		{"/v1/put", "\uFEFF{\"key_base64\": \"/w==\",\r\n\"value_base64\": \"/wA=\"}\r\n", nil, 200, `"cursor":3`},
+		{"/v1/get?key=a/%C3%A9&min_cursor=2", "", nil, 200, `"key":"a/é","put_count":1,"value":"\u003cb\u003e","version":2`},
+		{"/v1/get?key=%FF&linearizable=true", "", nil, 200, `"key_base64":"/w==","put_count":1,"value_base64":"/wA=","version":3`},
+		{"/v1/get?key_base64=_w%3D%3D&at_cursor=2", "", nil, 200, `"version":0`},
+		{"/v1/multi-get?keys=x&keys=a/%C3%A9", "", nil, 200, `"version":0},{"create_version":2`},
+		{"/v1/multi-get", `{"keys": ["x"], "options": {"min_cursor": 3}}`, nil, 200, `"key":"x"`},
+		{"/v1/list?limit=1&keys_only=true", "", nil, 200, `"next_key_base64":"/w=="`},
+		{"/v1/transact", `{"conditions": [{"key": "x", "version": 0}], "operations": [{"type": "delete_prefix", "key": "a/"}]}`, nil, 200, `"cursor":4`},
+		{"/v1/delete", `{"key": "x", "if_version": 9}`, nil, 412, `"code":"condition_failed","cursor":4,"outcome":"refused"`},
+		{"/v1/status", "", nil, 200, `"cursor":4,`},
+	})
+}
+
+func TestBadInputNamesTheCauseAndChangesNothing(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	runExchanges(t, node, []exchange{
+		{"/v1/get?key=a&mincursor=9", "", nil, 400, `query parameter \"mincursor\" is unknown`},
+		{"/v1/get?key=a&min_cursor=-1", "", nil, 400, "min_cursor"},
+		{"/v1/get", "", nil, 400, "key is empty"},
+		{"/v1/watch?from=1", "", nil, 400, `query parameter \"from\" is unknown`},
+		{"/v1/watch?cluster_id=other", "", nil, 400, "cluster ID differs"},
+		{"/v1/put", `{"key": "a", "ifversion": 1}`, nil, 400, `no field \"ifversion\"`},
+		{"/v1/put?if_version=7", `{"key": "a"}`, nil, 400, "takes no query parameters"},
+		{"/v1/put", `{"key": "a", "if_version": null}`, nil, 400, `field \"if_version\" is null`},
+		{"/v1/put", `{"key": "a", "if_version": 9, "if_version": 0}`, nil, 400, "duplicate"},
+		{"/v1/put", `{"key": "a", "if_version": -1}`, nil, 400, `field \"if_version\"`},
+		{"/v1/put", `{"key": "a", "value": "\ud800"}`, nil, 400, "surrogate"},
+		{"/v1/put", `{"key": "a", "value_base64": "!"}`, nil, 400, "base64"},
+		{"/v1/put", `{"key": "a"`, nil, 400, "unexpected EOF"},
+		{"/v1/multi-get", `{"keys": ["a", null]}`, nil, 400, `field \"keys\" is null`},
+		{"/v1/multi-get", `{"keys": "a"}`, nil, 400, "expected a JSON array"},
+		{"/v1/put", `{"key": "a", "value": {"nested": true}}`, nil, 400, `field \"value\"`},
+		{"/v1/put", `{"key": "a", "key_base64": "Yg=="}`, nil, 400, "both as text and as base64"},
+		{"/v1/put", "{\"key\": \"\xff\"}", nil, 400, "not valid UTF-8"},
+		{"/v1/put", `{"key": "a"} {"key": "b"}`, nil, 400, "not a JSON object"},
+		{"/v1/put", `{"value": "a"}`, nil, 400, `"outcome":"refused"`},
+		{"/v1/put", `{"key": "a", "value": "` + strings.Repeat("v", 9<<20) + `"}`, nil, 400, "the limit is 8388608"},
+		{"/v1/transact", `{"operations": [` + strings.Repeat("{},", 1<<20) + `{}]}`, nil, 400, "more than 1000 elements"},
+		{"/v1/transact", `{"operations": [{"type": "erase", "key": "a"}]}`, nil, 400, `no value \"erase\"`},
+	})
+	require.EqualValues(t, 1, node.Store.GetHead().Cursor)
+}
+
+func TestRequestBodiesShareAMemoryLimit(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	var uploads []net.Conn
+	for range 8 { // Each announces a body of the largest size, and the node agrees to receive it.
+		connection, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		fmt.Fprint(connection, "POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n",
+			"Content-Length: 8388608\r\nExpect: 100-continue\r\n\r\n")
+		line, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, line, "100 Continue")
+		uploads = append(uploads, connection)
+	}
+	put := exchange{"/v1/put", `{"key": "a"}`, nil, 429, "bytes of request bodies"}
+	runExchanges(t, node, []exchange{put, {"/v1/get?key=a", "", nil, 200, `"version":0`}})
+
+	require.NoError(t, uploads[0].Close())
+	testnode.WaitUntil(t, "a put is accepted", func() bool {
+		response := sendRequest(t, node, put)
+		return response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+func TestUnknownOutcomeIsAServerError(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	node.Writer.SetPaused(true)
+	runExchanges(t, node, []exchange{{"/v1/put", `{"key": "a"}`, map[string]string{"Grpc-Timeout": "500m"}, 504, `"outcome":"unknown"`}})
+}
+
+func TestWebPagesCannotWriteOrRebind(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	const put = `{"key": "a"}`
+	runExchanges(t, node, []exchange{
+		{"/v1/put", put, map[string]string{"Content-Type": "text/plain"}, 415, "Content-Type"},
+		{"/v1/put", put, map[string]string{"Content-Type": "text/plain; application/json"}, 415, "Content-Type"},
+		{"/v1/put", put, map[string]string{"Content-Type": ""}, 415, "Content-Type"},
+		{"/v1/put", put, map[string]string{"Origin": "http://page.example"}, 403, "Origin"},
+		{"/v1/put", put, map[string]string{"Origin": "null"}, 403, "Origin"},
+		{"/v1/put?key=a", "", map[string]string{"X-HTTP-Method-Override": "POST"}, 501, "Method Not Allowed"},
+		{"/v1/list", "", map[string]string{"Host": "page.example:80"}, 403, "page.example"},
+		{"/v1/list", "", map[string]string{"Host": "LOCALHOST:80"}, 200, `"records":[]`},
+		{"/v1/list", "", map[string]string{"Host": "[::1]:80"}, 200, `"records":[]`},
+		{"/v1/list", "", map[string]string{"Host": "node.example"}, 200, `"records":[]`},
+	})
+}
+
+func TestWatchStreamsJSONLines(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	response := sendRequest(t, node, exchange{path: "/v1/watch?prefix=a/"})
+	defer response.Body.Close()
+	lines := bufio.NewScanner(response.Body)
+	waitForLine := func(text string) {
+		for !strings.Contains(lines.Text(), text) {
+			require.True(t, lines.Scan(), "no line contains %s", text)
+		}
+	}
+	waitForLine(`"events":[]`)
+	node.Put(t, "a/1", "value")
+	waitForLine(`"events":[{"cursor":2,"deleted":false,"key":"a/1","value":"value"}]`)
+	node.Liveness.SetFault("test", "upstream lost")
+	waitForLine(`"stale":true,"stale_reason":"upstream lost"`)
+	node.StopService()
+	waitForLine(`"code":14`)
+}

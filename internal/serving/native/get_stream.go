@@ -1,0 +1,123 @@
+package native
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+const (
+	maxGetBatchKeyCount = 4096
+	// getResultSize ends a GetResultBatch. It is small enough that the values
+	// are still in the CPU's cache when they are encoded.
+	getResultSize = 256 << 10
+	// maxReusedRequestSize bounds the memory that an idle stream keeps from its last request.
+	maxReusedRequestSize = 8 << 10
+)
+
+// getScratch is the memory for answering one GetBatch. It is pooled, so that
+// a read allocates nothing and an idle stream holds little.
+type getScratch struct {
+	keys   [][]byte
+	result api.GetResultBatch
+}
+
+var getScratchPool = sync.Pool{New: func() any { return new(getScratch) }}
+
+// StreamGets implements api.TidemarkServer. One goroutine both receives and answers, because
+// each handoff between goroutines can cost the wakeup of a thread. This one waits for the service to stop.
+func (s *Server) StreamGets(stream api.Tidemark_StreamGetsServer) error {
+	// canSend holds a token while the handler runs and no answer is in progress.
+	canSend, result := make(chan struct{}, 1), make(chan error, 1)
+	canSend <- struct{}{}
+	go func() { result <- s.answerGetBatches(stream, canSend) }()
+	select {
+	case err := <-result:
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return server.ConvertReadError(err)
+	case <-s.service.GetStopChannel():
+		<-canSend
+		return server.ConvertReadError(s.service.CheckServing())
+	}
+}
+
+func (s *Server) answerGetBatches(stream api.Tidemark_StreamGetsServer, canSend chan struct{}) (err error) {
+	var request api.GetBatch
+	for err == nil {
+		if cap(request.Keys)+cap(request.KeySizes) > maxReusedRequestSize {
+			request.Reset()
+		}
+		request = api.GetBatch{Keys: request.Keys[:0], KeySizes: request.KeySizes[:0]}
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		select {
+		case <-canSend:
+			err = s.answerGetBatch(stream, &request)
+			canSend <- struct{}{}
+		default:
+			return nil // The handler has returned.
+		}
+	}
+	return err
+}
+
+func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *api.GetBatch) error {
+	scratch := getScratchPool.Get().(*getScratch)
+	defer getScratchPool.Put(scratch)
+	if err := scratch.splitKeys(request); err != nil {
+		return err
+	}
+	options := convertReadOptions(request.Options)
+	options.NoWait = true // Batches are answered in order, so a wait would delay unrelated reads.
+	result := &scratch.result
+	for keys := scratch.keys; len(keys) > 0; keys = keys[len(result.Versions):] {
+		header, err := s.service.Read(stream.Context(), options, func(view service.View) error {
+			result.Versions, result.ValueSizes, result.Values = result.Versions[:0], result.ValueSizes[:0], result.Values[:0]
+			return view.VisitRecords(keys, func(record kv.Record) bool {
+				result.Versions = append(result.Versions, record.Version)
+				result.ValueSizes = append(result.ValueSizes, uint32(len(record.Value)))
+				result.Values = append(result.Values, record.Value...)
+				return len(result.Values) < getResultSize
+			})
+		})
+		if err != nil {
+			return stream.Send(&api.GetResultBatch{Failed: true})
+		}
+		result.Header = convertHeader(header)
+		// Send has encoded result when it returns, so the buffers can be reused.
+		if err := stream.Send(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *getScratch) splitKeys(request *api.GetBatch) error {
+	if len(request.KeySizes) > maxGetBatchKeyCount {
+		return status.Errorf(codes.InvalidArgument, "batch has %d keys; the limit is %d", len(request.KeySizes), maxGetBatchKeyCount)
+	}
+	var totalSize uint64
+	for _, size := range request.KeySizes {
+		totalSize += uint64(size)
+	}
+	if totalSize != uint64(len(request.Keys)) {
+		return status.Errorf(codes.InvalidArgument, "key_sizes sum to %d, but keys has %d bytes", totalSize, len(request.Keys))
+	}
+	s.keys = s.keys[:0]
+	remaining := request.Keys
+	for _, size := range request.KeySizes {
+		s.keys, remaining = append(s.keys, remaining[:size]), remaining[size:]
+	}
+	return nil
+}

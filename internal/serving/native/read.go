@@ -1,0 +1,85 @@
+package native
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"time"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// Get implements api.TidemarkServer.
+func (s *Server) Get(ctx context.Context, request *api.GetRequest) (*api.GetResponse, error) {
+	response, err := s.MultiGet(ctx, &api.MultiGetRequest{Keys: [][]byte{request.Key}, Options: request.Options})
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetResponse{Header: response.Header, Record: response.Records[0]}, nil
+}
+
+// MultiGet implements api.TidemarkServer.
+func (s *Server) MultiGet(ctx context.Context, request *api.MultiGetRequest) (*api.MultiGetResponse, error) {
+	var records []kv.Record
+	header, err := s.service.Read(ctx, convertReadOptions(request.Options), func(view service.View) (err error) {
+		records, err = view.GetAll(request.Keys)
+		return err
+	})
+	if err != nil {
+		return nil, server.ConvertReadError(err)
+	}
+	return &api.MultiGetResponse{Header: convertHeader(header), Records: convertRecords(records)}, nil
+}
+
+// List implements api.TidemarkServer.
+func (s *Server) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+	keys := kv.NewPrefixRange(request.Prefix)
+	if bytes.Compare(request.StartKey, keys.Key) > 0 {
+		keys.Key = request.StartKey
+	}
+	var page service.Page
+	header, err := s.service.Read(ctx, convertReadOptions(request.Options), func(view service.View) (err error) {
+		if request.NextKeyOnly {
+			page.NextKey, err = view.FindPageEnd(keys, int(request.Limit), !request.KeysOnly)
+		} else {
+			page, err = view.ListPage(keys, int(request.Limit), !request.KeysOnly)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, server.ConvertReadError(err)
+	}
+	return &api.ListResponse{Header: convertHeader(header), Records: convertRecords(page.Records), NextKey: page.NextKey}, nil
+}
+
+func convertReadOptions(options *api.ReadOptions) service.ReadOptions {
+	const maxMilliseconds = uint64(math.MaxInt64 / time.Millisecond)
+	return service.ReadOptions{
+		ClusterID:    options.GetClusterId(),
+		MinCursor:    options.GetMinCursor(),
+		AtCursor:     options.GetAtCursor(),
+		Linearizable: options.GetLinearizable(),
+		MaxStaleness: time.Duration(min(options.GetMaxStalenessMs(), maxMilliseconds)) * time.Millisecond,
+	}
+}
+
+func convertRecord(record kv.Record) *api.Record {
+	return &api.Record{
+		Key:           record.Key,
+		Value:         record.Value,
+		Version:       record.Version,
+		CreateVersion: record.CreateVersion,
+		PutCount:      record.PutCount,
+	}
+}
+
+func convertRecords(records []kv.Record) []*api.Record {
+	converted := make([]*api.Record, len(records))
+	for i, record := range records {
+		converted[i] = convertRecord(record)
+	}
+	return converted
+}

@@ -1,0 +1,84 @@
+// Package native serves the native gRPC API, which api/tidemark.proto documents.
+package native
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// Server implements api.TidemarkServer.
+type Server struct {
+	api.UnimplementedTidemarkServer
+	service *service.Service
+}
+
+// Register adds the native API of backend to registrar. The result also serves the HTTP gateway.
+func Register(registrar grpc.ServiceRegistrar, backend *service.Service) *Server {
+	s := &Server{service: backend}
+	api.RegisterTidemarkServer(registrar, s)
+	return s
+}
+
+// GetStatus implements api.TidemarkServer.
+func (s *Server) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
+	status := s.service.GetStatus()
+	response := &api.NodeStatus{
+		Name:        status.Name,
+		Role:        "replica",
+		Region:      status.Region,
+		Version:     status.Version,
+		Upstream:    status.Upstream,
+		State:       "live",
+		Reason:      status.StaleReason,
+		Admitted:    status.IsAdmitted,
+		Serving:     status.IsServing,
+		Complete:    status.IsComplete,
+		ClusterId:   status.ClusterID,
+		Cursor:      status.Cursor,
+		Epoch:       status.Epoch,
+		TrimCursor:  status.TrimCursor,
+		KeyCount:    status.KeyCount,
+		Phase:       status.Phase,
+		CopiedBytes: uint64(status.CopiedBytes),
+		TotalBytes:  uint64(status.TotalBytes),
+		SecondsLeft: status.TimeLeft.Seconds(),
+	}
+	if status.IsVoter {
+		response.Role = "voter"
+	}
+	if status.IsStale() {
+		response.State = "stale"
+	}
+	if status.Membership != nil {
+		response.Writer = status.Membership.GetWriter().Name
+	}
+	return response, nil
+}
+
+// Watch implements api.TidemarkServer.
+func (s *Server) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServer) error {
+	options := service.WatchOptions{Keys: kv.NewPrefixRange(request.Prefix), ClusterID: request.ClusterId}
+	if request.AfterCursor != 0 {
+		options.FirstCursor = min(request.AfterCursor, math.MaxUint64-1) + 1
+	}
+	return server.ConvertReadError(s.service.RunWatch(stream.Context(), options, func(update service.Update) error {
+		events := make([]api.Event, len(update.Events))
+		response := &api.WatchResponse{Header: convertHeader(update.Header), Events: make([]*api.Event, len(events))}
+		for i, event := range update.Events {
+			events[i] = api.Event{Key: event.Key, Value: event.Value, Cursor: event.Cursor, Deleted: !event.Exists()}
+			response.Events[i] = &events[i]
+		}
+		return stream.Send(response)
+	}))
+}
+
+func convertHeader(header service.Header) *api.Header {
+	return &api.Header{ClusterId: header.ClusterID, Cursor: header.Cursor, Stale: header.IsStale(), StaleReason: header.StaleReason}
+}

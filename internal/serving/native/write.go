@@ -1,0 +1,141 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// Put implements api.TidemarkServer.
+func (s *Server) Put(ctx context.Context, request *api.PutRequest) (*api.WriteResponse, error) {
+	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value}
+	return s.Transact(ctx, newSingleWrite(operation, request.IfVersion, request.Options))
+}
+
+// Delete implements api.TidemarkServer.
+func (s *Server) Delete(ctx context.Context, request *api.DeleteRequest) (*api.WriteResponse, error) {
+	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE, Key: request.Key}
+	return s.Transact(ctx, newSingleWrite(operation, request.IfVersion, request.Options))
+}
+
+// DeletePrefix implements api.TidemarkServer.
+func (s *Server) DeletePrefix(ctx context.Context, request *api.DeletePrefixRequest) (*api.WriteResponse, error) {
+	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE_PREFIX, Key: request.Prefix}
+	return s.Transact(ctx, newSingleWrite(operation, nil, request.Options))
+}
+
+// Transact implements api.TidemarkServer.
+func (s *Server) Transact(ctx context.Context, request *api.TransactRequest) (*api.WriteResponse, error) {
+	write, err := convertWrite(request)
+	result := forward.Result{Outcome: forward.Refused, Err: err}
+	if err == nil {
+		result = s.service.Write(ctx, write)
+	}
+	response := convertResult(result)
+	response.ClusterId = s.service.GetHeader().ClusterID
+	return response, nil
+}
+
+func newSingleWrite(operation *api.Operation, ifVersion *uint64, options *api.WriteOptions) *api.TransactRequest {
+	request := &api.TransactRequest{Operations: []*api.Operation{operation}, Options: options}
+	if ifVersion != nil {
+		request.Conditions = []*api.Condition{{Key: operation.Key, Version: *ifVersion}}
+	}
+	return request
+}
+
+func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
+	transaction := &txn.Transaction{
+		Conditions: make([]*txn.Condition, len(request.Conditions)),
+		Then:       make([]*txn.Operation, len(request.Operations)),
+	}
+	for i, condition := range request.Conditions {
+		transaction.Conditions[i] = txn.NewVersionCondition(condition.Key, condition.Version)
+	}
+	for i, operation := range request.Operations {
+		var err error
+		if transaction.Then[i], err = convertOperation(operation); err != nil {
+			return service.WriteRequest{}, fmt.Errorf("%w: operation %d: %w", service.ErrInvalid, i+1, err)
+		}
+	}
+	return service.WriteRequest{
+		ClusterID: request.Options.GetClusterId(),
+		Request: forward.Request{
+			Transaction:      transaction,
+			ID:               request.Options.GetRequestId(),
+			IsFirstAttempt:   request.Options.GetFirstAttempt(),
+			RetryAfterCursor: request.Options.GetRetryAfterCursor(),
+		},
+	}, nil
+}
+
+func convertOperation(operation *api.Operation) (*txn.Operation, error) {
+	switch {
+	case operation.Type == api.OperationType_OPERATION_TYPE_PUT:
+		return txn.NewPut(operation.Key, operation.Value), nil
+	case len(operation.Value) > 0:
+		return nil, fmt.Errorf("type %v takes no value", operation.Type)
+	case operation.Type == api.OperationType_OPERATION_TYPE_DELETE:
+		return txn.NewDelete(kv.Range{Key: operation.Key}), nil
+	case operation.Type != api.OperationType_OPERATION_TYPE_DELETE_PREFIX:
+		return nil, fmt.Errorf("type %v is not a put or a delete", operation.Type)
+	case len(operation.Key) == 0:
+		return nil, errors.New("prefix is empty, which would delete every key")
+	default:
+		return txn.NewDelete(kv.NewPrefixRange(operation.Key)), nil
+	}
+}
+
+func convertResult(result forward.Result) *api.WriteResponse {
+	if result.Outcome == forward.Saved {
+		return &api.WriteResponse{Outcome: api.Outcome_OUTCOME_SAVED, Cursor: result.Cursor}
+	}
+	response := &api.WriteResponse{Code: getWriteCode(result), Reason: result.Err.Error()}
+	if result.Outcome == forward.Refused {
+		response.Outcome = api.Outcome_OUTCOME_REFUSED
+	}
+	if response.Code == api.WriteCode_WRITE_CODE_CONDITION_FAILED {
+		response.Cursor = result.Cursor
+	}
+	return response
+}
+
+var writeCodes = []struct {
+	cause error
+	code  api.WriteCode
+}{
+	{forward.ErrConditionFailed, api.WriteCode_WRITE_CODE_CONDITION_FAILED},
+	{forward.ErrOverloaded, api.WriteCode_WRITE_CODE_OVERLOADED},
+	{service.ErrOverloaded, api.WriteCode_WRITE_CODE_OVERLOADED},
+	{service.ErrInvalid, api.WriteCode_WRITE_CODE_INVALID},
+	{forward.ErrTooLarge, api.WriteCode_WRITE_CODE_INVALID},
+	{auth.ErrPermissionDenied, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
+	{forward.ErrForbidden, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
+	{forward.ErrStorageFailed, api.WriteCode_WRITE_CODE_STORAGE_FAILED},
+	{forward.ErrWriterChanged, api.WriteCode_WRITE_CODE_WRITER_CHANGED},
+	{forward.ErrRequestClosed, api.WriteCode_WRITE_CODE_WRITER_CHANGED},
+	{forward.ErrRequestIDReused, api.WriteCode_WRITE_CODE_REQUEST_ID_REUSED},
+	{forward.ErrRequestExpired, api.WriteCode_WRITE_CODE_REQUEST_ID_EXPIRED},
+	{service.ErrClusterChanged, api.WriteCode_WRITE_CODE_CLUSTER_CHANGED},
+	{forward.ErrResultMissed, api.WriteCode_WRITE_CODE_RESULT_MISSED},
+}
+
+func getWriteCode(result forward.Result) api.WriteCode {
+	for _, entry := range writeCodes {
+		if errors.Is(result.Err, entry.cause) {
+			return entry.code
+		}
+	}
+	// A call that ends before its write is sent is refused; one that ends later has missed the result.
+	if result.Outcome == forward.Unknown && (errors.Is(result.Err, context.DeadlineExceeded) || errors.Is(result.Err, context.Canceled)) {
+		return api.WriteCode_WRITE_CODE_RESULT_MISSED
+	}
+	return api.WriteCode_WRITE_CODE_UNAVAILABLE
+}

@@ -1,0 +1,114 @@
+package native
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// writeStream is the state of one StreamWrites call. No goroutine waits for a
+// single write: the forwarder calls addResult, and the handler sends what has accumulated.
+//
+// The handler submits nothing while Send blocks, so the results of a client
+// that does not read are bounded by the forwarder's queue.
+type writeStream struct {
+	service        *service.Service
+	stream         api.Tidemark_StreamWritesServer
+	submittedCount uint64
+	answeredCount  uint64
+	resultsReady   syncutil.Wakeup
+
+	mutex   sync.Mutex
+	results []sequencedResult
+}
+
+type sequencedResult struct {
+	sequence uint64
+	forward.Result
+}
+
+// StreamWrites implements api.TidemarkServer.
+func (s *Server) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
+	if err := s.service.CheckServing(); err != nil {
+		return server.ConvertReadError(err)
+	}
+	writes := &writeStream{service: s.service, stream: stream, resultsReady: syncutil.NewWakeup()}
+	return server.ConvertReadError(writes.serveRequests())
+}
+
+// serveRequests returns when the stream fails, or when every submitted write is
+// answered after the client has closed its side or the service has stopped.
+func (w *writeStream) serveRequests() error {
+	heartbeats := time.NewTicker(service.HeartbeatInterval)
+	defer heartbeats.Stop()
+	requests, stopped := server.StartReceiving(w.stream), w.service.GetStopChannel()
+	err := w.sendResults()
+	for err == nil && (requests != nil || w.answeredCount < w.submittedCount) {
+		select {
+		case request := <-requests:
+			if errors.Is(request.Err, io.EOF) {
+				requests = nil
+			} else if err = request.Err; err == nil {
+				w.submitWrites(request.Message.Writes)
+			}
+		case <-stopped:
+			requests, stopped = nil, nil
+		case <-w.resultsReady:
+			err = w.sendResults()
+		case <-heartbeats.C:
+			err = w.sendResults()
+		case <-w.stream.Context().Done():
+			err = w.stream.Context().Err()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.service.CheckServing()
+}
+
+func (w *writeStream) submitWrites(requests []*api.TransactRequest) {
+	for _, request := range requests {
+		sequence := w.submittedCount
+		w.submittedCount++
+		write, err := convertWrite(request)
+		if err != nil {
+			w.addResult(sequence, forward.Result{Outcome: forward.Refused, Err: err})
+			continue
+		}
+		w.service.SubmitWrite(w.stream.Context(), write, func(result forward.Result) { w.addResult(sequence, result) })
+	}
+}
+
+func (w *writeStream) addResult(sequence uint64, result forward.Result) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.results = append(w.results, sequencedResult{sequence, result}); len(w.results) == 1 {
+		w.resultsReady.Notify()
+	}
+}
+
+func (w *writeStream) sendResults() error {
+	w.mutex.Lock()
+	results := w.results
+	w.results = nil
+	w.mutex.Unlock()
+
+	response := &api.WriteResultBatch{
+		Header:    convertHeader(w.service.GetHeader()),
+		Sequences: make([]uint64, len(results)),
+		Results:   make([]*api.WriteResponse, len(results)),
+	}
+	for i, result := range results {
+		response.Sequences[i], response.Results[i] = result.sequence, convertResult(result.Result)
+	}
+	w.answeredCount += uint64(len(results))
+	return w.stream.Send(response)
+}

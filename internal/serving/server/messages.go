@@ -1,0 +1,104 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/transport"
+)
+
+// limitedStream counts a stream's messages as transit memory. A handler may read one
+// request ahead (see StartReceiving), so a request counts until the next RecvMsg,
+// and again while a send blocks the handler that holds it.
+type limitedStream struct {
+	grpc.ServerStream
+	call          *meteredCall
+	readAheadSize int
+	handledSize   atomic.Int64
+}
+
+func (s *limitedStream) RecvMsg(message any) (err error) {
+	s.call.addBytes(&s.call.receivedSize, -s.readAheadSize)
+	s.handledSize.Store(int64(s.readAheadSize))
+	s.readAheadSize, err = receiveWithinLimits(s.ServerStream.RecvMsg, message)
+	return err
+}
+
+func (s *limitedStream) SendMsg(message any) error {
+	buffers, err := transport.EncodeMessage(message)
+	if err != nil {
+		return err
+	}
+	handledSize := int(s.handledSize.Load())
+	s.call.addBytes(&s.call.unsentSize, messagePrefixSize+buffers.Len()+handledSize)
+	defer s.call.addBytes(&s.call.unsentSize, -handledSize)
+	return s.ServerStream.SendMsg(encodedResponse(buffers))
+}
+
+// receiveWithinLimits returns the size that the message had on the wire.
+func receiveWithinLimits(receive func(any) error, message any) (size int, err error) {
+	request := limitedRequest{message: message.(proto.Message)}
+	if err := receive(&request); err != nil {
+		return 0, err
+	}
+	return messagePrefixSize + request.size, request.limitError
+}
+
+// limitedRequest takes the place of a message in the codec, and checks its encoding first.
+type limitedRequest struct {
+	message proto.Message
+	size    int
+	// limitError bypasses gRPC, which would report an error of the codec as Internal.
+	limitError error
+}
+
+// UnmarshalVT implements transport.Unmarshaler.
+func (r *limitedRequest) UnmarshalVT(data []byte) error {
+	r.size = len(data)
+	if err := wire.CheckFields(data, r.message); err != nil {
+		r.limitError = status.Error(codes.ResourceExhausted, err.Error())
+		return nil
+	}
+	if generated, ok := r.message.(transport.Unmarshaler); ok {
+		return generated.UnmarshalVT(data)
+	}
+	return proto.Unmarshal(data, r.message)
+}
+
+// encodedResponse takes the place of a message in the codec.
+type encodedResponse mem.BufferSlice
+
+// MarshalBuffers implements transport.BufferMarshaler.
+func (r encodedResponse) MarshalBuffers() mem.BufferSlice { return mem.BufferSlice(r) }
+
+// encodeResponse counts a large response as read memory until gRPC has sent it,
+// which is after its handler has returned. Otherwise reads would be admitted
+// faster than the network carries their results away.
+func encodeResponse(backend *service.Service, call *meteredCall, response any) (encodedResponse, error) {
+	data, err := proto.Marshal(response.(proto.Message))
+	if err != nil || len(data) <= service.ExemptReadSize {
+		call.addBytes(&call.unsentSize, messagePrefixSize+len(data))
+		return encodedResponse{mem.SliceBuffer(data)}, err
+	}
+	release := sync.OnceFunc(backend.HoldReadMemory(len(data)))
+	// gRPC does not free the buffers that are queued on a connection when it breaks.
+	runtime.AddCleanup(&data[0], func(struct{}) { release() }, struct{}{})
+	return encodedResponse{mem.NewBuffer(&data, releasingPool{release: release})}, nil
+}
+
+// releasingPool is the owner of one buffer, and learns when gRPC frees it.
+type releasingPool struct {
+	mem.NopBufferPool
+	release func()
+}
+
+func (p releasingPool) Put(*[]byte) { p.release() }

@@ -1,0 +1,76 @@
+// Package server holds what the API adapters in its subpackages share. An
+// adapter only translates: every decision is made by package service.
+package server
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// ConvertReadError returns the gRPC status of a failed read or watch. It
+// returns nil and errors that already have a status unchanged.
+func ConvertReadError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	return status.Error(getReadCode(err), err.Error())
+}
+
+func getReadCode(err error) codes.Code {
+	switch {
+	case errors.Is(err, store.ErrTrimmed), errors.Is(err, store.ErrFutureCursor):
+		return codes.OutOfRange
+	case errors.Is(err, service.ErrInvalid):
+		return codes.InvalidArgument
+	case errors.Is(err, auth.ErrPermissionDenied):
+		return codes.PermissionDenied
+	case errors.Is(err, service.ErrClusterChanged):
+		return codes.FailedPrecondition
+	case errors.Is(err, service.ErrOverloaded):
+		return codes.ResourceExhausted
+	case errors.Is(err, context.DeadlineExceeded):
+		return codes.DeadlineExceeded
+	case errors.Is(err, context.Canceled):
+		return codes.Canceled
+	default:
+		return codes.Unavailable
+	}
+}
+
+// Received is the result of one Recv call on a stream.
+type Received[Message any] struct {
+	Message *Message
+	Err     error
+}
+
+// StartReceiving receives from a stream in the background, up to and including
+// the first error, so that its handler can also wait for other events. It reads
+// one message ahead, and ends when the handler returns.
+func StartReceiving[Message any](stream interface {
+	Recv() (*Message, error)
+	Context() context.Context
+},
+) <-chan Received[Message] {
+	results := make(chan Received[Message])
+	go func() {
+		for {
+			message, err := stream.Recv()
+			select {
+			case results <- Received[Message]{message, err}:
+			case <-stream.Context().Done():
+				return
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	return results
+}

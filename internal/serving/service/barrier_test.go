@@ -1,0 +1,36 @@
+package service_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+// suspendedClock is the clock of a suspended machine: only its wall time advances.
+type suspendedClock struct{ clock.Manual }
+
+func (*suspendedClock) GetElapsed() time.Duration { return 0 }
+
+func TestMaxStalenessCountsTimeInSuspend(t *testing.T) {
+	machineClock := new(suspendedClock)
+	node := testnode.Start(t, testnode.Options{Service: service.Options{Clock: machineClock}})
+	read := func(ctx context.Context) error {
+		_, err := node.Service.Read(ctx, service.ReadOptions{MaxStaleness: time.Minute}, func(service.View) error { return nil })
+		return err
+	}
+	node.Writer.SetPaused(true)
+	require.NoError(t, read(t.Context()))
+
+	machineClock.Advance(time.Hour)
+	shortContext, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.Error(t, read(shortContext))
+	node.Writer.SetPaused(false)
+	require.NoError(t, read(testnode.NewContext(t)))
+}

@@ -1,0 +1,125 @@
+package service
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// dispatcher reads the journal once for all watches, and tells each watch the
+// span of cursors in which its keys changed. A watch whose keys do not change is
+// not woken, and never falls behind the trim point.
+type dispatcher struct {
+	store    *store.Reader
+	history  *historyReader
+	liveness *liveness.Tracker
+	hasWork  syncutil.Wakeup
+	// cursor is the cursor through which all watches are marked. It is written under mutex.
+	cursor atomic.Uint64
+
+	mutex  sync.Mutex
+	groups rangeIndex
+}
+
+func (d *dispatcher) addWatch(watch *Watch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.groups.isEmpty() {
+		d.cursor.Store(d.store.GetHead().Cursor)
+		d.hasWork.Notify()
+	}
+	d.groups.addWatch(watch)
+	if cursor := d.cursor.Load(); watch.cursor < cursor {
+		watch.markPending(cursorSpan{watch.cursor + 1, cursor})
+		watch.onReady()
+	}
+}
+
+func (d *dispatcher) removeWatch(watch *Watch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.groups.removeWatch(watch)
+}
+
+func (d *dispatcher) notifyAll() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.notifyAllLocked()
+}
+
+func (d *dispatcher) notifyAllLocked() {
+	for watch := range d.groups.getWatches() {
+		watch.onReady()
+	}
+}
+
+// dispatchChanges runs until ctx ends. It follows the store only while there are watches.
+func (d *dispatcher) dispatchChanges(ctx context.Context) {
+	// One timer for all watches lets gRPC send their heartbeats together.
+	heartbeats := time.NewTicker(HeartbeatInterval)
+	defer heartbeats.Stop()
+	livenessChanged := d.liveness.GetChangeChannel()
+	for {
+		storeChanged := d.store.GetChangeChannel()
+		if hasWatches := d.dispatchBatches(); !hasWatches {
+			storeChanged = nil
+		}
+		select {
+		case <-storeChanged:
+		case <-d.hasWork:
+		case <-heartbeats.C:
+			d.notifyAll()
+		case <-livenessChanged:
+			livenessChanged = d.liveness.GetChangeChannel()
+			d.notifyAll()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// dispatchBatches marks the watches that the next batches concern.
+func (d *dispatcher) dispatchBatches() (hasWatches bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	cursor, headCursor := d.cursor.Load(), d.store.GetHead().Cursor
+	if d.groups.isEmpty() || cursor == headCursor {
+		return !d.groups.isEmpty()
+	}
+	batches, _, err := d.history.readBatchesAfter(cursor)
+	if err != nil {
+		// The store skipped these changes by installing a snapshot, or cannot read
+		// them. Each watch that needs them gets the error from its own read.
+		for watch := range d.groups.getWatches() {
+			watch.markPending(cursorSpan{cursor + 1, headCursor})
+		}
+		d.cursor.Store(headCursor)
+		d.notifyAllLocked()
+		return true
+	}
+	var matched []*watchGroup
+	for _, b := range batches {
+		for entry := range b.GetEntries() {
+			for mutation := range entry.GetMutations() {
+				matched = d.groups.matchKey(matched, mutation.Key, entry.Cursor)
+			}
+		}
+		cursor = b.GetPosition().Cursor
+	}
+	for _, group := range matched {
+		group.markWatches()
+	}
+	d.cursor.Store(cursor)
+	for _, group := range matched {
+		group.notifyWatches()
+	}
+	if cursor < headCursor {
+		d.hasWork.Notify()
+	}
+	return true
+}

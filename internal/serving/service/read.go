@@ -1,0 +1,125 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// maxReadAttemptCount bounds how often a read moves on to a newer cursor.
+const maxReadAttemptCount = 4
+
+// ReadOptions constrains the state that a read shows. All given options apply;
+// without any, the read shows the node's newest state at once.
+type ReadOptions struct {
+	// ClusterID, if set, must be the node's.
+	ClusterID string
+	// MinCursor makes the read wait until the node has reached it (P4).
+	MinCursor uint64
+	// AtCursor, if not 0, is the exact cursor to read at, after waiting for it.
+	AtCursor uint64
+	// Linearizable shows every write that was saved before the call.
+	Linearizable bool
+	// MaxStaleness, if not 0, shows every write that was saved more than this long before the call.
+	MaxStaleness time.Duration
+	// NoWait fails the read with ErrUnavailable if the other options would make it wait.
+	NoWait bool
+}
+
+var errWouldWait = fmt.Errorf("%w: the read would have to wait", ErrUnavailable)
+
+// Read calls readView with the state at one cursor, and reports that cursor
+// (I7). If that state is trimmed during the call and options allow a newer one,
+// it calls readView again, so readView must overwrite its earlier results.
+func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(View) error) (Header, error) {
+	if err := s.waitForOptions(ctx, &options); err != nil {
+		return Header{}, err
+	}
+	access := s.options.Permissions.GetAccess(ctx)
+	for attemptCount := 1; ; attemptCount++ {
+		header, head := s.observeHead(s.options.Liveness.GetState())
+		if options.AtCursor != 0 {
+			if err := checkRetained(head, options.AtCursor); err != nil {
+				return Header{}, err
+			}
+			header.Cursor = options.AtCursor
+		}
+		err := s.runView(ctx, access, header.Cursor, readView)
+		if err == nil {
+			return header, nil
+		}
+		hasNewerState := options.AtCursor == 0 && s.options.Store.GetHead().Cursor > header.Cursor
+		if !errors.Is(err, store.ErrTrimmed) || !hasNewerState || attemptCount == maxReadAttemptCount {
+			return Header{}, err
+		}
+	}
+}
+
+// memoryAccounts lets an embedded get allocate nothing.
+var memoryAccounts = sync.Pool{New: func() any { return new(memoryAccount) }}
+
+func (s *Service) runView(ctx context.Context, access auth.Access, cursor uint64, readView func(View) error) error {
+	memory := memoryAccounts.Get().(*memoryAccount)
+	defer memoryAccounts.Put(memory)
+	*memory = memoryAccount{quota: &s.readMemory}
+	defer memory.releaseAll()
+	return readView(View{ctx: ctx, service: s, access: access, cursor: cursor, memory: memory})
+}
+
+func checkRetained(head *store.Head, cursor uint64) error {
+	if trimCursor := getTrimCursor(head); cursor < trimCursor {
+		return &store.TrimmedError{TrimCursor: trimCursor}
+	}
+	return nil
+}
+
+// waitForOptions returns when the store's newest state satisfies options.
+func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) error {
+	if err := s.checkCluster(options.ClusterID); err != nil {
+		return err
+	}
+	needsBarrier := options.Linearizable || options.MaxStaleness > 0 && !s.isFresh(options.MaxStaleness)
+	if options.AtCursor != 0 && (options.Linearizable || options.MaxStaleness > 0 || options.AtCursor < options.MinCursor) {
+		return fmt.Errorf("%w: a read at cursor %d cannot also ask for a newer state", ErrInvalid, options.AtCursor)
+	}
+	cursor := max(options.MinCursor, options.AtCursor)
+	switch {
+	case !needsBarrier && cursor <= s.options.Store.GetHead().Cursor:
+		return nil
+	case options.NoWait:
+		return errWouldWait
+	}
+	if err := s.waitingReads.acquireUnits(1); err != nil {
+		return err
+	}
+	defer s.waitingReads.releaseUnits(1)
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	if needsBarrier {
+		if err := s.passBarrier(ctx); err != nil {
+			return err
+		}
+	}
+	return s.waitForCursor(ctx, cursor)
+}
+
+func (s *Service) waitForCursor(ctx context.Context, cursor uint64) error {
+	if cursor <= s.options.Store.GetHead().Cursor {
+		return nil
+	}
+	wait := s.cursorWaiters.addWaiter(cursor)
+	defer s.cursorWaiters.removeWaiter(cursor, wait)
+	select {
+	case <-wait.reached:
+		return nil
+	case <-s.stopped:
+		return s.CheckServing()
+	case <-ctx.Done():
+		return fmt.Errorf("wait for cursor %d at cursor %d: %w", cursor, s.options.Store.GetHead().Cursor, ctx.Err())
+	}
+}

@@ -1,0 +1,167 @@
+// Package service implements reads, writes and watches once, under every API
+// adapter and the embedded replica. It is where permissions and load limits are
+// enforced. Its only source of data is a store.Reader, so it cannot show anything unsaved (I2).
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// Errors of the service. A call can also fail with auth.ErrPermissionDenied,
+// store.ErrTrimmed, store.ErrFutureCursor or the error of its context.
+var (
+	ErrInvalid        = errors.New("invalid request")
+	ErrOverloaded     = errors.New("node is overloaded")
+	ErrUnavailable    = errors.New("node is unavailable")
+	ErrClusterChanged = errors.New("cluster ID differs")
+)
+
+// Forwarder orders requests through the writer. *forward.Forwarder implements it.
+type Forwarder interface {
+	Submit(request forward.Request, onResult func(forward.Result))
+	Write(ctx context.Context, request forward.Request) forward.Result
+	PassBarrier(ctx context.Context) (cursor uint64, err error)
+}
+
+// Options holds the parts of a node that the service uses.
+type Options struct {
+	Store     *store.Reader
+	Forwarder Forwarder
+	Liveness  *liveness.Tracker
+	Clock     clock.Clock
+	// FetchValues copies missing values from peers into Store.
+	FetchValues func(context.Context, []store.ValueRef) error
+	// DescribeNode returns what only the node knows about itself.
+	DescribeNode func() Node
+	// Permissions is nil if every caller may do everything.
+	Permissions *auth.Permissions
+	// ServeStale answers from the recovered store before the first barrier, marked
+	// stale. The node's cursor may then be lower than before its restart, against I7.
+	ServeStale bool
+	// Limits is DefaultLimits if it is zero.
+	Limits Limits
+}
+
+// Service is safe for concurrent use. It answers only while Run is running.
+type Service struct {
+	options Options
+	// clusterID caches the text of the store's cluster ID, which never changes once it is set.
+	clusterID atomic.Pointer[string]
+	// stopError is set before stopped is closed.
+	stopError atomic.Pointer[error]
+	stopped   chan struct{}
+
+	barriers      barrierHistory
+	cursorWaiters cursorWaiters
+	history       *historyReader
+	dispatcher    dispatcher
+
+	calls         [callKindCount]quota
+	waitingReads  quota
+	waitingWrites quota
+	readMemory    quota
+	watches       quota
+}
+
+// New returns a service that is unavailable until Run has passed a barrier.
+func New(options Options) *Service {
+	if options.Limits == (Limits{}) {
+		options.Limits = DefaultLimits
+	}
+	limits, history := options.Limits, newHistoryReader(options.Store)
+	return &Service{
+		options:       options,
+		stopped:       make(chan struct{}),
+		barriers:      barrierHistory{refreshRequested: syncutil.NewWakeup()},
+		cursorWaiters: cursorWaiters{store: options.Store, added: syncutil.NewWakeup()},
+		history:       history,
+		dispatcher:    dispatcher{store: options.Store, history: history, liveness: options.Liveness, hasWork: syncutil.NewWakeup()},
+		calls: [...]quota{
+			UnaryCall:     {name: "unary calls", limit: limits.CallCounts[UnaryCall]},
+			StreamingCall: {name: "streaming calls", limit: limits.CallCounts[StreamingCall]},
+		},
+		waitingReads:  quota{name: "waiting reads", limit: limits.WaitingReadCount},
+		waitingWrites: quota{name: "waiting write calls", limit: limits.WaitingWriteCount},
+		readMemory:    quota{name: "bytes of reads in progress", limit: limits.ReadMemorySize},
+		watches:       quota{name: "watches", limit: limits.WatchCount},
+	}
+}
+
+// Run serves until ctx ends. From then on every call fails, and names the cause of ctx.
+func (s *Service) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.runBarriers(ctx) })
+	tasks.Go(func() { s.cursorWaiters.releaseWaiters(ctx) })
+	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
+	tasks.Go(func() { s.history.runReadAhead(ctx) })
+	<-ctx.Done()
+	err := fmt.Errorf("%w: it is stopping: %s", ErrUnavailable, context.Cause(ctx).Error())
+	s.stopError.Store(&err)
+	close(s.stopped)
+	s.dispatcher.notifyAll()
+	tasks.Wait()
+}
+
+// GetStopChannel returns a channel that is closed when the service stops for good.
+func (s *Service) GetStopChannel() <-chan struct{} { return s.stopped }
+
+const startingReason = "this node has not passed a read barrier since it started"
+
+var errStarting = fmt.Errorf("%w: %s", ErrUnavailable, startingReason)
+
+// CheckServing returns an error that wraps ErrUnavailable unless the node answers reads.
+func (s *Service) CheckServing() error {
+	if err := s.stopError.Load(); err != nil {
+		return *err
+	}
+	if s.barriers.hasPassed() || s.options.ServeStale && s.getClusterID() != "" {
+		return nil
+	}
+	return errStarting
+}
+
+// checkCluster returns an error unless the node is serving and, if clusterID is set, belongs to that cluster.
+func (s *Service) checkCluster(clusterID string) error {
+	if err := s.CheckServing(); err != nil {
+		return err
+	}
+	if clusterID != "" && clusterID != s.getClusterID() {
+		return fmt.Errorf("%w: the request names cluster %.64q, but this node belongs to %q", ErrClusterChanged, clusterID, s.getClusterID())
+	}
+	return nil
+}
+
+func (s *Service) getClusterID() string {
+	if text := s.clusterID.Load(); text != nil {
+		return *text
+	}
+	id := s.options.Store.GetHead().ClusterID
+	if id.IsZero() {
+		return ""
+	}
+	text := id.String()
+	s.clusterID.Store(&text)
+	return text
+}
+
+// defaultTimeout bounds a wait whose caller set no deadline.
+const defaultTimeout = 15 * time.Second
+
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, defaultTimeout)
+}

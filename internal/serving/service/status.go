@@ -1,0 +1,94 @@
+package service
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// Header says which state a response shows.
+type Header struct {
+	// ClusterID is empty until the node has joined a cluster.
+	ClusterID string
+	Epoch     uint64
+	Cursor    uint64
+	// StaleReason is empty if the node is live.
+	StaleReason string
+}
+
+// IsStale reports whether newer data may exist that the node is not receiving (I9).
+func (h Header) IsStale() bool { return h.StaleReason != "" }
+
+// GetHeader describes the node's newest state.
+func (s *Service) GetHeader() Header {
+	header, _ := s.observeHead(s.options.Liveness.GetState())
+	return header
+}
+
+// observeHead reads the head last, so that "live" never describes a head older than state.
+func (s *Service) observeHead(state liveness.State) (Header, *store.Head) {
+	if state.Live && !s.barriers.hasPassed() {
+		state.Reason = startingReason
+	}
+	head := s.options.Store.GetHead()
+	return Header{ClusterID: s.getClusterID(), Epoch: head.Epoch, Cursor: head.Cursor, StaleReason: state.Reason}, head
+}
+
+// Node is the part of Status that comes from the node's configuration and replication.
+type Node struct {
+	Name    string
+	Region  string
+	Address string
+	Version string
+	IsVoter bool
+	// IsAdmitted is true if this start of a voter counts toward the quorum.
+	IsAdmitted bool
+	// Upstream is the name of the node that feeds this one, if any.
+	Upstream string
+	// Phase is the step of the bootstrap, and the other three are the progress of its copy of values.
+	Phase                   string
+	CopiedBytes, TotalBytes int64
+	TimeLeft                time.Duration
+}
+
+// Status describes a node. It holds no keys or values, so every caller may see it.
+type Status struct {
+	Node
+	Header
+	IsServing  bool
+	IsComplete bool
+	// Membership is nil until the node has joined a cluster.
+	Membership *batch.Membership
+	// Index is the index of the newest batch.
+	Index uint64
+	// TrimCursor is the oldest cursor that can be read.
+	TrimCursor       uint64
+	KeyCount         uint64
+	DiskSize         int64
+	WatchCount       int64
+	WaitingReadCount int64
+}
+
+// GetStatus works before Run has started and after it has ended.
+func (s *Service) GetStatus() Status {
+	isServing := s.CheckServing() == nil
+	header, head := s.observeHead(s.options.Liveness.GetState())
+	return Status{
+		Node:             s.options.DescribeNode(),
+		Header:           header,
+		IsServing:        isServing,
+		IsComplete:       isServing && head.IsComplete(),
+		Membership:       head.Membership,
+		Index:            head.Index,
+		TrimCursor:       getTrimCursor(head),
+		KeyCount:         uint64(head.KeyCount),
+		DiskSize:         s.options.Store.GetStats().DiskBytes,
+		WatchCount:       s.watches.used.Load(),
+		WaitingReadCount: s.waitingReads.used.Load(),
+	}
+}
+
+// getTrimCursor applies a compaction at once, although the store trims later.
+func getTrimCursor(head *store.Head) uint64 { return max(head.TrimCursor, head.CompactCursor) }

@@ -1,0 +1,284 @@
+package service
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+const (
+	// HeartbeatInterval is the longest time between two notifications of a watch.
+	HeartbeatInterval = 500 * time.Millisecond
+	// An Update ends at its watch's share of totalUpdateSize, within these bounds. A
+	// client that never reads holds two updates: one in gRPC's buffer, one in Send.
+	totalUpdateSize = 24 << 20
+	minUpdateSize   = 12 << 10
+	maxUpdateSize   = 240 << 10
+	// eventOverhead estimates the encoding of an event, without key and value.
+	eventOverhead = 32
+)
+
+// WatchOptions selects the changes that a watch delivers.
+type WatchOptions struct {
+	Keys kv.Range
+	// FirstCursor is the first cursor to deliver, which may be in the future.
+	// 0 means the one after the node's current cursor.
+	FirstCursor uint64
+	// ClusterID, if set, must be the node's.
+	ClusterID string
+}
+
+// Event is the change of one key. It may refer to the journal, and must not be modified.
+type Event struct {
+	// Record is the key's new state, with zero Metadata for a delete.
+	kv.Record
+	Cursor uint64
+}
+
+// Update is the next part of a watch.
+type Update struct {
+	// Header.Cursor is the cursor through which every change has been delivered.
+	// If the last event has a greater one, its transaction continues in the next Update.
+	Header
+	Events []Event
+}
+
+// Watch is a position in the journal. It queues no events: Poll reads them from
+// the store, so a watch that is never polled costs nothing further (I10).
+// One goroutine at a time may call its methods.
+type Watch struct {
+	service *Service
+	access  auth.Access
+	keys    kv.Range
+	onReady func()
+	// cursor is the cursor through which every change has been delivered.
+	cursor uint64
+	// deliveredCount counts the delivered events of the transaction at cursor + 1.
+	deliveredCount int
+	// staleCount is the liveness.State.StaleCount that has been reported.
+	staleCount uint64
+
+	mutex sync.Mutex
+	// pending covers every undelivered change to keys up to the dispatcher's cursor.
+	pending cursorSpan
+}
+
+// cursorSpan holds the cursors from first through last. The zero value is empty.
+type cursorSpan struct{ first, last uint64 }
+
+func (s cursorSpan) isEmpty() bool { return s.last == 0 }
+
+func (s *cursorSpan) includeSpan(other cursorSpan) {
+	s.first, s.last = min(cmp.Or(s.first, other.first), other.first), max(s.last, other.last)
+}
+
+// RunWatch calls send when the watch opens, for changes of data or liveness,
+// and otherwise every HeartbeatInterval. It returns the error that ends the watch.
+func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(Update) error) error {
+	ready := syncutil.NewWakeup()
+	watch, err := s.OpenWatch(ctx, options, ready.Notify)
+	if err != nil {
+		return err
+	}
+	defer watch.Close()
+	for {
+		update, err := watch.Poll()
+		if err != nil {
+			return err
+		}
+		if err := send(update); err != nil {
+			return err
+		}
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// OpenWatch starts a watch, which the caller must close. It calls onReady, which
+// must not block, when Poll has something to report and every HeartbeatInterval.
+func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady func()) (*Watch, error) {
+	access := s.options.Permissions.GetAccess(ctx)
+	if err := cmp.Or(s.checkCluster(options.ClusterID), checkReadable(access, options.Keys)); err != nil {
+		return nil, err
+	}
+	watch := &Watch{service: s, access: access, keys: options.Keys, onReady: onReady}
+	watch.staleCount = s.options.Liveness.GetState().StaleCount
+	head := s.options.Store.GetHead()
+	watch.cursor = head.Cursor
+	if options.FirstCursor != 0 {
+		// A compaction keeps the changes at its own cursor, as in etcd.
+		watch.cursor = max(options.FirstCursor-1, batch.Genesis.Cursor)
+		if options.FirstCursor < head.CompactCursor || watch.cursor < head.TrimCursor {
+			return nil, &store.TrimmedError{TrimCursor: getTrimCursor(head)}
+		}
+	}
+	if err := s.watches.acquireUnits(1); err != nil {
+		return nil, err
+	}
+	s.dispatcher.addWatch(watch)
+	return watch, nil
+}
+
+// GetFirstWatchCursor returns the lowest cursor at which a watch can start, once history has been trimmed.
+func (s *Service) GetFirstWatchCursor() uint64 {
+	head := s.options.Store.GetHead()
+	return max(head.TrimCursor+1, head.CompactCursor)
+}
+
+// Close ends the watch. It must be called once.
+func (w *Watch) Close() {
+	w.service.dispatcher.removeWatch(w)
+	w.service.watches.releaseUnits(1)
+}
+
+// GetCursor returns the cursor through which every change has been delivered.
+func (w *Watch) GetCursor() uint64 { return w.cursor }
+
+func (w *Watch) markPending(span cursorSpan) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pending.includeSpan(span)
+}
+
+// Poll returns the next update, which may have no events. After an error the watch must be closed.
+func (w *Watch) Poll() (Update, error) { return w.PollThrough(w.service.dispatcher.cursor.Load()) }
+
+// PollThrough is Poll toward exactly targetCursor, which the store must have reached.
+func (w *Watch) PollThrough(targetCursor uint64) (Update, error) {
+	// Permissions can be withdrawn while a watch runs.
+	if err := cmp.Or(w.service.CheckServing(), w.access.CheckRead(w.keys)); err != nil {
+		return Update{}, err
+	}
+	var update Update
+	unread := w.getUnreadSpan(targetCursor)
+	if !unread.isEmpty() {
+		w.cursor = unread.first - 1
+		if err := w.readEvents(&update, unread.last); err != nil {
+			return Update{}, err
+		}
+	}
+	if w.cursor >= unread.last {
+		w.cursor = max(w.cursor, targetCursor)
+	}
+	if w.trimPending() {
+		w.onReady()
+	}
+	update.Header = w.getHeader()
+	return update, nil
+}
+
+// getUnreadSpan returns a span that holds every undelivered change through targetCursor.
+func (w *Watch) getUnreadSpan(targetCursor uint64) cursorSpan {
+	// The dispatcher marks before it advances, so its cursor is read first.
+	if dispatchedCursor := w.service.dispatcher.cursor.Load(); dispatchedCursor < targetCursor {
+		w.markPending(cursorSpan{dispatchedCursor + 1, targetCursor})
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	unread := cursorSpan{max(w.pending.first, w.cursor+1), min(w.pending.last, targetCursor)}
+	if unread.first > unread.last {
+		return cursorSpan{}
+	}
+	return unread
+}
+
+// trimPending removes the delivered cursors from pending, and reports whether any remain.
+func (w *Watch) trimPending() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.pending.last <= w.cursor {
+		w.pending = cursorSpan{}
+	}
+	return !w.pending.isEmpty()
+}
+
+// readEvents advances the watch toward lastCursor, by at most one read of the journal.
+func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
+	batches, isFromDisk, err := w.service.history.readBatchesAfter(w.cursor)
+	builder := updateBuilder{Update: update, copiesEvents: isFromDisk}
+	builder.remainingSize = min(max(totalUpdateSize/int(w.service.watches.used.Load()), minUpdateSize), maxUpdateSize)
+	return cmp.Or(w.appendBatches(&builder, batches, lastCursor), err)
+}
+
+type updateBuilder struct {
+	*Update
+	remainingSize int
+	// copiesEvents is set for batches from disk: a client that stops reading must not keep their whole buffer alive.
+	copiesEvents bool
+}
+
+func (w *Watch) appendBatches(update *updateBuilder, batches []batch.Batch, lastCursor uint64) error {
+	for _, b := range batches {
+		for entry := range b.GetEntries() {
+			if !entry.HasMutations() || entry.Cursor <= w.cursor {
+				continue
+			}
+			// Only the first transaction of an update is ever split.
+			eventCount := len(update.Events)
+			if isComplete, err := w.appendEvents(update, &entry); !isComplete {
+				if eventCount > 0 {
+					update.Events, w.deliveredCount = update.Events[:eventCount], 0
+				}
+				return err
+			}
+			if w.cursor, w.deliveredCount = entry.Cursor, 0; w.cursor == lastCursor {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// appendEvents appends the undelivered events of entry. It returns false if update became full first.
+func (w *Watch) appendEvents(update *updateBuilder, entry *batch.Entry) (isComplete bool, _ error) {
+	dictionaries, matchCount := w.service.options.Store.GetHead().Dictionaries, 0
+	for mutation := range entry.GetMutations() {
+		if !w.keys.ContainsKey(mutation.Key) {
+			continue
+		}
+		if matchCount++; matchCount <= w.deliveredCount {
+			continue
+		}
+		if update.remainingSize <= 0 {
+			return false, nil
+		}
+		value, err := dictionaries.DecodeValue(mutation.Value)
+		if err != nil {
+			return false, err
+		}
+		key := mutation.Key
+		if update.copiesEvents {
+			if key = bytes.Clone(key); !mutation.Value.IsCompressed() {
+				value = bytes.Clone(value)
+			}
+		}
+		update.Events = append(update.Events, Event{Record: kv.Record{Key: key, Value: value, Metadata: mutation.Metadata}, Cursor: entry.Cursor})
+		update.remainingSize -= len(mutation.Key) + len(value) + eventOverhead
+		w.deliveredCount++
+	}
+	return true, nil
+}
+
+// getHeader reports every stale period, also one that ended between two polls (I9).
+func (w *Watch) getHeader() Header {
+	state := w.service.options.Liveness.GetState()
+	header, _ := w.service.observeHead(state)
+	header.Cursor = w.cursor
+	if state.Live && state.StaleCount != w.staleCount {
+		header.StaleReason = state.LastStaleReason
+		w.onReady()
+	}
+	w.staleCount = state.StaleCount
+	return header
+}

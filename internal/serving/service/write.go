@@ -1,0 +1,112 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+// WriteRequest is a transaction or a compaction, as a client sent it.
+type WriteRequest struct {
+	forward.Request
+	// ClusterID, if set, must be the node's.
+	ClusterID string
+	// Reads holds every key whose record the caller will show from
+	// ReadBeforeWrite. The write is refused unless the client may read them all.
+	Reads []kv.Range
+	// RequiresDistinctKeys refuses a transaction that fails txn.CheckDistinctKeys, as etcd does.
+	RequiresDistinctKeys bool
+}
+
+// SubmitWrite starts a write, and calls onResult exactly once, possibly before
+// it returns. onResult must not block. ctx only identifies the caller.
+func (s *Service) SubmitWrite(ctx context.Context, request WriteRequest, onResult func(forward.Result)) {
+	if err := s.checkWrite(ctx, &request); err != nil {
+		onResult(newUnsentResult(&request, err))
+		return
+	}
+	s.options.Forwarder.Submit(request.Request, onResult)
+}
+
+// Write returns the result of a write. The outcome is unknown if ctx ends first (I4).
+func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Result {
+	if err := s.checkWrite(ctx, &request); err != nil {
+		return newUnsentResult(&request, err)
+	}
+	if err := s.waitingWrites.acquireUnits(1); err != nil {
+		return newUnsentResult(&request, err)
+	}
+	defer s.waitingWrites.releaseUnits(1)
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	return s.options.Forwarder.Write(ctx, request.Request)
+}
+
+// PreviewWrite checks request as Write does but, instead of sending it, calls
+// readView with a linearizable state. The view is like that of ReadBeforeWrite.
+func (s *Service) PreviewWrite(ctx context.Context, request WriteRequest, readView func(View) error) error {
+	if err := s.checkWrite(ctx, &request); err != nil {
+		return err
+	}
+	if err := s.waitForOptions(ctx, &ReadOptions{Linearizable: true}); err != nil {
+		return err
+	}
+	return s.runView(ctx, auth.Access{}, s.options.Store.GetHead().Cursor, readView)
+}
+
+// ReadBeforeWrite calls readView with the state that a write was evaluated in.
+// result must be recorded in the journal. The view checks no permissions, since
+// Write has checked WriteRequest.Reads, and ignores a compaction that followed the write.
+func (s *Service) ReadBeforeWrite(ctx context.Context, result forward.Result, readView func(View) error) error {
+	cursor := result.Cursor
+	if result.HasMutations {
+		cursor--
+	}
+	return s.runView(ctx, auth.Access{}, cursor, readView)
+}
+
+// newUnsentResult returns the result of an attempt that this node did not forward.
+// An earlier attempt may have been sent through another node, unless no node would accept it.
+func newUnsentResult(request *WriteRequest, cause error) forward.Result {
+	if errors.Is(cause, ErrInvalid) {
+		return forward.Result{Outcome: forward.Refused, Err: cause}
+	}
+	return forward.NewUnorderedResult(&request.Request, cause)
+}
+
+func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) error {
+	if err := validateWrite(request); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := s.checkCluster(request.ClusterID); err != nil {
+		return err
+	}
+	access := s.options.Permissions.GetAccess(ctx)
+	if request.Transaction == nil {
+		return access.CheckCompact()
+	}
+	for _, keys := range request.Reads {
+		if err := checkReadable(access, keys); err != nil {
+			return err
+		}
+	}
+	return access.CheckTransaction(request.Transaction)
+}
+
+func validateWrite(request *WriteRequest) error {
+	if len(request.ID) > MaxRequestIDSize {
+		return fmt.Errorf("request ID has %d bytes; the limit is %d", len(request.ID), MaxRequestIDSize)
+	}
+	if request.Transaction == nil {
+		return nil
+	}
+	if err := txn.Validate(request.Transaction); err != nil || !request.RequiresDistinctKeys {
+		return err
+	}
+	return txn.CheckDistinctKeys(request.Transaction)
+}

@@ -1,0 +1,203 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/dosmark/tidemark/internal/testing/bench"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+)
+
+// etcdFlags follow etcd's tuning guide for a 200 ms round trip: a heartbeat of one round trip and
+// an election timeout of ten. The limits admit the data set and the import's transactions.
+var etcdFlags = []string{
+	"--heartbeat-interval=200", "--election-timeout=2000",
+	"--quota-backend-bytes=17179869184", "--max-txn-ops=1000", "--log-level=warn",
+}
+
+// NewEtcd returns the etcd system that executable runs.
+//
+// A learner accepts neither writes nor watches. A region with a voter therefore uses a follower,
+// and the clients of every other region cross a delayed link to a follower beside the leader. That
+// has the same floor as a replica of the leader would, and etcd keeps five copies instead of eleven.
+func NewEtcd(executable string) bench.System {
+	start := func(ctx context.Context, options bench.ClusterOptions) (bench.Cluster, error) {
+		cluster := &etcdCluster{peerGroup: peerGroup{options: options, executable: executable}, memberIDs: map[string]uint64{}}
+		if err := cluster.startServers(ctx); err != nil {
+			return nil, errors.Join(err, cluster.Close())
+		}
+		return cluster, nil
+	}
+	return newEtcdSystem(start)
+}
+
+// AttachEtcd is NewEtcd for running members, which the manifest lists in the order of the topology's voters.
+func AttachEtcd(manifestPath string) bench.System {
+	return newEtcdSystem(func(ctx context.Context, options bench.ClusterOptions) (bench.Cluster, error) {
+		nodes, err := readManifest(manifestPath)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.EqualFunc(nodes, options.Topology.Voters, func(node devcluster.Node, region string) bool { return node.Region == region }) {
+			return nil, fmt.Errorf("%s must list etcd members in the regions %v, in that order", manifestPath, options.Topology.Voters)
+		}
+		cluster := &etcdCluster{peerGroup: peerGroup{options: options}, memberIDs: map[string]uint64{}}
+		for _, node := range nodes {
+			cluster.servers = append(cluster.servers, &peerServer{Node: convertNode(node)})
+		}
+		cluster.members = cluster.servers
+		return attachedEtcd{cluster}, cluster.prepareMembers(ctx)
+	})
+}
+
+func newEtcdSystem(start func(context.Context, bench.ClusterOptions) (bench.Cluster, error)) bench.System {
+	return bench.System{Name: "etcd", Start: start, IsPeer: true, MayReadBehindWatch: true, CannotWatchJoiners: true}
+}
+
+// attachedEtcd is a cluster whose processes this program does not control.
+type attachedEtcd struct{ *etcdCluster }
+
+func (attachedEtcd) AddReplica(context.Context, string) (bench.Node, error) {
+	return bench.Node{}, errAttached
+}
+
+func (attachedEtcd) InjectFault(context.Context, bench.Fault, bench.Node) error { return errAttached }
+
+func (attachedEtcd) Close() error { return nil }
+
+type etcdCluster struct {
+	peerGroup
+	// members holds the current members, as --initial-cluster lists them for a new one.
+	members   []*peerServer
+	memberIDs map[string]uint64
+}
+
+func (e *etcdCluster) startServers(ctx context.Context) (err error) {
+	if e.members, err = e.allocateVoters(); err != nil {
+		return err
+	}
+	for _, voter := range e.members {
+		if err := e.startMember(voter, "new"); err != nil {
+			return err
+		}
+	}
+	return e.prepareMembers(ctx)
+}
+
+// prepareMembers waits until the members answer, and moves the leader to the preferred region.
+func (e *etcdCluster) prepareMembers(ctx context.Context) error {
+	for _, voter := range e.members {
+		e.initialNodes = append(e.initialNodes, voter.Node)
+		err := e.retryCall(ctx, voter.Node, func(ctx context.Context, client *etcdClient) error {
+			status, err := client.getMemberStatus(ctx)
+			e.memberIDs[voter.Name] = status.GetHeader().GetMemberId()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if e.options.HasReplicas {
+		e.addRemoteGateways()
+	}
+	return e.moveLeader(ctx, e.getPreferredVoter().Node)
+}
+
+func (e *etcdCluster) startMember(server *peerServer, clusterState string) error {
+	var members []string
+	for _, member := range e.members {
+		members = append(members, member.Name+"="+getPeerURL(member))
+	}
+	return e.startServer(server, append([]string{
+		"--name=" + server.Name, "--data-dir=" + server.DataDirectory,
+		"--listen-client-urls=http://" + server.Address, "--advertise-client-urls=http://" + server.Address,
+		"--listen-peer-urls=http://" + server.clusterAddress, "--initial-advertise-peer-urls=" + getPeerURL(server),
+		"--initial-cluster=" + strings.Join(members, ","), "--initial-cluster-state=" + clusterState,
+	}, etcdFlags...)...)
+}
+
+func getPeerURL(server *peerServer) string { return "http://" + server.proxy.Addr().String() }
+
+// addRemoteGateways lists, for each region without a voter, the last voter in the leader's region.
+func (e *etcdCluster) addRemoteGateways() {
+	var address string
+	for _, voter := range e.members {
+		if voter.Region == e.options.Topology.PreferredWriterRegion {
+			address = voter.Address
+		}
+	}
+	for _, region := range e.options.Topology.Regions {
+		if !slices.Contains(e.options.Topology.Voters, region) {
+			e.initialNodes = append(e.initialNodes, bench.Node{Name: region + "-remote-client", Region: region, Address: address})
+		}
+	}
+}
+
+// retryCall connects to node, and repeats call until it succeeds.
+func (e *etcdCluster) retryCall(ctx context.Context, node bench.Node, call func(context.Context, *etcdClient) error) error {
+	client, err := connectEtcd(node.Address, 0)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return bench.WaitUntil(ctx, peerStartTimeout, func(ctx context.Context) error { return call(ctx, client) })
+}
+
+func (e *etcdCluster) moveLeader(ctx context.Context, target bench.Node) error {
+	return bench.WaitUntil(ctx, peerStartTimeout, func(ctx context.Context) error {
+		leader, err := e.GetWriter(ctx)
+		if err != nil || leader == target {
+			return err
+		}
+		client, err := connectEtcd(leader.Address, 0)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		_, err = etcdserverpb.NewMaintenanceClient(client.connections[0]).MoveLeader(ctx, &etcdserverpb.MoveLeaderRequest{TargetID: e.memberIDs[target.Name]})
+		return errors.Join(err, fmt.Errorf("the leader is %s, not %s", leader.Name, target.Name))
+	})
+}
+
+func (e *etcdCluster) GetWriter(ctx context.Context) (leader bench.Node, err error) {
+	err = e.retryCall(ctx, e.getPreferredVoter().Node, func(ctx context.Context, client *etcdClient) error {
+		status, err := client.getMemberStatus(ctx)
+		for _, member := range e.members {
+			if e.memberIDs[member.Name] == status.GetLeader() {
+				leader = member.Node
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("etcd has no leader"))
+	})
+	return leader, err
+}
+
+func (e *etcdCluster) Connect(node bench.Node) (bench.Client, error) {
+	member := e.members[slices.IndexFunc(e.members, func(member *peerServer) bool { return member.Address == node.Address })]
+	return connectEtcd(node.Address, e.options.Topology.GetDelay(node.Region, member.Region))
+}
+
+func (e *etcdCluster) AddReplica(ctx context.Context, region string) (bench.Node, error) {
+	learner, err := e.allocateServer(region, false)
+	if err != nil {
+		return bench.Node{}, err
+	}
+	err = e.retryCall(ctx, e.getPreferredVoter().Node, func(ctx context.Context, client *etcdClient) error {
+		request := &etcdserverpb.MemberAddRequest{PeerURLs: []string{getPeerURL(learner)}, IsLearner: true}
+		response, err := etcdserverpb.NewClusterClient(client.connections[0]).MemberAdd(ctx, request)
+		e.memberIDs[learner.Name] = response.GetMember().GetID()
+		return err
+	})
+	if err != nil {
+		return bench.Node{}, err
+	}
+	e.members = append(e.members, learner)
+	err = e.startMember(learner, "existing")
+	return learner.Node, err
+}

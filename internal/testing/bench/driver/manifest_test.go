@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/bench"
+	"github.com/dosmark/tidemark/internal/testing/topology"
+)
+
+func writeManifest(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "cluster.json")
+	content := `{"nodes": [{"name": "running", "region": "east", "role": "voter"}, {"name": "later", "region": "west", "role": "joiner"}]}`
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestListedJoinerIsAddedOnce(t *testing.T) {
+	cluster, err := attachTidemark(TidemarkOptions{ManifestPath: writeManifest(t)})
+	require.NoError(t, err)
+	require.Len(t, cluster.GetNodes(), 1)
+	joiner, err := cluster.AddReplica(t.Context(), "west")
+	require.NoError(t, err)
+	require.Equal(t, "later", joiner.Name)
+	require.NoError(t, cluster.InjectFault(t.Context(), bench.Kill, joiner))
+	require.ErrorIs(t, cluster.InjectFault(t.Context(), bench.Kill, cluster.GetNodes()[0]), errors.ErrUnsupported)
+	_, err = cluster.AddReplica(t.Context(), "west")
+	require.ErrorIs(t, err, errors.ErrUnsupported)
+}
+
+func TestEtcdManifestMustMatchTheTopology(t *testing.T) {
+	options := bench.ClusterOptions{Topology: topology.Topology{Voters: []string{"west", "east"}}}
+	_, err := AttachEtcd(writeManifest(t)).Start(t.Context(), options)
+	require.ErrorContains(t, err, "in the regions [west east]")
+}

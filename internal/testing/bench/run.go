@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/testing/bench/report"
+	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/topology"
+)
+
+// pollInterval is the resolution of every time that is measured by polling.
+const pollInterval = 10 * time.Millisecond
+
+// GeneratorGCPercent trades the load generator's memory for fewer collections during a measurement.
+const GeneratorGCPercent = 400
+
+// Settings are the inputs of one run.
+type Settings struct {
+	workload.Dataset
+	// Rate is the offered load in writes per second, over all regions.
+	Rate int
+	// Duration is the length of each measured interval.
+	Duration time.Duration
+	// JoinInterval is the time between joins in the main job. 0 disables them.
+	JoinInterval time.Duration
+	// SettleTimeout bounds each wait for a quiet disk before a measurement. 0 disables the waits.
+	SettleTimeout time.Duration
+	// WatcherCount is the number of watchers that the fleet scenario opens on each replica.
+	WatcherCount int `json:",omitempty"`
+	FleetOptions
+	Topology topology.Topology `json:"-"`
+	// Directory is the parent of the run's temporary directory.
+	Directory string `json:"-"`
+}
+
+// Gateway is a node with a client connected to it.
+type Gateway struct {
+	Node
+	Client Client
+	// RegionIndex is the index of the node's region in the topology.
+	RegionIndex int
+}
+
+// Run is the state of one scenario on one fresh cluster.
+type Run struct {
+	Settings
+	System  System
+	Cluster Cluster
+	Ledger  *workload.Ledger
+	Zipf    *workload.Zipf
+	Report  *report.Report
+	// Gateways holds, for each region that has a node, the node that the region's clients use.
+	Gateways []Gateway
+
+	randomStreamCount atomic.Uint64
+	// runDirectory is the temporary directory under Directory, which is deleted after the run.
+	runDirectory string
+	// settleTime is the total of the waits for a quiet disk.
+	settleTime time.Duration
+	// untimedRegionIndexes are the regions whose writes observers check but do not time.
+	untimedRegionIndexes []int
+}
+
+// Execute runs scenario on a fresh cluster of system. A wrong answer ends the run at once, with
+// an error and no report.
+func Execute(ctx context.Context, scenario Scenario, system System, settings Settings) (*report.Report, error) {
+	if scenario.RequiresTidemark && system.IsPeer {
+		return nil, fmt.Errorf("%w: %s cannot run the scenario %s", errors.ErrUnsupported, system.Name, scenario.Name)
+	}
+	directory, err := os.MkdirTemp(settings.Directory, "tidemark-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+
+	slog.Info("starting cluster", "scenario", scenario.Name, "system", system.Name, "rate", settings.Rate, "directory", directory)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	ledger := workload.NewLedger(settings.Dataset, cancel)
+	options := ClusterOptions{Directory: directory, Topology: settings.Topology, HasReplicas: !scenario.HasOnlyVoters, FleetOptions: settings.FleetOptions}
+	if scenario.IsPreloaded {
+		options.Preload = generatePreload(ledger, settings.KeyCount)
+	}
+	cluster, err := system.Start(ctx, options)
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", system.Name, err)
+	}
+	defer cluster.Close()
+
+	run := &Run{
+		Settings: settings,
+		System:   system,
+		Cluster:  cluster,
+		Ledger:   ledger,
+		Zipf:     workload.NewZipf(settings.KeyCount),
+		Report:   &report.Report{Scenario: scenario.Name, System: system.Name, Rate: settings.Rate, Settings: settings},
+
+		runDirectory: directory,
+	}
+	err = run.measureAndVerify(ctx, scenario)
+	if ctx.Err() != nil {
+		err = errors.Join(context.Cause(ctx), err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s on %s with seed %d: %w", scenario.Name, system.Name, settings.Seed, err)
+	}
+	return run.Report, nil
+}
+
+func (r *Run) measureAndVerify(ctx context.Context, scenario Scenario) error {
+	defer func() {
+		for _, gateway := range r.Gateways {
+			_ = gateway.Client.Close()
+		}
+	}()
+	if err := r.connectGateways(ctx); err != nil {
+		return err
+	}
+	if err := r.waitForQuietDisk(ctx); err != nil {
+		return err
+	}
+	if err := scenario.Measure(ctx, r); err != nil {
+		return err
+	}
+	r.Report.AddFigure("settle_s", r.settleTime.Seconds())
+	if err := r.ReadBack(ctx, r.Gateways); err != nil {
+		return err
+	}
+	r.Ledger.Verify()
+	return nil
+}
+
+// connectGateways selects one node in each region: a replica if there is one, and otherwise a
+// voter other than the writer, which the failover scenarios stop.
+func (r *Run) connectGateways(ctx context.Context) error {
+	writer, err := r.Cluster.GetWriter(ctx)
+	if err != nil {
+		return err
+	}
+	for regionIndex, region := range r.Topology.Regions {
+		var selected Node
+		for _, node := range r.Cluster.GetNodes() {
+			if node.Region == region && (selected.Name == "" || selected.Name == writer.Name || selected.IsVoter && !node.IsVoter) {
+				selected = node
+			}
+		}
+		if selected.Name == "" {
+			continue
+		}
+		client, err := r.Cluster.Connect(selected)
+		if err != nil {
+			return err
+		}
+		r.Gateways = append(r.Gateways, Gateway{Node: selected, Client: client, RegionIndex: regionIndex})
+	}
+	return nil
+}
+
+// NewRandom returns a generator for one goroutine, derived from the run's seed.
+func (r *Run) NewRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(r.Seed, r.randomStreamCount.Add(1)))
+}
+
+// WaitUntil polls check until it returns nil. If timeout or ctx ends first, the error includes the
+// last result of check.
+func WaitUntil(ctx context.Context, timeout time.Duration, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if sleepErr := waitForDuration(ctx, pollInterval); sleepErr != nil {
+			return errors.Join(sleepErr, err)
+		}
+	}
+}
+
+// waitForDuration returns the error of ctx if that ends first.
+func waitForDuration(ctx context.Context, duration time.Duration) error {
+	clock.Sleep(ctx, duration)
+	return ctx.Err()
+}

@@ -1,0 +1,52 @@
+package devcluster
+
+import (
+	"crypto/tls"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+)
+
+const (
+	certificateLifetime = 30 * 24 * time.Hour
+	// permissions lets replicas forward every write.
+	permissions = "[[grants]]\nreplica = \"*\"\nread = [\"\"]\nwrite = [\"\"]\n"
+)
+
+// security holds the files of a cluster with TLS. The zero value means plaintext.
+type security struct {
+	voter, replica  config.TLS
+	permissionsFile string
+	// client has the administrator role.
+	client *tls.Config
+}
+
+// issueCertificates makes one certificate for each role.
+func (c *Cluster) issueCertificates() (security, error) {
+	authority, err := auth.OpenAuthority(c.getPath("tls"))
+	if err != nil {
+		return security{}, err
+	}
+	issue := func(role auth.Role) config.TLS {
+		files, issueError := authority.IssueCertificate(auth.Identity{Name: "dev", Role: role}, []string{"127.0.0.1"}, certificateLifetime)
+		err = errors.Join(err, issueError)
+		return files
+	}
+	result := security{voter: issue(auth.RoleVoter), replica: issue(auth.RoleReplica), permissionsFile: c.getPath("tls", "permissions.toml")}
+	credentials, loadError := auth.LoadCredentials(issue(auth.RoleAdministrator))
+	result.client = credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)
+	return result, errors.Join(err, loadError, os.WriteFile(result.permissionsFile, []byte(permissions), 0o644))
+}
+
+func (s security) listReplicaFlags() []string {
+	if s.client == nil {
+		return nil
+	}
+	return []string{
+		"--tls-ca", s.replica.CAFile, "--tls-cert", s.replica.CertificateFile, "--tls-key", s.replica.KeyFile,
+		"--permissions-file", s.permissionsFile,
+	}
+}

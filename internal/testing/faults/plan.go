@@ -1,0 +1,77 @@
+// Package faults is what the --fault-control flag turns on in a node: delay and
+// partitions between regions, storage faults, and clock skew.
+//
+// Lasting faults are declared in a plan file that all nodes of a machine share,
+// so a node that restarts is still partitioned, skewed or out of space. The
+// control endpoint makes a running node read the file again, and triggers the
+// faults that happen once.
+package faults
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/testing/topology"
+)
+
+// Plan is the content of the --fault-control file.
+type Plan struct {
+	// Topology sets the delay between the nodes' regions. Its zero value adds none.
+	Topology topology.Topology `json:"topology"`
+	// Peers maps each node's address to its identity. Other addresses are dialed directly.
+	Peers      map[string]Peer `json:"peers"`
+	Partitions []Partition     `json:"partitions,omitempty"`
+	// Nodes maps node names to their disk and clock faults.
+	Nodes map[string]NodeFaults `json:"nodes,omitempty"`
+}
+
+// Peer identifies a node.
+type Peer struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+}
+
+// Partition separates its members from all other nodes. Clients still reach both sides.
+type Partition struct {
+	// Members holds node names and regions. A region includes nodes that join it later.
+	Members []string `json:"members"`
+	// BlockOutbound holds back what the members send to other nodes.
+	BlockOutbound bool `json:"block_outbound"`
+	// BlockInbound holds back what other nodes send to the members.
+	BlockInbound bool `json:"block_inbound"`
+}
+
+// NodeFaults are the lasting faults of one node.
+type NodeFaults struct {
+	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	DiskFull  bool          `json:"disk_full,omitempty"`
+	DiskSlow  bool          `json:"disk_slow,omitempty"`
+}
+
+// loadPlan reads a plan file.
+func loadPlan(path string) (Plan, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Plan{}, fmt.Errorf("read fault plan: %w", err)
+	}
+	var plan Plan
+	if err := json.Unmarshal(content, &plan); err != nil {
+		return Plan{}, fmt.Errorf("fault plan %s: %w", path, err)
+	}
+	return plan, nil
+}
+
+// isBlocked reports whether a partition holds back what source sends to target.
+func (p Plan) isBlocked(source, target Peer) bool {
+	return slices.ContainsFunc(p.Partitions, func(partition Partition) bool {
+		hasSource, hasTarget := partition.containsPeer(source), partition.containsPeer(target)
+		return hasSource != hasTarget && (hasSource && partition.BlockOutbound || hasTarget && partition.BlockInbound)
+	})
+}
+
+func (p Partition) containsPeer(peer Peer) bool {
+	return slices.Contains(p.Members, peer.Name) || slices.Contains(p.Members, peer.Region)
+}

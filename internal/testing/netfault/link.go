@@ -1,0 +1,107 @@
+// Package netfault delays and partitions TCP connections.
+//
+// The process that dials applies both directions, so the listener needs no
+// wrapper and there is no proxy hop. Programs that cannot take a dialer connect
+// through a proxy that calls Link.ForwardConnection.
+//
+// A link models latency and outages, not bandwidth or packet loss. Bytes that
+// meet a blocked link wait until it is unblocked, as TCP retransmission would
+// make them.
+package netfault
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+)
+
+// Link is the network path from this process to one destination. All
+// connections that are dialed through it share its delay and its partitions.
+type Link struct {
+	delay    time.Duration
+	outbound gate
+	inbound  gate
+}
+
+// NewLink returns a link that delays each direction by oneWayDelay.
+func NewLink(oneWayDelay time.Duration) *Link {
+	return &Link{delay: oneWayDelay}
+}
+
+// SetBlocked blocks or unblocks each direction, on existing connections too.
+// Outbound is from this process to the destination.
+func (l *Link) SetBlocked(outbound, inbound bool) {
+	l.outbound.setBlocked(outbound)
+	l.inbound.setBlocked(inbound)
+}
+
+// DialContext connects over the link. Like a TCP handshake, it takes one round
+// trip and waits while either direction is blocked.
+func (l *Link) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if !l.outbound.waitUntilOpen(ctx.Done()) || !l.inbound.waitUntilOpen(ctx.Done()) || !clock.Sleep(ctx, 2*l.delay) {
+		return nil, ctx.Err()
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(socket, l)
+}
+
+// ForwardConnection forwards source to targetAddress over the link, until
+// either side closes or ctx ends. It closes source.
+func (l *Link) ForwardConnection(ctx context.Context, source net.Conn, targetAddress string) {
+	defer source.Close()
+	target, err := l.DialContext(ctx, "tcp", targetAddress)
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, func() { source.Close() })()
+	go copyAndClose(target, source)
+	copyAndClose(source, target)
+}
+
+// copyAndClose reports an error in the only way that a network can: it closes
+// the destination.
+func copyAndClose(destination io.WriteCloser, source io.Reader) {
+	defer destination.Close()
+	buffer := make([]byte, copyBufferSize)
+	// The wrappers hide ReadFrom and WriteTo, which would ignore buffer.
+	_, _ = io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
+}
+
+// gate is one direction of a link. The zero value is open.
+type gate struct {
+	// opened is nil while the gate is open; otherwise opening closes it.
+	opened atomic.Pointer[chan struct{}]
+}
+
+func (g *gate) setBlocked(blocked bool) {
+	if blocked {
+		g.opened.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if opened := g.opened.Swap(nil); opened != nil {
+		close(*opened)
+	}
+}
+
+func (g *gate) isOpen() bool {
+	return g.opened.Load() == nil
+}
+
+// waitUntilOpen returns false if cancel is closed while the gate is blocked.
+func (g *gate) waitUntilOpen(cancel <-chan struct{}) bool {
+	opened := g.opened.Load()
+	if opened == nil {
+		return true
+	}
+	select {
+	case <-*opened:
+		return true
+	case <-cancel:
+		return false
+	}
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// journalChecker holds the one journal that every store must be a prefix of.
+// The first store to show a batch extends it.
+type journalChecker struct {
+	// positions and publishTimes are indexed by batch index.
+	positions    []batch.Position
+	publishTimes []time.Duration
+	membership   *batch.Membership
+	model        model
+}
+
+func newJournalChecker() journalChecker {
+	return journalChecker{
+		positions:    []batch.Position{batch.Genesis},
+		publishTimes: []time.Duration{0},
+		model:        model{cursor: batch.Genesis.Cursor, revisions: map[string][]revision{}},
+	}
+}
+
+func (j *journalChecker) getLast() batch.Position { return j.positions[len(j.positions)-1] }
+
+// checkHead checks that p's store shows a prefix of the journal (I2). By the
+// hash chain, one equal position proves all earlier batches equal.
+func (s *simulation) checkHead(p *process) {
+	head := p.store.GetHead().Position
+	for last := s.journal.getLast(); last.Index < head.Index; last = s.journal.getLast() {
+		batches, err := p.store.ReadBatches(last.Index, math.MaxInt32)
+		s.requireNoError(err, "read newly published batches")
+		for _, b := range batches {
+			s.checkPublication(p, b, head.Epoch)
+		}
+	}
+	if expected := s.journal.positions[head.Index]; head != expected && head != batch.Genesis {
+		s.reportViolation("I2: %s shows %v, but another node has shown %v", p.name, head, expected)
+	}
+}
+
+// checkPublication checks a batch that p is the first to show, together with batches up to one of headEpoch.
+func (s *simulation) checkPublication(p *process, b batch.Batch, headEpoch uint64) {
+	position := b.GetPosition()
+	if err := b.CheckFollows(s.journal.getLast()); err != nil {
+		s.reportViolation("I2: %s shows another history: %v", p.name, err)
+	}
+	if membership := b.GetMembership(); membership != nil {
+		s.writeTrace("%s publishes %v: %s", p.name, position, membership.Encode())
+		s.countMembershipChange(membership)
+		s.journal.membership = membership
+	}
+	s.checkDurability(p, position)
+	if position.Epoch < headEpoch {
+		s.countPath(pathEarlierEpochSaved)
+	}
+	for entry := range b.GetEntries() {
+		s.checkEntry(&entry)
+	}
+	if m := &s.journal.model; position.Cursor != m.cursor || position.Digest != m.digest {
+		s.reportViolation("P3: %v has digest %x; the model has cursor %d and digest %x", position, position.Digest, m.cursor, m.digest)
+	}
+	s.journal.positions, s.journal.publishTimes = append(s.journal.positions, position), append(s.journal.publishTimes, s.now)
+	s.addToFingerprint(position.Digest)
+}
+
+func (s *simulation) countMembershipChange(next *batch.Membership) {
+	switch previous, cause := s.journal.membership, next.EpochCause; {
+	case previous == nil:
+	case next.ReplacementCount > previous.ReplacementCount:
+		s.countPath(pathReplacement)
+	case cause == nil:
+		s.countPath(pathAdmission)
+	case cause.ColdStart:
+		s.countPath(pathColdStart)
+	case cause.Planned:
+		s.countPath(pathPlannedHandover)
+	default:
+		s.countPath(pathFailover)
+	}
+}
+
+// checkEntry checks a saved entry against the request that it answers (I4).
+func (s *simulation) checkEntry(entry *batch.Entry) {
+	if len(entry.Dictionary) > 0 && !entry.HasMutations() {
+		s.countPath(pathDictionaryAdded)
+		return
+	}
+	a := s.attempts[entry.Origin]
+	if a == nil {
+		s.reportViolation("I4: the journal has entry %+v, which nobody submitted", entry.Origin)
+	}
+	r := a.request
+	if r.Transaction == nil {
+		return
+	}
+	if a.isOrdered {
+		s.reportViolation("I4: one attempt of request %d was ordered twice", r.number)
+	}
+	a.isOrdered = true
+	switch {
+	case entry.Outcome == batch.OutcomeExpired:
+		s.countPath(pathRequestExpired)
+	case r.decision != nil:
+		s.countPath(pathRetryAnswered)
+		if entry.HasMutations() || entry.Outcome != r.decision.Outcome || entry.Cursor != r.decision.Cursor {
+			s.reportViolation("I4: a retry of request %d has result %+v, expected %+v", r.number, entry.RequestResult, *r.decision)
+		}
+	default:
+		r.decision = new(entry.RequestResult)
+		s.checkDecision(r, entry)
+	}
+}
+
+func (s *simulation) checkDecision(r *request, entry *batch.Entry) {
+	switch {
+	case entry.Outcome == batch.OutcomeClosed:
+		s.countPath(pathRequestClosed)
+		return
+	case entry.Outcome == batch.OutcomeUnreadable && s.result.Coverage[pathBitFlipped] > 0:
+		return
+	case r.refusal != nil:
+		s.reportViolation("I4: request %d is in the journal, but was refused: %v", r.number, r.refusal)
+	}
+	expected := batch.OutcomeConditionFailed
+	if s.journal.model.applyTransaction(r.Transaction) {
+		expected = batch.OutcomeApplied
+	}
+	if entry.Outcome != expected || entry.Cursor != s.journal.model.cursor {
+		s.reportViolation("P3: request %d has result %+v, expected outcome %d at cursor %d", r.number, entry.RequestResult, expected, s.journal.model.cursor)
+	}
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+// protocolChecker watches disk tasks and messages. It knows what is durable from
+// the tasks that succeeded, and not from what the voters believe.
+type protocolChecker struct {
+	batches map[batchID]*batchHistory
+	// writers holds the incarnation that was the writer of each epoch.
+	writers map[uint64]batch.Incarnation
+	// admitted holds the incarnations that a membership record names.
+	admitted map[batch.Incarnation]bool
+}
+
+type batchID struct{ epoch, index uint64 }
+
+type batchHistory struct {
+	hash batch.Hash
+	// isSynced is true once the writer's sync has succeeded, and hasFailed once it has failed.
+	isSynced, hasFailed bool
+	confirmedBy         []*machine
+}
+
+func newProtocolChecker() protocolChecker {
+	return protocolChecker{
+		batches:  map[batchID]*batchHistory{},
+		writers:  map[uint64]batch.Incarnation{},
+		admitted: map[batch.Incarnation]bool{},
+	}
+}
+
+func (s *simulation) getBatchHistory(position batch.Position) *batchHistory {
+	id := batchID{position.Epoch, position.Index}
+	history := s.protocol.batches[id]
+	if history == nil {
+		history = &batchHistory{hash: position.Hash}
+		s.protocol.batches[id] = history
+	}
+	if history.hash != position.Hash {
+		s.reportViolation("I5: %v has the epoch and index of another batch", position)
+	}
+	return history
+}
+
+// recordDiskTask records the result of a task that p has just executed.
+func (s *simulation) recordDiskTask(p *process, task *consensus.DiskTask, err error) {
+	if err != nil {
+		for _, b := range task.Batches {
+			if history := s.getBatchHistory(b.GetPosition()); !history.isSynced {
+				history.hasFailed = true
+				s.countPath(pathWriterSyncFailed)
+			}
+		}
+		return
+	}
+	if task.State != nil {
+		p.durableState = *task.State
+	}
+	unconfirmed := p.voter.unconfirmed
+	if task.Reset != nil {
+		s.countPath(pathLogReset)
+		unconfirmed = nil
+	}
+	if task.TruncateAfter != nil {
+		s.countPath(pathTruncation)
+		unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), func(b batch.Batch) bool { return b.GetIndex() > *task.TruncateAfter })
+	}
+	s.recordConfirmed(p, unconfirmed)
+	if task.IsShipped {
+		// This also requires that their writer has synced them before.
+		s.recordConfirmed(p, task.Batches)
+	}
+	for _, b := range task.Batches {
+		s.getBatchHistory(b.GetPosition()).isSynced = true
+		if membership := b.GetMembership(); membership != nil {
+			for _, voter := range membership.Voters {
+				s.protocol.admitted[voter.Incarnation] = true
+			}
+		}
+	}
+	p.voter.unconfirmed = task.Batches
+}
+
+// checkRecovered checks that a disk which no fault has damaged has lost nothing.
+func (s *simulation) checkRecovered(p *process, recovered consensus.Recovered) {
+	state, head := recovered.State, p.store.GetHead()
+	hasLostState := state.Epoch < p.durableState.Epoch ||
+		state.Epoch == p.durableState.Epoch && !p.durableState.Vote.IsZero() && state.Vote != p.durableState.Vote
+	if !p.mayLackData() && (state.LostData || hasLostState || head.Index < recovered.Base.Index) {
+		s.reportViolation("I6: %s recovers %+v after %+v, with its store at %v and its log after %v", p.name, state, p.durableState, head.Position, recovered.Base)
+	}
+	p.durableState = state
+	s.recordConfirmed(p, recovered.Batches)
+}
+
+func (s *simulation) recordConfirmed(p *process, batches []batch.Batch) {
+	for _, b := range batches {
+		history := s.requireSynced(b.GetPosition(), p, "holds")
+		if !slices.Contains(history.confirmedBy, p.machine) {
+			history.confirmedBy = append(history.confirmedBy, p.machine)
+		}
+	}
+}
+
+// requireSynced checks that a batch exists only if its writer's sync succeeded (I3).
+func (s *simulation) requireSynced(position batch.Position, p *process, action string) *batchHistory {
+	history := s.getBatchHistory(position)
+	if !history.isSynced || history.hasFailed {
+		s.reportViolation("I3: %s %s %v, which its writer has not synced", p.name, action, position)
+	}
+	return history
+}
+
+// checkDurability checks that a majority of voters in two regions has confirmed a batch that p publishes (I1).
+func (s *simulation) checkDurability(p *process, position batch.Position) {
+	copies := s.requireSynced(position, p, "publishes").confirmedBy
+	spansRegions := slices.ContainsFunc(copies, func(m *machine) bool { return m.region != copies[0].region })
+	if 2*len(copies) <= s.scenario.voterCount || !spansRegions {
+		s.reportViolation("I1: %s publishes %v, which only %v have confirmed", p.name, position, copies)
+	}
+}
+
+// checkMessage checks a message that p is sending.
+func (s *simulation) checkMessage(p *process, message consensus.Message) {
+	switch message := message.(type) {
+	case *consensus.Append:
+		s.requireSynced(message.Batch.GetPosition(), p, "ships")
+	case *consensus.Report:
+		if message != p.voter.report {
+			s.checkElection(p, message)
+			s.checkReport(p, message)
+			p.observeReport(message)
+		}
+	}
+}
+
+func (s *simulation) checkElection(p *process, report *consensus.Report) {
+	if previous := p.voter.report; !report.Vote.IsZero() {
+		if report.Epoch != p.durableState.Epoch || report.Vote != p.durableState.Vote {
+			s.reportViolation("I5: %s reports a vote in epoch %d that is not durable", p.name, report.Epoch)
+		}
+		if previous.Epoch == report.Epoch && !previous.Vote.IsZero() && previous.Vote != report.Vote {
+			s.reportViolation("I5: %s votes twice in epoch %d", p.name, report.Epoch)
+		}
+	}
+	if report.Role != consensus.RoleWriter {
+		return
+	}
+	if writer, found := s.protocol.writers[report.Epoch]; found && writer != report.Incarnation {
+		s.reportViolation("I5: %s is the second writer of epoch %d", p.name, report.Epoch)
+	}
+	s.protocol.writers[report.Epoch] = report.Incarnation
+	if saved := s.journal.getLast(); saved.Epoch < report.Epoch && saved.Index >= report.Last.Index {
+		s.reportViolation("I1: %s is the writer of epoch %d without the saved batch %v", p.name, report.Epoch, saved)
+	}
+}
+
+func (s *simulation) checkReport(p *process, report *consensus.Report) {
+	if report.Ack != 0 && !s.protocol.admitted[report.Incarnation] {
+		s.reportViolation("I6: %s acknowledges index %d, but no record admits its incarnation", p.name, report.Ack)
+	}
+	if report.Ack > report.Watermark.Index {
+		if history := s.protocol.batches[batchID{report.Epoch, report.Ack}]; history == nil || !slices.Contains(history.confirmedBy, p.machine) {
+			s.reportViolation("I3: %s acknowledges index %d of epoch %d, which it has not confirmed", p.name, report.Ack, report.Epoch)
+		}
+	}
+	// A restarted voter also holds what its log recovered, until it has applied that.
+	limits := s.scenario.limits
+	maxCount := (limits.RetainedSize+4*limits.WindowSize)/minBatchCharge + int64(p.voter.recoveredCount)
+	if count := int64(report.Last.Index - report.Base.Index); count > maxCount {
+		s.reportViolation("I10: %s holds %d batches in memory; the limits allow %d", p.name, count, maxCount)
+	}
+}
+
+// minBatchCharge is the least number of bytes that a batch counts for in consensus.Limits.
+const minBatchCharge = 4 << 10

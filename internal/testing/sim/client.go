@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+const (
+	keyPrefix       = "key/"
+	maxAttemptCount = 4
+	// largeValueSize exceeds a segment and the smaller window.
+	largeValueSize = 70 << 10
+)
+
+// request is one client operation, and what the journal and the client know of it.
+type request struct {
+	forward.Request
+	number int
+	// attemptCount identifies the attempt whose result the client is waiting for.
+	attemptCount int
+	isAnswered   bool
+	// decision is the first saved entry for the request.
+	decision *batch.RequestResult
+	// refusal is set once the client has been told that the request never takes effect.
+	refusal error
+}
+
+type attempt struct {
+	request   *request
+	isOrdered bool
+}
+
+type attemptTable map[batch.Origin]*attempt
+
+// scheduleRequests runs the workload. It continues during recovery, which must succeed under load.
+func (s *simulation) scheduleRequests() {
+	s.scheduleEvent(s.drawDuration(0, 2*s.scenario.requestInterval), func() {
+		s.scheduleRequests()
+		s.runOnServingNode(func(p *process) { p.serveRead() })
+		s.runOnServingNode(func(p *process) {
+			switch draw := s.random.IntN(100); {
+			case draw < 10:
+				p.passBarrier(func(bool) {})
+			case draw == 10:
+				p.submitRequest(&request{Request: forward.Request{CompactCursor: p.store.GetHead().Cursor}}, func(forward.Result) {})
+			default:
+				p.startWrite()
+			}
+		})
+	})
+}
+
+func (s *simulation) runOnServingNode(run func(*process)) {
+	if p := drawElement(s.random, s.machines...).process; p != nil && p.isServing {
+		p.runStep(func() { run(p) })
+	}
+}
+
+func (s *simulation) drawKey() []byte {
+	return fmt.Appendf(nil, "%s%02d", keyPrefix, s.random.IntN(1+s.random.IntN(s.scenario.keyCount)))
+}
+
+// drawTransaction bases its conditions on p's own store, as a client's read-modify-write would.
+func (p *process) drawTransaction(number int) *txn.Transaction {
+	s, key := p.sim, p.sim.drawKey()
+	valueSize := s.random.IntN(s.scenario.maxValueSize)
+	if s.drawChance(s.scenario.largeValueRate) {
+		valueSize = largeValueSize
+	}
+	value := fmt.Appendf(nil, "%-*d", valueSize, number)
+	if s.hasCompression {
+		value = fmt.Appendf(s.drawPhrases(valueSize), "%d", number)
+	}
+	current := s.journal.model.getRecord(key, p.store.GetHead().Cursor)
+	transaction := txn.New(txn.NewPut(key, value))
+	switch draw := s.random.IntN(40); {
+	case draw < 10:
+		transaction.Conditions = []*txn.Condition{txn.NewVersionCondition(key, current.Version)}
+	case draw < 13:
+		transaction.Conditions = []*txn.Condition{{Key: key, Field: txn.Field_FIELD_VALUE, Value: current.Value}}
+		transaction.Else = []*txn.Operation{txn.NewPut(fmt.Appendf(nil, "%s/else", key), value)}
+	case draw < 18:
+		transaction.Then = append(transaction.Then, txn.NewPut(fmt.Appendf(nil, "%s/empty", key), nil))
+	case draw < 22:
+		transaction = txn.New(txn.NewDelete(kv.Range{Key: key}))
+	case draw == 22:
+		transaction = txn.New(txn.NewDelete(kv.NewPrefixRange(key[:len(key)-1])))
+	}
+	return transaction
+}
+
+func (p *process) startWrite() {
+	s := p.sim
+	s.requestCount++
+	r := &request{number: s.requestCount, Request: forward.Request{Transaction: p.drawTransaction(s.requestCount)}}
+	if s.drawChance(0.5) {
+		r.ID, r.RetryAfterCursor = fmt.Sprint(r.number), p.store.GetHead().Cursor
+	}
+	p.sendAttempt(r)
+}
+
+// sendAttempt retries a request that has an ID through any node, at a random
+// time, while the earlier attempts still wait in a forwarder or in the network.
+func (p *process) sendAttempt(r *request) {
+	s := p.sim
+	r.attemptCount++
+	attemptNumber, delay := r.attemptCount, time.Duration(0)
+	if s.drawChance(0.05) {
+		delay = s.drawDuration(0, maxMessageDelay)
+	}
+	p.scheduleStep(delay, func() { p.submitAttempt(r, attemptNumber) })
+	if r.ID != "" && attemptNumber < maxAttemptCount {
+		s.scheduleEvent(s.drawDuration(0, drawElement(s.random, 300*time.Millisecond, 3*time.Second)), func() {
+			s.runOnServingNode(func(next *process) {
+				if !r.isAnswered {
+					next.sendAttempt(r)
+				}
+			})
+		})
+	}
+}
+
+func (p *process) submitAttempt(r *request, attemptNumber int) {
+	r.IsFirstAttempt = attemptNumber == 1
+	startTime := p.GetElapsed()
+	p.submitRequest(r, func(result forward.Result) {
+		mayBeUnknown := attemptNumber > 1 || errors.Is(result.Err, forward.ErrResultMissed) || p.GetElapsed()-startTime >= forward.ResultTimeout
+		if result.Outcome == forward.Unknown && !mayBeUnknown {
+			p.sim.reportViolation("I4: %s answers the first attempt of request %d with unknown before its timeout: %v", p.name, r.number, result.Err)
+		}
+		if attemptNumber == r.attemptCount {
+			p.checkResult(r, result)
+		}
+	})
+}
+
+// checkResult checks the outcome that a client is told against the journal (I4).
+func (p *process) checkResult(r *request, result forward.Result) {
+	s, decision := p.sim, r.decision
+	isApplied := decision != nil && decision.Outcome == batch.OutcomeApplied
+	isConditionFailed := decision != nil && decision.Outcome == batch.OutcomeConditionFailed
+	r.isAnswered = result.Outcome != forward.Unknown
+	switch {
+	case result.Outcome == forward.Unknown:
+		s.countPath(pathOutcomeUnknown)
+	case (result.Outcome == forward.Saved) != isApplied, errors.Is(result.Err, forward.ErrConditionFailed) != isConditionFailed,
+		(isApplied || isConditionFailed) && (result.Cursor != decision.Cursor || result.Cursor > p.store.GetHead().Cursor):
+		s.reportViolation("I4: %s answers request %d with %+v, but the journal has %+v", p.name, r.number, result, decision)
+	case isApplied:
+		s.countPath(pathWriteSaved)
+	case isConditionFailed:
+		s.countPath(pathConditionFailed)
+	default:
+		r.refusal = result.Err
+		if errors.Is(result.Err, forward.ErrStorageFailed) {
+			s.countPath(pathRefusedByStorage)
+		} else if errors.Is(result.Err, forward.ErrWriterChanged) {
+			s.countPath(pathRefusedByFailover)
+		}
+	}
+}
+
+// passBarrier checks that a linearizable read sees all that any node showed before it began.
+func (p *process) passBarrier(onResult func(hasPassed bool)) {
+	s, minCursor := p.sim, p.sim.journal.getLast().Cursor
+	p.submitRequest(&request{}, func(result forward.Result) {
+		if result.Outcome == forward.Saved {
+			s.countPath(pathBarrierPassed)
+			if result.Cursor < minCursor || result.Cursor > p.store.GetHead().Cursor {
+				s.reportViolation("I7: a barrier on %s ends at cursor %d, but cursor %d was shown before it began", p.name, result.Cursor, minCursor)
+			}
+		}
+		onResult(result.Outcome == forward.Saved)
+	})
+}

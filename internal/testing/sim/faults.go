@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+// fault is one kind of failure or operator action, aimed at a machine.
+type fault struct {
+	name   string
+	inject func(s *simulation, target *machine)
+}
+
+var (
+	networkFaults = []fault{
+		{"partition", (*simulation).startPartition},
+		{"broken links", (*simulation).breakLinks},
+	}
+	delayFaults = []fault{
+		{"pause", (*simulation).pauseProcess},
+		{"clock step", (*simulation).stepClock},
+		{"slow disk", (*simulation).slowDisk},
+		{"handover", (*simulation).handOver},
+	}
+	restartFaults = []fault{
+		{"kill", (*simulation).killProcess},
+		{"stop", (*simulation).stopProcess},
+		{"power loss", (*simulation).cutPower},
+		{"total power loss", (*simulation).cutAllPower},
+		{"crash in a disk call", (*simulation).crashInDiskCall},
+		{"failed sync", (*simulation).failSync},
+		{"failed sync of a write", (*simulation).failSyncOfWrite},
+		{"failed directory sync", (*simulation).failDirectorySync},
+		{"full disk", (*simulation).fillDisk},
+		{"force quorum", (*simulation).forceQuorum},
+	}
+	dataLossFaults = []fault{
+		{"region loss", (*simulation).destroyRegion},
+		{"bit flip", (*simulation).flipBit},
+		{"wipe", (*simulation).wipeDisk},
+		{"restore", (*simulation).restoreDisk},
+		{"replace voter", (*simulation).replaceVoter},
+		{"join", (*simulation).joinReplica},
+	}
+)
+
+const (
+	maxMachineCount = 10
+	// forceQuorumHold outlasts the operator's permission and any delayed message.
+	forceQuorumHold = 15 * time.Second
+)
+
+type faultInjector struct {
+	enabled []fault
+	// replaced is the voter that is to lose its slot to replacement, or nil.
+	replaced, replacement *machine
+	// forcedUntil is the end of a forced quorum's assumption that no disk is old.
+	forcedUntil time.Duration
+}
+
+func (s *simulation) scheduleFaults() {
+	// Some seeds restart nothing. They have many ordinary elections, where the others have cold starts.
+	groups := [][]fault{networkFaults, delayFaults}
+	if s.drawChance(0.7) {
+		groups = append(groups, restartFaults, dataLossFaults)
+	}
+	for len(s.faults.enabled) == 0 {
+		for _, group := range groups {
+			enableRate := drawElement(s.random, 0, 0.2, 0.5, 1)
+			s.faults.enabled = append(s.faults.enabled, slices.DeleteFunc(slices.Clone(group), func(fault) bool { return !s.drawChance(enableRate) })...)
+		}
+		s.faults.enabled = append(s.faults.enabled, slices.Repeat(networkFaults, drawElement(s.random, 0, 1, 3))...)
+	}
+	// The first election is over by then in most runs; triggers reach the rest.
+	for at := time.Second; at < s.scenario.faultDuration; at += s.drawDuration(0, 2*s.scenario.faultInterval) {
+		s.scheduleEvent(at, func() { s.injectFault(s.drawTarget()) })
+	}
+}
+
+// triggerFault aims faults at the short intervals in which elections and admissions are under way.
+func (s *simulation) triggerFault(m *machine) {
+	if s.drawChance(s.scenario.triggerRate) {
+		s.scheduleEvent(s.drawDuration(0, s.scenario.regionDelay+s.scenario.syncDuration), func() {
+			s.injectFault(drawElement(s.random, m, m, s.drawTarget()))
+		})
+	}
+}
+
+func (s *simulation) injectFault(target *machine) {
+	if s.hasFaults {
+		drawn := drawElement(s.random, s.faults.enabled...)
+		s.writeTrace("FAULT %s: %s", drawn.name, target)
+		drawn.inject(s, target)
+	}
+}
+
+func (s *simulation) drawTarget() *machine {
+	if writer := s.findWriter(); writer != nil && s.drawChance(0.5) {
+		return writer.machine
+	}
+	return drawElement(s.random, s.machines...)
+}
+
+// findWriter returns the running writer of the highest epoch, or nil.
+func (s *simulation) findWriter() (writer *process) {
+	for _, m := range s.listVoters() {
+		if p := m.process; p != nil && p.voter.report.Role == consensus.RoleWriter && (writer == nil || p.voter.report.Epoch > writer.voter.report.Epoch) {
+			writer = p
+		}
+	}
+	return writer
+}
+
+func (s *simulation) drawFaultDuration() time.Duration {
+	return s.drawDuration(10*time.Millisecond, drawElement(s.random, time.Second, 2*time.Second, 4*time.Second))
+}
+
+// stopProcess is a graceful shutdown, which a writer begins with a handover.
+func (s *simulation) stopProcess(m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	if m.isVoter() {
+		p.runStep(func() { p.voter.core.Stop() })
+	}
+	p.scheduleStep(s.drawDuration(0, time.Second), func() {
+		p.requireDiskFault(p.store.Close())
+		s.killProcess(m)
+	})
+}
+
+func (s *simulation) pauseProcess(m *machine) {
+	if m.process != nil {
+		m.process.pausedUntil = max(m.process.pausedUntil, s.now+s.drawFaultDuration())
+	}
+}
+
+func (s *simulation) stepClock(m *machine) {
+	if m.process != nil {
+		m.process.clockOffset += s.drawDuration(0, 5*time.Second)
+	}
+}
+
+func (s *simulation) joinReplica(*machine) {
+	if len(s.machines) < maxMachineCount {
+		s.addReplica()
+	}
+}

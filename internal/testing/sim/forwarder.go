@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"errors"
+	"math"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// submitRequest and runSession drive a forward.Session as forward.Forwarder does.
+func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
+	if p.session.GetPendingCount() == 0 {
+		p.session.SkipTo(p.store.GetHead().Position)
+	}
+	sequence := p.session.Submit(r.Request, onResult, p.GetElapsed())
+	p.sim.attempts[batch.Origin{Session: p.sessionID, Sequence: sequence}] = &attempt{request: r}
+}
+
+func (p *process) runSession() {
+	head := p.store.GetHead()
+	for p.session.GetPendingCount() > 0 && p.session.GetApplied().Index < head.Index {
+		batches, err := p.store.ReadBatches(p.session.GetApplied().Index, math.MaxInt32)
+		if errors.Is(err, store.ErrTrimmed) {
+			p.session.SkipTo(head.Position)
+			break
+		}
+		p.sim.requireNoError(err, "read results on "+p.name)
+		for _, b := range batches {
+			p.session.ObserveBatch(b)
+		}
+	}
+	for _, completion := range p.session.TakeCompletions() {
+		completion.Callback(completion.Result)
+	}
+	if p.session.GetPendingCount() == 0 || head.Membership == nil {
+		return
+	}
+	// Without a connection nothing is sent, and so a request can still be refused.
+	if writer := p.sim.findMachine(head.Membership.GetWriter().Name); writer.process != nil {
+		if message := p.session.TakeMessage(p.GetElapsed()); message != nil {
+			p.sim.sendMessage(p.machine, writer, func(recipient *process) { recipient.receiveForwardRequest(message) })
+		}
+	}
+}
+
+// awaitServing lets the node answer clients once it has passed a barrier since its start (I7).
+func (p *process) awaitServing() {
+	p.passBarrier(func(hasPassed bool) {
+		if p.isServing = hasPassed; !hasPassed {
+			p.awaitServing()
+		}
+	})
+}

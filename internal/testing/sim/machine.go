@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+// restartRetryDelay is how long a machine waits after its process failed to start.
+const restartRetryDelay = 500 * time.Millisecond
+
+// machine is what outlives a process. Its name is also its host name.
+type machine struct {
+	name, region string
+	// config is nil on a replica.
+	config *config.Voter
+	disk   *faultfs.Memory
+	// process is nil while the machine is down.
+	process *process
+	// diskDelay is added to each disk task.
+	diskDelay time.Duration
+	// servedCursor is the highest cursor that any of its processes has served.
+	servedCursor uint64
+	// heldUntil is the earliest time of the next start.
+	heldUntil time.Duration
+	// isRetired is true for a voter that has lost its slot.
+	isRetired bool
+
+	// durableState is the last state that a disk task or a recovery made durable.
+	durableState consensus.State
+	backup       *faultfs.Memory
+	// hasLostData lasts from a wipe or restore until the voter holds the journal through its admission.
+	hasLostData bool
+	// hasFlippedBit lasts for good, because a flipped bit can stay unnoticed.
+	hasFlippedBit bool
+}
+
+func (m *machine) String() string { return m.name }
+
+func (m *machine) isVoter() bool { return m.config != nil }
+
+func (m *machine) getSlot() config.Slot {
+	return config.Slot{Name: m.name, Region: m.region, Address: m.name + ":1"}
+}
+
+func (s *simulation) findMachine(name string) *machine {
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })]
+}
+
+// listVoters returns the voters that have a slot or are about to get one.
+func (s *simulation) listVoters() []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.isVoter() || m.isRetired })
+}
+
+func (s *simulation) addMachine(kind, region string) *machine {
+	m := &machine{name: fmt.Sprint(kind, len(s.machines)), region: region, disk: faultfs.NewMemory(s.random.Uint64())}
+	s.machines = append(s.machines, m)
+	return m
+}
+
+func (s *simulation) configureVoter(m *machine, slots []config.Slot) {
+	m.config = &config.Voter{
+		Cluster:               "simulation",
+		Node:                  config.Node{Name: m.name, DataDirectory: "data"},
+		PreferredWriterRegion: s.scenario.preferredRegion,
+		Voters:                slots,
+	}
+}
+
+func (s *simulation) startCluster() {
+	var slots []config.Slot
+	for i := range s.scenario.voterCount {
+		slots = append(slots, s.addMachine("voter", regions[i%len(regions)]).getSlot())
+	}
+	for _, m := range s.machines {
+		s.configureVoter(m, slots)
+		s.requireNoError(voter.FormatDisk(s.getDiskOptions(m)), "format "+m.name)
+		s.scheduleStart(m, s.drawDuration(0, 100*time.Millisecond))
+	}
+	if s.scenario.startsFromBackup {
+		s.restoreCluster()
+	}
+	for range s.scenario.replicaCount {
+		s.addReplica()
+	}
+}
+
+func (s *simulation) addReplica() {
+	s.scheduleStart(s.addMachine("replica", drawElement(s.random, regions...)), 0)
+}
+
+// scheduleStart starts a process on m after delay, unless one is running by then.
+func (s *simulation) scheduleStart(m *machine, delay time.Duration) {
+	s.scheduleEvent(delay, func() {
+		switch {
+		case m.process != nil:
+		case s.now < m.heldUntil:
+			s.scheduleStart(m, m.heldUntil-s.now)
+		default:
+			s.startProcess(m)
+		}
+	})
+}
+
+// killProcess ends the process on m, if any, and restarts it after a random delay.
+func (s *simulation) killProcess(m *machine) {
+	if m.process == nil {
+		return
+	}
+	s.writeTrace("%s stops", m.name)
+	m.process = nil
+	m.disk.SetHook(func(faultfs.Operation, string) error { return nil })
+	if s.drawChance(0.3) {
+		m.disk.EvictCache()
+	}
+	if m.isVoter() && s.drawChance(0.5) {
+		for _, peer := range s.listVoters() {
+			s.sendMessage(m, peer, func(p *process) { p.voter.core.Disconnect(m.name) })
+		}
+	}
+	s.scheduleStart(m, s.drawDuration(time.Millisecond, drawElement(s.random, 100*time.Millisecond, time.Second, 4*time.Second)))
+}

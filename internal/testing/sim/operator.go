@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// operatorInterval is how often the operator repeats a command that has not taken effect.
+const operatorInterval = 500 * time.Millisecond
+
+// restoreCluster gives every voter the same backup, which becomes the model's first state.
+func (s *simulation) restoreCluster() {
+	m := &s.journal.model
+	for range s.scenario.keyCount {
+		m.applyTransaction(txn.New(txn.NewPut(s.drawKey(), []byte("restored"))))
+	}
+	s.journal.positions[0] = batch.Position{Cursor: m.cursor, Digest: m.digest}
+	readRecords := func(yield func(kv.Record, error) bool) {
+		for _, record := range m.listRecords(allKeys, m.cursor) {
+			if !yield(record, nil) {
+				return
+			}
+		}
+	}
+	for _, voter := range s.listVoters() {
+		s.requireNoError(store.Restore(s.getStoreOptions(voter, &clock.Manual{}), m.cursor, readRecords), "restore "+voter.name)
+	}
+}
+
+func (s *simulation) handOver(successor *machine) {
+	if writer := s.findWriter(); writer != nil {
+		writer.runStep(func() {
+			_, _, err := writer.voter.core.HandOver(drawElement(s.random, "", successor.name))
+			s.writeTrace("handover: %v", err)
+		})
+	}
+}
+
+// replaceVoter moves the target's slot to a blank machine. The old one keeps running.
+func (s *simulation) replaceVoter(target *machine) {
+	if !target.isVoter() || s.faults.replaced != nil || len(s.machines) >= maxMachineCount || !s.canLoseData(target) {
+		return
+	}
+	// Until the replacement is admitted, its slot counts as having lost data.
+	var slots []config.Slot
+	replacement := s.addMachine("voter", target.region)
+	for _, m := range s.listVoters() {
+		if m != target {
+			slots = append(slots, m.getSlot())
+		}
+	}
+	s.configureVoter(replacement, append(slots, replacement.getSlot()))
+	replacement.hasLostData = true
+	s.faults.replaced, s.faults.replacement = target, replacement
+	s.scheduleStart(replacement, s.drawFaultDuration())
+	s.requestReplacement()
+}
+
+// requestReplacement repeats the operator's command until the journal shows its effect.
+func (s *simulation) requestReplacement() {
+	replaced, replacement := s.faults.replaced, s.faults.replacement
+	if membership := s.journal.membership; membership != nil &&
+		slices.ContainsFunc(membership.Voters, func(voter batch.Voter) bool { return voter.Name == replacement.name }) {
+		replaced.isRetired, s.faults.replaced = true, nil
+		return
+	}
+	s.scheduleEvent(operatorInterval, s.requestReplacement)
+	if writer := s.findWriter(); writer != nil {
+		writer.runStep(func() {
+			s.writeTrace("replace %s: %v", replaced, writer.voter.core.ReplaceVoter(replaced.name, replacement.getSlot()))
+		})
+	}
+}
+
+// forceQuorum restarts every voter but the target, which stays down, and then
+// gives the command. It respects the command's assumptions: no disk is old, and
+// the voters that are left out are stopped.
+func (s *simulation) forceQuorum(target *machine) {
+	voters := s.listVoters()
+	if !slices.Contains(voters, target) || slices.ContainsFunc(voters, (*machine).mayLackData) || s.now < s.faults.forcedUntil {
+		return
+	}
+	for _, m := range voters {
+		s.cutPower(m)
+	}
+	// A voter that is left out counts as having lost data until it is admitted again.
+	target.hasLostData = true
+	const commandDelay = 4500 * time.Millisecond
+	target.heldUntil, s.faults.forcedUntil = s.now+commandDelay+forceQuorumHold, s.now+commandDelay+forceQuorumHold
+	s.scheduleEvent(commandDelay, func() {
+		if p := drawElement(s.random, voters...).process; p != nil {
+			p.runStep(func() {
+				_, _, err := p.voter.core.ForceQuorum()
+				if s.writeTrace("force quorum on %s: %v", p.name, err); err == nil {
+					s.countPath(pathForcedQuorum)
+				}
+			})
+		}
+	})
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+// tickInterval paces what production runs on timers: the session's timeouts and the store's maintenance.
+const tickInterval = 100 * time.Millisecond
+
+// process is one run of a node on a machine. It is also that node's clock.Clock.
+type process struct {
+	*machine
+	sim *simulation
+
+	// clockOffset differs for each process, and a fault can step it.
+	clockOffset time.Duration
+	pausedUntil time.Duration
+
+	store      *store.Store
+	liveness   *liveness.Tracker
+	session    *forward.Session
+	sessionID  uint64
+	isServing  bool
+	lagMonitor liveness.LagMonitor
+	lag        liveness.Lag
+	// path leads from a voter to a replica's upstream, as of the last report.
+	path []*machine
+	// problem is what the liveness tracker was last told.
+	problem string
+	// advancedAt is when the node last applied a batch.
+	advancedAt time.Duration
+
+	// voter is nil on a replica.
+	voter *voterState
+	// catchUpSource is nil until a voter first catches up.
+	catchUpSource *machine
+	// copyPass is nil while no values are being copied.
+	copyPass *copyPass
+}
+
+// crash is the panic value with which a disk hook ends a process in the middle of a call.
+type crash struct{ cutsPower bool }
+
+// GetElapsed implements clock.Clock.
+func (p *process) GetElapsed() time.Duration { return p.sim.now + p.clockOffset }
+
+// GetWallTime implements clock.Clock.
+func (p *process) GetWallTime() time.Time { return time.Unix(0, int64(p.GetElapsed())) }
+
+func (s *simulation) startProcess(m *machine) {
+	s.writeTrace("%s starts", m.name)
+	p := &process{machine: m, sim: s, clockOffset: s.drawDuration(time.Millisecond, 5*time.Second), sessionID: s.random.Uint64()}
+	m.process = p
+	p.runStep(func() {
+		if err := p.openStorage(); err != nil {
+			p.requireDiskFault(err)
+			m.heldUntil = max(m.heldUntil, s.now+restartRetryDelay)
+			s.killProcess(m)
+			return
+		}
+		if !m.isVoter() {
+			p.measureLag()
+			p.followJournal()
+		}
+		p.awaitServing()
+		p.runTimers()
+	})
+}
+
+func (s *simulation) getStoreOptions(m *machine, clock clock.Clock) store.Options {
+	options := s.scenario.store
+	options.FS, options.Directory, options.Clock, options.TrackRequests = m.disk, "data/store", clock, m.isVoter()
+	return options
+}
+
+func (p *process) openStorage() (err error) {
+	if p.store, err = store.Open(p.sim.getStoreOptions(p.machine, p)); err != nil {
+		return err
+	}
+	p.liveness, p.session = liveness.NewTracker(p), forward.NewSession(p.sessionID)
+	p.sim.checkHead(p)
+	p.checkIndex()
+	if p.isVoter() {
+		p.startVoter()
+	}
+	return nil
+}
+
+// requireDiskFault fails the run unless err is nil or an injected fault.
+func (p *process) requireDiskFault(err error) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+		p.sim.writeTrace("%s: %v", p.name, err)
+		return
+	}
+	p.sim.requireNoError(err, "storage of "+p.name)
+}
+
+func (p *process) isRunning() bool { return p.process == p }
+
+// scheduleStep runs step after delay, unless the process has ended by then.
+func (p *process) scheduleStep(delay time.Duration, step func()) {
+	p.sim.scheduleEvent(delay, func() { p.runStep(step) })
+}
+
+// runStep runs one input of the process and all its consequences. A paused process runs it when it resumes.
+func (p *process) runStep(step func()) {
+	if !p.isRunning() {
+		return
+	}
+	if p.sim.now < p.pausedUntil {
+		p.scheduleStep(p.pausedUntil-p.sim.now, step)
+		return
+	}
+	defer p.recoverCrash()
+	if p.voter != nil {
+		p.voter.core.Tick(p.GetElapsed())
+	}
+	if step(); !p.isRunning() {
+		return
+	}
+	if p.voter != nil {
+		p.flushCore()
+	}
+	p.sim.checkHead(p)
+	p.checkLiveness()
+	p.runSession()
+}
+
+func (p *process) recoverCrash() {
+	switch cause := recover().(type) {
+	case nil:
+	case crash:
+		p.sim.countPath(pathCrashInDiskCall)
+		p.sim.killProcess(p.machine)
+		if cause.cutsPower {
+			p.sim.cutPower(p.machine)
+		}
+	default:
+		panic(cause)
+	}
+}
+
+func (p *process) runTimers() {
+	p.scheduleStep(tickInterval, p.runTimers)
+	p.session.Tick(p.GetElapsed())
+	p.measureLag()
+	p.copyValues()
+	// A task can span ticks, and so is interleaved with applies, fills and crashes.
+	for range 1 + p.sim.random.IntN(6) {
+		more, err := p.store.Maintain()
+		if p.requireDiskFault(err); !more {
+			break
+		}
+	}
+}
+
+func (p *process) observeApplied(b batch.Batch) {
+	p.liveness.ObserveBatch(b)
+	p.advancedAt = p.sim.now
+}

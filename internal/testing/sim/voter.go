@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
+)
+
+// retryDelay separates two attempts to catch up.
+const retryDelay = time.Second
+
+// voterState is one incarnation, and the part of voter.Voter that carries out its core's output.
+type voterState struct {
+	core *voter.Core
+	disk *voter.Disk
+	// wakeTime is that of the earliest scheduled cycle.
+	wakeTime time.Duration
+	// busyRequests wait until the core takes them.
+	busyRequests []sequencer.Request
+	// isRecovering is true during a catch-up or a restart, which exclude each other.
+	isRecovering bool
+	needsCatchUp bool
+
+	// The remaining fields serve the checks.
+	report         *consensus.Report
+	unconfirmed    []batch.Batch
+	recoveredCount int
+	// admissionIndex is the journal's last index when the incarnation first reported that it is admitted.
+	admissionIndex uint64
+}
+
+func (s *simulation) getDiskOptions(m *machine) voter.DiskOptions {
+	return voter.DiskOptions{FS: m.disk, Config: m.config, Salt: s.random.Uint64(), SegmentSize: s.scenario.walSegmentSize}
+}
+
+// startVoter follows the journal in memory if the disk fails already, as voter.New does.
+func (p *process) startVoter() {
+	if err := p.startIncarnation(); err != nil {
+		p.requireDiskFault(err)
+		p.sim.countPath(pathStartWithFailedDisk)
+		p.replaceCore(nil, consensus.Recovered{Base: p.store.GetHead().Position})
+		p.voter.core.Fail(err)
+	}
+	p.scheduleStoreSync()
+	if p.sim.hasCompression {
+		p.scheduleDictionary()
+	}
+}
+
+func (p *process) startIncarnation() error {
+	s := p.sim
+	options := s.getDiskOptions(p.machine)
+	options.Store = p.store
+	disk, recovered, err := voter.OpenDisk(options)
+	if err != nil {
+		return err
+	}
+	s.writeTrace("%s recovers %+v, base %v, %d batches; store at %v",
+		p.name, recovered.State, recovered.Base, len(recovered.Batches), p.store.GetHead().Position)
+	s.checkRecovered(p, recovered)
+	p.replaceCore(disk, recovered)
+	return nil
+}
+
+func (p *process) replaceCore(disk *voter.Disk, recovered consensus.Recovered) {
+	core := voter.NewCore(voter.CoreOptions{
+		Config: p.config, Store: p.store, Recovered: recovered, Limits: p.sim.scenario.limits,
+		Incarnation: p.sim.drawID(), NewClusterID: p.sim.drawID(), Now: p.GetElapsed(),
+	})
+	p.voter = &voterState{core: core, disk: disk, recoveredCount: len(recovered.Batches), report: &consensus.Report{}}
+}
+
+func (p *process) scheduleStoreSync() {
+	p.scheduleStep(p.sim.drawDuration(0, 2*time.Second), func() {
+		p.scheduleStoreSync()
+		durable, err := p.store.Sync()
+		if p.requireDiskFault(err); err != nil {
+			p.voter.core.Fail(err)
+		} else {
+			p.voter.core.AllowTrim(durable.Index)
+		}
+	})
+}
+
+func (p *process) receiveForwardRequest(request *peerpb.ForwardRequest) {
+	p.voter.busyRequests = append(p.voter.busyRequests, p.prepareRequest(request))
+}
+
+func (p *process) flushCore() {
+	s, v := p.sim, p.voter
+	v.busyRequests = slices.DeleteFunc(v.busyRequests, func(request sequencer.Request) bool {
+		err := v.core.Forward(request)
+		if !errors.Is(err, voter.ErrBusy) && !errors.Is(err, consensus.ErrNotWriter) {
+			s.requireNoError(err, "forward to "+p.name)
+		}
+		return !errors.Is(err, voter.ErrBusy)
+	})
+	output := v.core.Flush()
+	s.requireNoError(output.Halt, p.name+" halts")
+	p.reportProblem(v.core.DescribeProblem())
+	for _, b := range output.Applied {
+		p.observeApplied(b)
+	}
+	if len(output.ApplyTask) > 0 {
+		p.scheduleApplyTask(output.ApplyTask)
+	}
+	for _, envelope := range output.Messages {
+		s.checkMessage(p, envelope.Message)
+		_, isReport := envelope.Message.(*consensus.Report)
+		s.sendOverLink(link{p.machine, s.findMachine(envelope.To)}, isReport, func(recipient *process) { recipient.voter.core.Receive(envelope.Message) })
+	}
+	for _, refusal := range output.Refusals {
+		p.sendRefusal(refusal)
+	}
+	if output.DiskTask != nil {
+		p.scheduleDiskTask(output.DiskTask)
+	}
+	v.needsCatchUp = v.needsCatchUp || output.StartCatchUp
+	switch {
+	case v.isRecovering:
+	case v.needsCatchUp:
+		p.startCatchUp()
+	case output.Restart:
+		p.restartIncarnation()
+	}
+	if wakeTime := max(v.core.GetDeadline()-p.clockOffset, s.now+time.Microsecond); wakeTime < v.wakeTime || v.wakeTime <= s.now {
+		v.wakeTime = wakeTime
+		p.scheduleStep(wakeTime-s.now, func() {})
+	}
+}
+
+func (p *process) reportProblem(problem string) {
+	const source = "voter"
+	if problem == p.problem {
+		return
+	}
+	if p.problem = problem; problem == "" {
+		p.liveness.ClearFault(source)
+	} else {
+		p.liveness.SetFault(source, problem)
+	}
+}
+
+func (p *process) sendRefusal(refusal *peerpb.ForwardRefusal) {
+	for _, m := range p.sim.machines {
+		if m.process != nil && m.process.sessionID == refusal.Session {
+			p.sim.sendMessage(p.machine, m, func(recipient *process) { recipient.session.ObserveRefusal(refusal) })
+		}
+	}
+}
+
+// scheduleDiskTask lets other inputs and faults come before the task runs, and again before the core learns its result.
+func (p *process) scheduleDiskTask(task *consensus.DiskTask) {
+	s, v := p.sim, p.voter
+	p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration/2)+p.diskDelay, func() {
+		if p.voter != v {
+			s.reportViolation("%s restarted while a disk task was outstanding", p.name)
+		}
+		err := v.disk.Execute(task)
+		p.requireDiskFault(err)
+		s.recordDiskTask(p, task, err)
+		p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration/2), func() { v.core.CompleteDiskTask(err) })
+	})
+}
+
+func (p *process) scheduleApplyTask(saved []batch.Batch) {
+	v := p.voter
+	p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration/2), func() {
+		if p.voter == v {
+			applied, err := voter.ApplyBatches(p.store, saved)
+			p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration/2), func() { v.core.CompleteApplyTask(applied, err) })
+		}
+	})
+}
+
+// restartIncarnation keeps the old core running until the disk works again.
+func (p *process) restartIncarnation() {
+	v := p.voter
+	v.isRecovering = true
+	p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration), func() {
+		if v.disk != nil {
+			p.sim.requireNoError(v.disk.Close(), "close the log of "+p.name)
+		}
+		v.disk, v.isRecovering = nil, false
+		err := p.startIncarnation()
+		if p.requireDiskFault(err); err == nil {
+			p.sim.countPath(pathRestartAfterFailure)
+		}
+	})
+}
+
+func (p *process) startCatchUp() {
+	s, v := p.sim, p.voter
+	v.isRecovering, v.needsCatchUp = true, false
+	finish := func() {
+		v.isRecovering = false
+		v.core.CompleteCatchUp()
+	}
+	// The best source is usually taken. Production takes a later one if that does not answer.
+	addresses := v.core.ListCatchUpSources()
+	name, _, _ := strings.Cut(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)), ":")
+	source := s.findMachine(name)
+	p.catchUpSource = source
+	s.writeTrace("%s catches up from %s", p.name, source)
+	var pullUntilComplete func()
+	pullUntilComplete = func() {
+		p.pullJournal(source, func(hasSucceeded bool) {
+			switch {
+			case !hasSucceeded:
+				p.scheduleStep(s.drawDuration(0, retryDelay), finish)
+			case p.store.GetHead().IsComplete():
+				s.countPath(pathCatchUp)
+				finish()
+			default:
+				p.scheduleStep(tickInterval, pullUntilComplete)
+			}
+		})
+	}
+	pullUntilComplete()
+}
+
+// observeReport follows the voter's state in the reports that it sends.
+func (p *process) observeReport(report *consensus.Report) {
+	s, v := p.sim, p.voter
+	previous := v.report
+	v.report = report
+	if report.Admitted && !previous.Admitted {
+		v.admissionIndex = max(s.journal.getLast().Index, report.Last.Index)
+	}
+	if p.hasLostData && report.Intact && report.Ack > v.admissionIndex && report.Watermark.Index > v.admissionIndex {
+		s.countPath(pathLostDataRecovered)
+		p.hasLostData = false
+	}
+	if report.Role != previous.Role || report.Epoch != previous.Epoch || report.Health != previous.Health || report.Vote != previous.Vote {
+		s.writeTrace("%s %x: epoch %d, role %d, vote %x, %+v, base %d, watermark %d, last %v", p.name, report.Incarnation[:2],
+			report.Epoch, report.Role, report.Vote[:2], report.Health, report.Base.Index, report.Watermark.Index, report.Last)
+		s.triggerFault(p.machine)
+	}
+}

@@ -1,0 +1,94 @@
+package testnode
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
+)
+
+// Writer stands in for the voters: it orders forwarded requests and counts each batch as saved at once.
+type Writer struct {
+	peerpb.UnimplementedForwardingServer
+	t        testing.TB
+	store    *store.Store
+	liveness *liveness.Tracker
+
+	mutex     sync.Mutex
+	sequencer *sequencer.Sequencer
+	isPaused  bool
+	// held is what arrived while the writer was paused.
+	held []*peerpb.ForwardRequest
+}
+
+func (w *Writer) startEpoch(address string) {
+	previous := w.store.GetHead().Position
+	w.applyBatch(batch.BuildControl(batchtest.ClusterID, previous, previous.Epoch+1, &batch.Membership{
+		Voters:     []batch.Voter{{Name: "test-voter", Region: "test", Address: address}},
+		EpochCause: &batch.EpochCause{Reason: "injected failure"},
+	}))
+	w.sequencer = sequencer.New(w.store.Reader, batchtest.ClusterID, previous.Epoch+1, w.store.GetHead().Position)
+}
+
+func (w *Writer) applyBatch(saved batch.Batch) {
+	assert.NoError(w.t, w.store.Apply(saved))
+	w.liveness.ObserveBatch(saved)
+}
+
+// Forward implements peerpb.ForwardingServer.
+func (w *Writer) Forward(stream peerpb.Forwarding_ForwardServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		w.mutex.Lock()
+		w.held = append(w.held, request)
+		w.orderHeldRequests()
+		w.mutex.Unlock()
+	}
+}
+
+func (w *Writer) orderHeldRequests() {
+	if w.isPaused || w.t.Context().Err() != nil {
+		return
+	}
+	for _, request := range w.held {
+		assert.NoError(w.t, w.sequencer.Add(sequencer.Request{ForwardRequest: request}, w.applyBatch))
+	}
+	w.held = nil
+	w.applyBatch(w.sequencer.Seal(nil))
+}
+
+// SetPaused stops or resumes the ordering of requests, barriers included.
+func (w *Writer) SetPaused(isPaused bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isPaused = isPaused
+	w.orderHeldRequests()
+}
+
+// HoldsTransaction reports whether a transaction has arrived since the writer was paused.
+func (w *Writer) HoldsTransaction() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.ContainsFunc(w.held, func(request *peerpb.ForwardRequest) bool {
+		return slices.ContainsFunc(request.Writes, func(write *peerpb.ForwardedWrite) bool { return write.Transaction != nil })
+	})
+}
+
+// FailOver begins a new epoch without the held requests, and resumes ordering.
+func (w *Writer) FailOver() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isPaused, w.held = false, nil
+	w.startEpoch(w.store.GetHead().Membership.GetWriter().Address)
+}

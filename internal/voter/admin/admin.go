@@ -1,0 +1,139 @@
+// Package admin serves and calls the operator's commands.
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+var (
+	errNotVoter     = errors.New("this node is not a voter")
+	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning}
+)
+
+// Server implements peerpb.AdminServer. A node that cannot carry out a request
+// redirects the caller. It does not relay, which would lend an operator's rights to replicas.
+type Server struct {
+	peerpb.UnimplementedAdminServer
+	Store *store.Reader
+	// Voter is nil on a replica.
+	Voter *voter.Voter
+}
+
+// Register adds the Admin service to server.
+func (s *Server) Register(server *grpc.Server) { peerpb.RegisterAdminServer(server, s) }
+
+// ListVoters returns this voter's view of all slots.
+func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb.ListVotersResponse, error) {
+	if s.Voter == nil {
+		return nil, s.convertError(errNotVoter)
+	}
+	view := s.Voter.GetStatus()
+	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.Problem}
+	for _, slot := range view.Voters {
+		response.Voters = append(response.Voters, &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State)})
+	}
+	return response, nil
+}
+
+// HandOver moves the writer.
+func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) (*peerpb.EpochChange, error) {
+	if s.Voter == nil {
+		return nil, s.convertError(errNotVoter)
+	}
+	successor, epoch, err := s.Voter.HandOver(request.Successor)
+	if err != nil {
+		return nil, s.convertError(err)
+	}
+	change, err := s.waitForEpoch(ctx, epoch)
+	if err == nil && change.Writer != successor {
+		return nil, status.Errorf(codes.Aborted, "%s became the writer, not %s", change.Writer, successor)
+	}
+	return change, err
+}
+
+// ReplaceVoter gives a slot to another voter.
+func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterRequest) (*peerpb.ReplaceVoterResponse, error) {
+	if s.Voter == nil {
+		return nil, s.convertError(errNotVoter)
+	}
+	slot := config.Slot{Name: request.Replacement.GetName(), Region: request.Replacement.GetRegion(), Address: request.Replacement.GetAddress()}
+	if err := s.Voter.ReplaceVoter(request.OldName, slot); err != nil {
+		return nil, s.convertError(err)
+	}
+	_, err := s.waitForHead(ctx, func(head *store.Head) bool {
+		return slices.ContainsFunc(head.Membership.Voters, func(member batch.Voter) bool { return member.Name == slot.Name })
+	})
+	return &peerpb.ReplaceVoterResponse{}, err
+}
+
+// ForceQuorum holds a cold start without the voters that are absent.
+func (s *Server) ForceQuorum(ctx context.Context, _ *peerpb.ForceQuorumRequest) (*peerpb.EpochChange, error) {
+	if s.Voter == nil {
+		return nil, s.convertError(errNotVoter)
+	}
+	absentNames, epoch, err := s.Voter.ForceQuorum()
+	if err != nil {
+		return nil, s.convertError(err)
+	}
+	change, err := s.waitForEpoch(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	change.AbsentVoters = absentNames
+	return change, nil
+}
+
+// convertError returns a redirect if another voter or a later attempt may succeed, and otherwise a refusal.
+func (s *Server) convertError(err error) error {
+	if !slices.ContainsFunc(retryableErrors, func(retryable error) bool { return errors.Is(err, retryable) }) {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	var redirect peerpb.AdminRedirect
+	if membership := s.Store.GetHead().Membership; membership != nil {
+		for _, member := range slices.Concat(membership.Voters[membership.Writer:], membership.Voters[:membership.Writer]) {
+			redirect.Addresses = append(redirect.Addresses, member.Address)
+		}
+	}
+	unavailable, err := status.New(codes.Unavailable, err.Error()).WithDetails(&redirect)
+	if err != nil {
+		return err
+	}
+	return unavailable.Err()
+}
+
+// waitForEpoch returns once the journal has reached epoch or a later one.
+func (s *Server) waitForEpoch(ctx context.Context, epoch uint64) (*peerpb.EpochChange, error) {
+	head, err := s.waitForHead(ctx, func(head *store.Head) bool { return head.Epoch >= epoch })
+	if err != nil {
+		return nil, err
+	}
+	return &peerpb.EpochChange{Epoch: head.Epoch, Writer: head.Membership.GetWriter().Name}, nil
+}
+
+// waitForHead returns the first head that has a membership and satisfies isReached.
+func (s *Server) waitForHead(ctx context.Context, isReached func(*store.Head) bool) (*store.Head, error) {
+	for {
+		changed := s.Store.GetChangeChannel()
+		if head := s.Store.GetHead(); head.Membership != nil && isReached(head) {
+			return head, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case <-changed:
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node/config"
+)
+
+// checkLostCopyDoesNotVote saves a batch on A and B only, has B lose it, and cuts A off.
+func checkLostCopyDoesNotVote(t *testing.T, loseData func(c *testCluster, backup testDisk)) {
+	c := newCluster(t, 3)
+	c.partitionNetwork("AB")
+	backup := c.getVoter("B").disk.cloneDisk()
+	saved := c.saveBatch("A")
+	c.partitionNetwork("BC")
+	loseData(c, backup)
+	c.requireNoNewEpoch()
+	require.Equal(t, "no writer: missing voters A", c.getNode("C").GetStatus().Problem)
+
+	c.healNetwork()
+	c.waitForAdmission("ABC")
+	c.waitForPublication("ABC", saved)
+}
+
+func TestEmptyDiskDoesNotVote(t *testing.T) {
+	checkLostCopyDoesNotVote(t, func(c *testCluster, _ testDisk) {
+		c.wipeDisks("B")
+		c.startVoters("B")
+	})
+}
+
+func TestOldDiskDoesNotVote(t *testing.T) {
+	checkLostCopyDoesNotVote(t, func(c *testCluster, backup testDisk) { c.restoreDisk("B", backup) })
+}
+
+func TestIncarnationCountsOnlyAfterItsAdmissionIsSaved(t *testing.T) {
+	c := newCluster(t, 5)
+	backup := c.getVoter("C").disk.cloneDisk()
+	c.setPaused("AD", true)
+	c.partitionNetwork("BCE")
+	c.saveBatch(c.waitForWriter("BCE").Name)
+
+	// C has forgotten its vote, and A still takes itself for the writer.
+	c.partitionNetwork("ACD")
+	c.restoreDisk("C", backup)
+	c.setPaused("AD", false)
+	restored := c.getNode("C")
+	c.waitUntil("the admission has reached C", func() bool { return restored.isNamedBy(restored.log.getLatestRecord()) })
+	c.requireNoNewEpoch()
+	require.False(t, restored.GetStatus().Admitted)
+
+	c.healNetwork()
+	c.waitForAdmission("ABCDE")
+}
+
+func TestWriterAppendsOneAdmissionAtATime(t *testing.T) {
+	c := newCluster(t, 5)
+	c.dropUnless(func(p packet) bool { return !p.isAppend() })
+	c.startVoters("DE")
+	c.advanceTime(time.Second)
+	require.Len(t, c.getNode("A").log.records, 2, "expected the saved record and one unsaved record")
+	c.healNetwork()
+	c.waitForAdmission("ABCDE")
+}
+
+func TestColdStartRejectsVoteOfVoterThatRestartedDuringIt(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	backup := c.getVoter("C").disk.cloneDisk()
+	c.startVoters("A")
+	c.partitionNetwork("AB", "AC")
+	c.waitForRole("A", RoleColdCandidate)
+	c.partitionNetwork("AB")
+	c.waitUntil("A has B's vote", func() bool { return c.getNode("A").hasVotedForSelf(&c.getNode("A").findPeer("B").report) })
+
+	// B stands for the next epoch, and C's vote for it is delayed.
+	c.setPaused("A", true)
+	c.partitionNetwork("BC")
+	c.waitForRole("B", RoleCandidate)
+	c.route = func(p packet) fate {
+		if p.isFrom("C") && p.isTo("B") {
+			return hold
+		}
+		return map[bool]fate{true: deliver, false: drop}[p.isWithin("BC")]
+	}
+	c.advanceTime(heartbeatInterval)
+
+	c.setPaused("B", true)
+	c.partitionNetwork("AC")
+	c.restoreDisk("C", backup)
+	c.setPaused("A", false)
+	c.waitUntil("A has the restored C's vote", func() bool { return c.getNode("A").hasVotedForSelf(&c.getNode("A").findPeer("C").report) })
+	require.Equal(t, RoleColdCandidate, c.getNode("A").role)
+	c.requireNoNewEpoch()
+
+	c.setPaused("B", false)
+	c.releaseHeld()
+	c.waitForRole("B", RoleWriter)
+	c.healNetwork()
+	c.isQuiet = false
+	c.waitForAdmission("ABC")
+}
+
+func TestColdStartAdoptsMostAdvancedLogDespiteLostMinority(t *testing.T) {
+	c := newCluster(t, 5)
+	c.partitionNetwork("ACE")
+	saved := c.saveBatch("A")
+	c.wipeDisks("AC")
+	c.startVoters("ABCDE")
+	c.healNetwork()
+	require.Equal(t, "E", c.waitForWriter("ABCDE").Name)
+	require.True(t, c.getLastCause().ColdStart)
+	c.waitForAdmission("ABCDE")
+	c.waitForPublication("ABCDE", saved)
+}
+
+func TestColdStartRefusesIfMajorityHasLostData(t *testing.T) {
+	c := newCluster(t, 3)
+	c.partitionNetwork("AB")
+	c.saveBatch("A")
+	c.wipeDisks("AB")
+	c.healNetwork()
+	c.startVoters("ABC")
+	c.requireNoNewEpoch()
+	require.Contains(t, c.getNode("C").GetStatus().Problem, "a majority of voters have lost their data")
+	_, _, err := c.getNode("C").ForceQuorum()
+	require.ErrorContains(t, err, "2 of 3 voters must be running with intact data, but only these are: [C]")
+}
+
+func TestBlankVotersFormNoCluster(t *testing.T) {
+	c := newStoppedCluster(t, 3)
+	c.wipeDisks("ABC")
+	c.startVoters("ABC")
+	c.requireNoNewEpoch()
+}
+
+func TestStoreBehindTrimmedLogCountsAsLostData(t *testing.T) {
+	c := newCluster(t, 3)
+	v := c.getVoter("B")
+	v.node.AllowTrim(uint64(len(v.disk.store)))
+	saved := c.saveBatch("A")
+	v.disk.store, v.hasLostDisk = nil, true
+	c.startVoters("B")
+	require.False(t, v.node.GetStatus().Intact)
+	c.waitForAdmission("B")
+	c.waitForPublication("B", saved)
+	require.True(t, v.node.GetStatus().Intact)
+}
+
+func TestForceQuorumElectsMostAdvancedOfBareMajority(t *testing.T) {
+	c := newCluster(t, 5)
+	c.partitionNetwork("ABE")
+	saved := c.saveBatch("A")
+	c.stopVoters("AB")
+	c.healNetwork()
+	c.startVoters("C")
+	c.requireNoNewEpoch()
+
+	absentNames, _, err := c.getNode("C").ForceQuorum()
+	require.NoError(t, err)
+	require.Equal(t, []string{"A", "B"}, absentNames)
+	c.waitForPublication("CDE", saved)
+	c.startVoters("AB")
+	c.waitForAdmission("ABCDE")
+}
+
+func TestReplaceVoterRejectsBadInputAndChangesNothing(t *testing.T) {
+	c := newCluster(t, 5)
+	c.stopVoters("DE")
+	c.advanceTime(time.Second)
+	for expected, request := range map[string]struct {
+		oldName string
+		slot    config.Slot
+	}{
+		`"X" is not a voter`:         {"X", newSlot("F", "asia")},
+		"needs another name":         {"E", newSlot("E", "asia")},
+		"share a name or an address": {"E", newSlot("B", "asia")},
+		"would not survive its loss": {"E", newSlot("F", "east")},
+		"no quorum without C":        {"C", newSlot("F", "asia")},
+	} {
+		require.ErrorContains(t, c.getNode("A").ReplaceVoter(request.oldName, request.slot), expected)
+	}
+	require.ErrorIs(t, c.getNode("B").ReplaceVoter("E", newSlot("F", "asia")), ErrNotWriter)
+	require.Nil(t, c.getNode("A").GetMembershipChange())
+}
+
+func TestReplacedVoterStopsCountingButKeepsFollowing(t *testing.T) {
+	c := newCluster(t, 3)
+	c.replaceVoter("C", "D")
+	c.advanceTime(5 * time.Second)
+	c.waitForPublication("C", c.saveBatch("A"))
+	require.Contains(t, c.getNode("C").GetStatus().Problem, "no voter slot")
+
+	c.partitionNetwork("AC")
+	b := c.proposeBatch("A")
+	c.requireNoNewEpoch()
+	require.False(t, c.isPublished(b))
+}
+
+// returnReplacedVoters replaces B and C by D and E, then starts A, B and C on disks from before that.
+func returnReplacedVoters(t *testing.T) (c *testCluster, saved batch.Batch) {
+	c = newCluster(t, 3)
+	backupOfA, backupOfC := c.getVoter("A").disk.cloneDisk(), c.getVoter("C").disk.cloneDisk()
+	c.stopVoters("B")
+	c.replaceVoter("B", "D")
+	c.stopVoters("C")
+	c.replaceVoter("C", "E")
+	saved = c.saveBatch("A")
+	c.waitForPublication("DE", saved)
+	c.restoreDisk("A", backupOfA)
+	c.startVoters("B")
+	c.restoreDisk("C", backupOfC)
+	return c, saved
+}
+
+func TestReplacedVotersFormNoSecondClusterWithinReachOfTheFirst(t *testing.T) {
+	c, saved := returnReplacedVoters(t)
+	c.partitionNetwork("ABC", "AD")
+	c.requireNoNewEpoch()
+	c.healNetwork()
+	c.waitForAdmission("ADE")
+	c.waitForPublication("A", saved)
+}
+
+func TestSecondClusterOfReplacedVotersHaltsOnContact(t *testing.T) {
+	c, saved := returnReplacedVoters(t)
+	c.mayDiverge = true
+	c.setPaused("DE", true)
+	c.partitionNetwork("ABC")
+	c.waitForWriter("ABC")
+	c.healNetwork()
+	c.setPaused("DE", false)
+	c.advanceTime(time.Second)
+	require.ErrorIs(t, c.getVoter("A").halt, ErrDiverged)
+	c.waitForPublication("DE", c.saveBatch(c.waitForWriter("DE").Name))
+	require.True(t, containsBatch(c.getVoter("D").disk.store, saved))
+}
+
+func TestVoterOfAnotherClusterIsIgnored(t *testing.T) {
+	c, other := newCluster(t, 3), newStoppedCluster(t, 3)
+	other.idCount = 1 << 32
+	other.startAll()
+	c.restoreDisk("C", other.getVoter("C").disk)
+	c.requireNoNewEpoch()
+	require.Equal(t, StateRejected, c.getNode("A").GetStatus().Voters[2].State)
+	require.Contains(t, c.getNode("C").GetStatus().Problem, "has cluster ID")
+}

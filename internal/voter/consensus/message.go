@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// Message is a *Report or an *Append. It is immutable once sent, and may be
+// lost, delayed, duplicated or reordered.
+type Message interface{ isMessage() }
+
+// Envelope is a message and its recipient.
+type Envelope struct {
+	To      string
+	Address string
+	Message Message
+}
+
+// Role is a voter's part in its current epoch.
+type Role uint8
+
+// The roles.
+const (
+	RoleFollower Role = iota
+	// RoleCandidate asks for the votes of admitted incarnations.
+	RoleCandidate
+	// RoleColdCandidate asks for every voter's vote, because no admitted majority is left.
+	RoleColdCandidate
+	RoleWriter
+)
+
+func (r Role) isCandidate() bool { return r == RoleCandidate || r == RoleColdCandidate }
+
+// Report is a voter's whole control state. It serves as heartbeat, pre-vote,
+// vote request, vote, acknowledgement and admission request. Each report
+// supersedes the earlier ones, so nothing is ever retransmitted or queued.
+//
+// Safety depends only on Vote, Ack and Watermark. Those state facts
+// that stay true, so an old report can delay progress but cannot mislead.
+type Report struct {
+	Name        string
+	Address     string
+	Incarnation batch.Incarnation
+	// Timestamp increases with each report of an incarnation. It is near the
+	// sender's monotonic time, and no other voter compares it with a clock.
+	Timestamp time.Duration
+	Echo      Echo
+	// ClusterID and ReplacementCount are those of the journal at Watermark.
+	ClusterID        batch.ClusterID
+	ReplacementCount uint64
+
+	// Epoch is the highest epoch that the sender has seen. It accepts and
+	// acknowledges nothing from a lower one.
+	Epoch uint64
+	Role  Role
+	// Vote is the candidate that the sender has durably voted for in Epoch.
+	Vote batch.Incarnation
+	// SeeksWriter is the pre-vote: the sender has neither a writer nor a running election.
+	SeeksWriter bool
+	// ForcesQuorum is true for a while after an operator has allowed a cold start without every voter.
+	ForcesQuorum bool
+	// Handover is set by a writer that asks another voter to take over.
+	Handover Handover
+
+	// Ack, if not 0, is the index of a batch of Epoch. The sender is admitted,
+	// and has confirmed that batch and all before it.
+	Ack uint64
+	Progress
+	Health
+}
+
+// Echo identifies the latest report that the sender has received from the recipient.
+type Echo struct {
+	Incarnation batch.Incarnation
+	Timestamp   time.Duration
+}
+
+// Progress describes a voter's log. Base.Index <= Watermark.Index <= Last.Index.
+type Progress struct {
+	// Base precedes the oldest batch that the sender can ship.
+	Base batch.Position
+	// Watermark is the last batch that the sender knows to be saved.
+	Watermark batch.Position
+	// Last includes batches that are still syncing.
+	Last batch.Position
+	// Matched is the index through which the log is known to equal that of the epoch's writer.
+	Matched uint64
+	// Lag is the time since the sender's store was last known to be at the head of the journal.
+	Lag time.Duration
+}
+
+// Health says what a voter is able to do.
+type Health struct {
+	// Admitted is true if the incarnation may vote and acknowledge.
+	Admitted bool
+	// Intact is false if the voter's disk may lack a saved batch that its slot acknowledged.
+	Intact bool
+	// Failed is true after a storage error. It lasts as long as the incarnation.
+	Failed bool
+	// SlowDisk is true while every write to the log takes long.
+	SlowDisk bool
+	// Stalled is true while a write to the log or the store is overdue.
+	Stalled bool
+	// CatchingUp is true while the store is copied from peers.
+	CatchingUp bool
+	// Stopping is true once a graceful shutdown has begun.
+	Stopping bool
+}
+
+// canWrite reports whether the voter could take up the writer's work.
+func (h Health) canWrite() bool { return !h.Failed && !h.Stalled && !h.CatchingUp && !h.Stopping }
+
+// Handover asks Successor to start an election once it holds the batch at Index.
+type Handover struct {
+	// Successor is empty if there is no handover.
+	Successor string
+	// Index is the last batch that the writer ships.
+	Index uint64
+	// Planned and Reason become the next epoch's batch.EpochCause.
+	Planned bool
+	Reason  string
+	// Pinned keeps Successor the writer even outside the preferred region.
+	Pinned bool
+}
+
+// Append ships one batch of the log of Epoch's writer. The batch may be from an earlier epoch.
+type Append struct {
+	Epoch uint64
+	Batch batch.Batch
+}
+
+func (*Report) isMessage() {}
+func (*Append) isMessage() {}

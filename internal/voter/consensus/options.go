@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node/config"
+)
+
+// Timeouts affect only liveness (I5). They suit round trips of up to 200 ms.
+const (
+	// ReportInterval is the longest time between two reports.
+	ReportInterval = 50 * time.Millisecond
+	// ElectionTimeout is the silence after which a peer counts as absent. It
+	// outlasts TCP's recovery from a lost packet at the longest round trip.
+	ElectionTimeout = 600 * time.Millisecond
+	// candidacyStagger is how long a voter defers to each better candidate. It
+	// exceeds a round trip, so that the better one's request arrives first.
+	candidacyStagger = 250 * time.Millisecond
+	// maxTickDuration caps the time that one Tick adds. A voter that was itself
+	// paused has learned nothing about its peers' silence.
+	maxTickDuration = 2 * ReportInterval
+
+	minRetransmitTimeout = 500 * time.Millisecond
+	maxRetransmitTimeout = 8 * time.Second
+	// minTransferRate, in bytes per second, extends those for a large batch.
+	minTransferRate = 4 << 20
+
+	// maxLag is how long a voter may go without proof that it is at the head of the journal.
+	maxLag = 1200 * time.Millisecond
+
+	// handoverTimeout is how long a writer waits for its successor's election to begin.
+	handoverTimeout = time.Second
+	// maxSuccessorLag is the slowest acknowledgement that still qualifies a voter as successor.
+	maxSuccessorLag = 500 * time.Millisecond
+	// successorTrialDuration is how long a voter must keep up before a handover that only improves latency.
+	successorTrialDuration = 2 * time.Second
+	// diskStallTimeout is the duration of one disk task after which a writer hands over.
+	diskStallTimeout = time.Second
+	// storeStallTimeout is the same for an apply task. It outlasts the largest range delete.
+	storeStallTimeout = 5 * time.Second
+	// epochStartTimeout is how long a new writer waits for its own disk.
+	epochStartTimeout = 5 * time.Second
+	// A disk is slow once slowTaskCount tasks in a row have each taken slowTaskDuration.
+	slowTaskDuration = 50 * time.Millisecond
+	slowTaskCount    = 8
+	// restartDelay separates a storage failure from each attempt to use the disk again.
+	restartDelay = time.Second
+	// forceQuorumDuration is how long an operator's permission lasts.
+	forceQuorumDuration = 10 * time.Second
+)
+
+const (
+	// batchOverhead is added to each batch's size in all limits, so that they bound counts too.
+	batchOverhead = 4 << 10
+	// maxTaskSize bounds the batches of one disk or apply task; the last one may exceed it.
+	maxTaskSize = 16 << 20
+	// maxPeerCount bounds the members and the other voters that a Node tracks.
+	maxPeerCount = 16
+)
+
+// Limits bounds memory (I10). One batch may exceed a limit.
+type Limits struct {
+	// WindowSize bounds the bytes that wait for the quorum, the log or the store,
+	// and the bytes in flight to each follower.
+	WindowSize int64
+	// RetainedSize bounds the saved bytes that are kept for voters that lag.
+	// One that lags further catches up from its peers' stores.
+	RetainedSize int64
+}
+
+const (
+	// DefaultWindowSize covers 300 MB/s at a round trip of 200 ms.
+	DefaultWindowSize = 64 << 20
+	// MaxInFlightCount is the most batches that fit in DefaultWindowSize.
+	MaxInFlightCount = DefaultWindowSize / batchOverhead
+)
+
+// DefaultLimits lets a voter be away for 12 s at 20 MB/s without a catch-up.
+var DefaultLimits = Limits{WindowSize: DefaultWindowSize, RetainedSize: 256 << 20}
+
+// Options configures a Node.
+type Options struct {
+	// Name is this voter's name in Slots.
+	Name string
+	// Slots are the configured voters. Once the journal has a membership
+	// record, that decides who votes, and Slots only supplies addresses.
+	Slots           []config.Slot
+	PreferredRegion string
+	// Incarnation must be random.
+	Incarnation batch.Incarnation
+	// NewClusterID must be random. It is used if this voter writes batch 1.
+	NewClusterID batch.ClusterID
+	Limits       Limits
+
+	Recovered Recovered
+	Head      Head
+	// Now is the monotonic time, as for Tick.
+	Now time.Duration
+}
+
+// State is what a voter persists besides its log.
+type State struct {
+	Epoch uint64
+	// Vote is the candidate that this voter chose in Epoch, or zero.
+	Vote batch.Incarnation
+	// LostData is set when the disk is found blank or damaged, and cleared once
+	// it holds the journal through this voter's next admission.
+	LostData bool
+}
+
+// Recovered is the confirmed content of the write-ahead log.
+type Recovered struct {
+	State   State
+	Base    batch.Position
+	Batches []batch.Batch
+}
+
+// Head describes the store, which holds only saved batches.
+type Head struct {
+	ClusterID batch.ClusterID
+	Position  batch.Position
+	// Membership is nil at index 0.
+	Membership *batch.Membership
+	// Complete is false if the store lacks values.
+	Complete bool
+}

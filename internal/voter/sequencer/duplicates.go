@@ -1,0 +1,71 @@
+package sequencer
+
+import (
+	"maps"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// sessionLifetime is how many batches a session is remembered after its last message.
+	sessionLifetime = 1 << 16
+	// maxSequenceSpan bounds a session's bitmap. It exceeds what a forwarder can number within forward.ResultTimeout.
+	maxSequenceSpan = 1 << 25
+)
+
+// duplicateFilter orders each forwarded write at most once in an epoch.
+//
+// It can forget a session without trusting a clock: every copy of a write that
+// was ordered at index i has an AppliedIndex below i. So once a session has been
+// silent for sessionLifetime batches, isCurrent rejects all copies of its writes.
+type duplicateFilter struct {
+	sessions map[uint64]*sessionWindow
+}
+
+type sessionWindow struct {
+	// Sequence numbers below firstSequence are dropped. It is a multiple of 64.
+	firstSequence uint64
+	// ordered has one bit for each sequence number from firstSequence on.
+	ordered []uint64
+	// lastIndex is at least the index of every batch that holds a write of the session.
+	lastIndex uint64
+}
+
+// isCurrent reports whether the filter can tell duplicates in request, when the open batch has openIndex.
+func isCurrent(request *peerpb.ForwardRequest, openIndex uint64) bool {
+	return request.AppliedIndex+sessionLifetime >= openIndex
+}
+
+// markOrdered reports whether a write of request is new, and records that it is ordered at openIndex.
+func (f *duplicateFilter) markOrdered(request *peerpb.ForwardRequest, sequence, openIndex uint64) bool {
+	if !isCurrent(request, openIndex) {
+		return false
+	}
+	window := f.sessions[request.Session]
+	if window == nil {
+		window = &sessionWindow{}
+		f.sessions[request.Session] = window
+	}
+	window.lastIndex = openIndex
+	if first := request.LowestPendingSequence &^ 63; first > window.firstSequence {
+		window.ordered = window.ordered[min((first-window.firstSequence)/64, uint64(len(window.ordered))):]
+		window.firstSequence = first
+	}
+	offset := sequence - window.firstSequence // Wraps around for a sequence number below the window.
+	if offset >= maxSequenceSpan {
+		return false
+	}
+	word, bit := int(offset/64), uint64(1)<<(offset%64)
+	if word >= len(window.ordered) {
+		window.ordered = append(window.ordered, make([]uint64, word+1-len(window.ordered))...)
+	}
+	isNew := window.ordered[word]&bit == 0
+	window.ordered[word] |= bit
+	return isNew
+}
+
+func (f *duplicateFilter) forgetIdleSessions(openIndex uint64) {
+	maps.DeleteFunc(f.sessions, func(_ uint64, window *sessionWindow) bool {
+		return window.lastIndex+sessionLifetime < openIndex
+	})
+}

@@ -1,0 +1,45 @@
+package sequencer
+
+import (
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// overlay holds the effects of consecutive batches.
+type overlay struct {
+	// records has the latest record of each key, in order of first write. A deleted key has zero Metadata.
+	records    []kv.Record
+	indexByKey map[string]int
+	requests   map[batch.RequestID]batch.RequestResult
+	// valuesSize sums the values that were set, replaced ones included.
+	valuesSize int
+	// lastIndex is that of the last batch with an entry.
+	lastIndex uint64
+}
+
+// newOverlay returns an empty overlay with room for as much as previous holds.
+func newOverlay(previous *overlay) overlay {
+	return overlay{
+		records:    make([]kv.Record, 0, len(previous.records)),
+		indexByKey: make(map[string]int, len(previous.records)),
+		requests:   make(map[batch.RequestID]batch.RequestResult, len(previous.requests)),
+	}
+}
+
+// findRecord returns nil if the overlay has not written key. The record is valid until the next setRecord.
+func (o *overlay) findRecord(key []byte) *kv.Record {
+	if index, found := o.indexByKey[string(key)]; found {
+		return &o.records[index]
+	}
+	return nil
+}
+
+func (o *overlay) setRecord(record kv.Record) {
+	o.valuesSize += len(record.Value)
+	if existing := o.findRecord(record.Key); existing != nil {
+		*existing = record
+		return
+	}
+	o.indexByKey[string(record.Key)] = len(o.records)
+	o.records = append(o.records, record)
+}

@@ -1,0 +1,172 @@
+// Package sequencer is the writer's side of a write: it puts forwarded requests
+// in order, evaluates each against all earlier ones, saved or not, and encodes
+// the effects as batches. It has no I/O, goroutines or clock.
+//
+// No decision leaves the writer except through the journal. A failed condition
+// may rest on a write that is never saved, but then neither is its own entry.
+package sequencer
+
+import (
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// targetBatchSize seals a batch early, so that any entry fits in batch.MaxSize.
+	targetBatchSize = 1 << 20
+	// Backpressure counts the bytes of batches, but a pending value is held uncompressed.
+	// Past maxPendingSize bytes of those, values are therefore stored as they are (I10).
+	maxPendingSize = 256 << 20
+)
+
+// Request is a forwarded request that is ready to be ordered.
+type Request struct {
+	*peerpb.ForwardRequest
+	// compressedValues has the compressed value of some of the puts.
+	compressedValues map[*txn.Operation][]byte
+	// lookups is empty, or has one element for each write.
+	lookups []savedLookup
+}
+
+// Sequencer orders the writes of one epoch.
+type Sequencer struct {
+	epoch      uint64
+	builder    *batch.Builder
+	state      *pendingState
+	executor   executor
+	duplicates duplicateFilter
+}
+
+// New returns a sequencer whose first batch follows last. saved must hold every
+// entry up to last, and from then on must receive only this sequencer's batches.
+func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batch.Position) *Sequencer {
+	state := newPendingState(saved, last.Index)
+	return &Sequencer{
+		epoch:      epoch,
+		builder:    batch.NewBuilder(clusterID, last, epoch),
+		state:      state,
+		executor:   executor{state: state},
+		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
+	}
+}
+
+// Add orders the writes of request that are not duplicates, and keeps references
+// to them. It calls emit with each batch that fills up. It ignores a request of
+// another epoch, and orders nothing from a malformed one.
+func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
+	if request.Epoch != s.epoch {
+		return nil
+	}
+	for _, write := range request.Writes {
+		if err := validateWrite(write); err != nil {
+			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
+		}
+	}
+	s.executor.compressedValues = request.compressedValues
+	if s.state.getValuesSize() > maxPendingSize {
+		s.executor.compressedValues = nil
+	}
+	for i, write := range request.Writes {
+		s.state.selectLookup(request.lookups, i)
+		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
+		if !isBarrier(write) && !s.duplicates.markOrdered(request.ForwardRequest, write.Sequence, s.getOpenIndex()) {
+			continue
+		}
+		s.orderWrite(batch.Origin{Session: request.Session, Sequence: write.Sequence}, write)
+		if s.builder.GetEntriesSize() >= targetBatchSize {
+			emit(s.Seal(nil))
+		}
+	}
+	return nil
+}
+
+// AddDictionary publishes dictionary in the open batch.
+func (s *Sequencer) AddDictionary(dictionary []byte) {
+	s.builder.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor()}, Dictionary: dictionary}, nil)
+}
+
+// HasEntries reports whether the open batch has any entry.
+func (s *Sequencer) HasEntries() bool { return s.builder.GetEntriesSize() > 0 }
+
+// Seal returns the open batch, which may be empty, with membership if that is not nil.
+func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
+	sealed := s.builder.Seal(membership)
+	s.state.dropSaved()
+	if sealed.GetIndex()%sessionLifetime == 0 {
+		s.duplicates.forgetIdleSessions(s.getOpenIndex())
+	}
+	return sealed
+}
+
+func (s *Sequencer) getOpenIndex() uint64 { return s.builder.GetPrevious().Index + 1 }
+
+func (s *Sequencer) orderWrite(origin batch.Origin, write *peerpb.ForwardedWrite) {
+	entry := batch.Entry{Origin: origin, RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor()}}
+	var changes []batch.Change
+	switch {
+	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write):
+		// A retry: entry has its answer.
+	case write.Forbidden:
+		entry.Outcome = batch.OutcomeForbidden
+	case write.CloseRequest:
+		entry.Outcome = batch.OutcomeClosed
+	case write.CompactCursor != 0:
+		s.orderCompaction(&entry, write.CompactCursor)
+	default:
+		if entry.Outcome, changes = s.executor.executeTransaction(write.Transaction, entry.Cursor+1); len(changes) > 0 {
+			entry.Cursor++
+		}
+	}
+	// Evicting a result at the current cursor would expire every request that
+	// names that cursor, and so block the writes that could advance it.
+	if !entry.RequestID.IsZero() && len(changes) == 0 && s.state.isFullAtCursor() {
+		entry = batch.Entry{Origin: origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
+	}
+	s.builder.AppendEntry(entry, changes)
+	s.state.addEntry(s.getOpenIndex(), &entry, changes)
+}
+
+// claimRequestID reports whether write is the first attempt to be ordered, and
+// makes entry record its ID. Otherwise it gives entry the answer to the retry.
+func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWrite) bool {
+	id := batch.RequestID(write.RequestId)
+	first, isKnown, evictedCursor := s.state.lookupRequest(id)
+	switch {
+	case isKnown && first.Fingerprint == write.Fingerprint:
+		entry.Outcome, entry.Cursor = first.Outcome, first.Cursor
+	case isKnown:
+		entry.Outcome = batch.OutcomeIDReused
+	case write.RetryAfterCursor != 0 && write.RetryAfterCursor <= evictedCursor:
+		entry.Outcome = batch.OutcomeExpired
+	default:
+		entry.RequestID, entry.Fingerprint = id, write.Fingerprint
+		return true
+	}
+	return false
+}
+
+func (s *Sequencer) orderCompaction(entry *batch.Entry, cursor uint64) {
+	switch {
+	case cursor <= s.state.compactCursor:
+		entry.Outcome = batch.OutcomeAlreadyCompacted
+	case cursor > entry.Cursor:
+		entry.Outcome = batch.OutcomeFutureCursor
+	default:
+		entry.CompactCursor = cursor
+	}
+}
+
+func isBarrier(write *peerpb.ForwardedWrite) bool {
+	return write.Transaction == nil && write.CompactCursor == 0 && len(write.RequestId) == 0
+}
+
+func validateWrite(write *peerpb.ForwardedWrite) error {
+	if size := len(write.RequestId); size != 0 && size != len(batch.RequestID{}) {
+		return fmt.Errorf("request ID has %d bytes, expected %d", size, len(batch.RequestID{}))
+	}
+	return txn.Validate(write.Transaction)
+}

@@ -1,0 +1,82 @@
+package wal
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+)
+
+const (
+	// FormatVersion versions the identity file and the frames.
+	FormatVersion = 1
+
+	identityFileName     = "identity"
+	identityChecksumSize = 8
+)
+
+var (
+	// ErrForeign reports a log that belongs to another cluster or another voter.
+	ErrForeign = errors.New("data directory belongs to another cluster or voter")
+
+	errCorruptIdentity = errors.New("identity file is corrupt")
+)
+
+// Identity names the voter that owns a log.
+type Identity struct {
+	Cluster string `json:"cluster"`
+	Voter   string `json:"voter"`
+}
+
+// identityRecord is stored as JSON followed by its XXH3-64. It is written once,
+// after the first frame, so its presence means that the log was created completely.
+type identityRecord struct {
+	FormatVersion int `json:"format_version"`
+	Identity
+	Salt uint64 `json:"salt"`
+}
+
+func writeIdentity(options Options) error {
+	data, err := json.Marshal(identityRecord{FormatVersion, options.Identity, options.Salt})
+	if err != nil {
+		return err
+	}
+	data = binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
+	return vfs.ReplaceFile(options.FS, filepath.Join(options.Directory, identityFileName), data)
+}
+
+// readSalt returns the salt of the log in options.Directory, after checking its owner and version.
+func readSalt(options Options) (uint64, error) {
+	data, err := vfs.ReadFile(options.FS, filepath.Join(options.Directory, identityFileName))
+	if err != nil {
+		return 0, err
+	}
+	record, err := parseIdentity(data)
+	switch {
+	case err != nil:
+		return 0, err
+	case record.FormatVersion != FormatVersion:
+		return 0, fmt.Errorf("%s has format version %d; this release reads version %d",
+			options.Directory, record.FormatVersion, FormatVersion)
+	case record.Identity != options.Identity:
+		return 0, fmt.Errorf("%w: %s holds voter %q of cluster %q, expected voter %q of cluster %q", ErrForeign,
+			options.Directory, record.Voter, record.Cluster, options.Identity.Voter, options.Identity.Cluster)
+	}
+	return record.Salt, nil
+}
+
+func parseIdentity(data []byte) (record identityRecord, err error) {
+	size := len(data) - identityChecksumSize
+	if size < 0 || binary.LittleEndian.Uint64(data[size:]) != xxh3.Hash(data[:size]) {
+		return record, errCorruptIdentity
+	}
+	if err := json.Unmarshal(data[:size], &record); err != nil {
+		return record, fmt.Errorf("identity file: %w", err)
+	}
+	return record, nil
+}

@@ -1,0 +1,192 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+)
+
+const (
+	segmentNameFormat = "%08d.wal"
+	// maxSpareCount bounds the trimmed segments that are kept for reuse.
+	maxSpareCount = 16
+)
+
+// segment is one file. Its number only names it: frames are ordered by their
+// sequence numbers, so reusing a segment needs no rename and no directory sync.
+type segment struct {
+	file   vfs.File
+	number uint64
+	size   int64
+	// lastIndex is at least the index of every batch that the log needs from this segment.
+	lastIndex uint64
+	// unreadableOffsets holds the blocks on which recovery got EIO.
+	unreadableOffsets []int64
+}
+
+// readBlocks fills data from offset, with zeros in place of unreadable blocks.
+func (s *segment) readBlocks(data []byte, offset int64) error {
+	if _, err := s.file.ReadAt(data, offset); !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for block := range slices.Chunk(data, vfs.BlockSize) {
+		if _, err := s.file.ReadAt(block, offset); errors.Is(err, syscall.EIO) {
+			clear(block)
+			s.unreadableOffsets = append(s.unreadableOffsets, offset)
+		} else if err != nil {
+			return err
+		}
+		offset += vfs.BlockSize
+	}
+	return nil
+}
+
+// eraseUnreadableBlocks overwrites them, which also makes the device remap their sectors.
+func (s *segment) eraseUnreadableBlocks() error {
+	zeros := vfs.AllocateAligned(vfs.BlockSize)
+	for _, offset := range s.unreadableOffsets {
+		if _, err := s.file.WriteAt(zeros, offset); err != nil {
+			return err
+		}
+	}
+	return s.file.Sync()
+}
+
+// segmentPool decides where each frame goes. It overwrites trimmed segments,
+// because a sync that changes no metadata does not wait for the file system's
+// journal, which other files' writeback can stall for tens of milliseconds.
+type segmentPool struct {
+	fs          vfs.FS
+	directory   string
+	segmentSize int64
+	nextNumber  uint64
+
+	// live holds the segments that the newest durable header may need. The last
+	// one, if any, receives the next frame at offset.
+	live   []*segment
+	offset int64
+	spare  []*segment
+}
+
+// openSegments opens every segment in the directory, as live.
+func (p *segmentPool) openSegments() error {
+	names, err := p.fs.ListDirectory(p.directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil || name != fmt.Sprintf(segmentNameFormat, number) {
+			continue
+		}
+		s, err := p.openSegment(number, vfs.ModeWrite)
+		if err != nil {
+			return err
+		}
+		if s.size, err = s.file.GetSize(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *segmentPool) openSegment(number uint64, mode vfs.Mode) (*segment, error) {
+	file, err := p.fs.OpenFile(p.getPath(number), mode|vfs.ModeDirect)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{file: file, number: number}
+	p.live, p.nextNumber = append(p.live, s), max(p.nextNumber, number+1)
+	return s, nil
+}
+
+func (p *segmentPool) getPath(number uint64) string {
+	return filepath.Join(p.directory, fmt.Sprintf(segmentNameFormat, number))
+}
+
+// resumeAt makes the next frame go to offset in s, which is live.
+func (p *segmentPool) resumeAt(s *segment, offset int64) {
+	p.live = append(slices.DeleteFunc(p.live, func(other *segment) bool { return other == s }), s)
+	p.offset = offset
+}
+
+// writeFrame writes and syncs frame, whose last batch has lastIndex.
+func (p *segmentPool) writeFrame(frame []byte, lastIndex uint64) error {
+	if !p.hasRoom(int64(len(frame))) {
+		if err := p.startSegment(); err != nil {
+			return err
+		}
+	}
+	s := p.live[len(p.live)-1]
+	if _, err := s.file.WriteAt(frame, p.offset); err != nil {
+		return err
+	}
+	p.offset += int64(len(frame))
+	s.size, s.lastIndex = max(s.size, p.offset), max(s.lastIndex, lastIndex)
+	return s.file.Sync()
+}
+
+// hasRoom lets a segment grow only until it first reaches segmentSize.
+func (p *segmentPool) hasRoom(frameSize int64) bool {
+	if len(p.live) == 0 {
+		return false
+	}
+	size := p.live[len(p.live)-1].size
+	return size < p.segmentSize || p.offset+frameSize <= size
+}
+
+func (p *segmentPool) startSegment() error {
+	p.offset = 0
+	if count := len(p.spare); count > 0 {
+		p.live, p.spare = append(p.live, p.spare[count-1]), p.spare[:count-1]
+		return nil
+	}
+	if _, err := p.openSegment(p.nextNumber, vfs.ModeCreate); err != nil {
+		return err
+	}
+	return p.fs.SyncDirectory(p.directory)
+}
+
+// discardAfter records that no batch after index is needed any more.
+func (p *segmentPool) discardAfter(index uint64) {
+	for _, s := range p.live {
+		s.lastIndex = min(s.lastIndex, index)
+	}
+}
+
+// releaseThrough makes spare the segments that hold no batch after baseIndex,
+// which must be the base of a durable header.
+func (p *segmentPool) releaseThrough(baseIndex uint64) {
+	active := p.live[len(p.live)-1]
+	p.live = slices.DeleteFunc(p.live, func(s *segment) bool {
+		if s == active || s.lastIndex > baseIndex {
+			return false
+		}
+		s.lastIndex = 0
+		p.spare = append(p.spare, s)
+		return true
+	})
+}
+
+// removeExcessSpare removes at most one segment, which bounds the delay of a write.
+// The removal need not be durable: a segment that reappears is released again.
+func (p *segmentPool) removeExcessSpare() error {
+	if len(p.spare) <= maxSpareCount {
+		return nil
+	}
+	s := p.spare[0]
+	p.spare = slices.Delete(p.spare, 0, 1)
+	return errors.Join(s.file.Close(), p.fs.Remove(p.getPath(s.number)))
+}
+
+func (p *segmentPool) closeSegments() (err error) {
+	for _, s := range slices.Concat(p.live, p.spare) {
+		err = errors.Join(err, s.file.Close())
+	}
+	p.live, p.spare = nil, nil
+	return err
+}

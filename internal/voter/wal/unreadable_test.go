@@ -1,0 +1,54 @@
+package wal
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+)
+
+// An unreadable block may hide the newest header, so the log reports damage
+// whichever block it is. The block must not come back, also if the error passes.
+func TestRecoveryFromUnreadableBlock(t *testing.T) {
+	createDisk := func() (*faultfs.Memory, []batch.Batch) {
+		disk, l := createLog(t, 1)
+		value := make([]byte, vfs.BlockSize)
+		_, _ = rand.Read(value) // It never fails.
+		batches := appendConfirmed(t, l, 3)
+		batches = append(batches, buildBatches(l.GetSynced(), 1, 1, value)...)
+		require.NoError(t, l.Append(batches[3:]))
+		for range 3 {
+			require.NoError(t, l.Append(nil))
+		}
+		return disk, batches
+	}
+	template, _ := createDisk()
+	wholeLogCount := 0
+	for _, path := range template.ListFiles() {
+		content, err := vfs.ReadFile(template, path)
+		require.NoError(t, err)
+		for offset := int64(0); offset < int64(len(content)); offset += vfs.BlockSize {
+			disk, batches := createDisk()
+			disk.SetUnreadable(path, offset)
+			l, recovered := openLog(t, disk)
+			require.True(t, recovered.Damaged, "%s at offset %d", path, offset)
+			if len(recovered.Batches) > 0 {
+				require.Equal(t, batches, recovered.Batches)
+				wholeLogCount++
+			}
+
+			require.NoError(t, l.SaveState([]byte("repaired")))
+			require.NoError(t, disk.CutPower(faultfs.OutcomeVanish))
+			for range 2 {
+				_, reopened := openLog(t, disk)
+				require.Equal(t, Recovered{State: []byte("repaired"), Base: batch.Genesis, Batches: recovered.Batches}, reopened, "%s at offset %d", path, offset)
+				disk.Heal()
+			}
+		}
+	}
+	require.Positive(t, wholeLogCount, "readable batches must be kept")
+}

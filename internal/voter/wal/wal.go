@@ -1,0 +1,177 @@
+// Package wal is a voter's write-ahead log. It holds the batches that the store
+// does not yet hold durably, and the voter's persistent state.
+//
+// A failed sync can leave valid bytes on the device, so a valid checksum is no
+// evidence that a batch was synced (I3). The log is therefore a series of
+// frames, each written only after the sync of the previous one succeeded. A
+// frame's header is the confirm record of everything before it, and recovery
+// returns exactly what the newest header confirms. Bad bytes after that are a
+// torn tail; bad bytes within it are corruption.
+//
+// Batches that a writer has shipped are an exception. No client is ever told
+// that they were refused, so recovery may keep them, and they need only one sync.
+//
+// The log uses direct I/O, so recovery reads the device and not the page cache.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+)
+
+// DefaultSegmentSize is the size in bytes at which a segment stops growing.
+const DefaultSegmentSize = 32 << 20
+
+var errClosed = errors.New("write-ahead log is closed")
+
+// Options locates a log.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Identity  Identity
+	// Salt must be random. It is used only if a new log is created.
+	Salt uint64
+	// SegmentSize defaults to DefaultSegmentSize.
+	SegmentSize int64
+}
+
+// Log is an open log. It has one caller at a time.
+//
+// Append, Truncate, Reset and SaveState each cost one write and one sync, and
+// each confirms all that was synced before. The first storage error is
+// permanent: every later call returns it, and no sync is retried.
+type Log struct {
+	segments segmentPool
+	salt     uint64
+	buffer   alignedBuffer
+	failure  error
+
+	// positions[0] is the base. The rest are the synced batches, by consecutive index.
+	positions []batch.Position
+	// confirmed is what recovery would return. Its index is at most that of the last position.
+	confirmed batch.Position
+	sequence  uint64
+	loss      dataLoss
+	state     []byte
+}
+
+// GetBase returns the position before the log's first batch.
+func (l *Log) GetBase() batch.Position { return l.positions[0] }
+
+// GetSynced returns the last position whose sync succeeded. A writer may ship batches through it.
+func (l *Log) GetSynced() batch.Position { return l.positions[len(l.positions)-1] }
+
+// GetConfirmed returns the last position that survives a restart. A voter may acknowledge batches through it.
+func (l *Log) GetConfirmed() batch.Position { return l.confirmed }
+
+// Append syncs batches, which must follow GetSynced(). Without batches it only
+// confirms. After an error, no recovery ever returns any of the batches.
+func (l *Log) Append(batches []batch.Batch) error { return l.appendBatches(batches, false) }
+
+// AppendShipped is Append for batches that their writer has synced and shipped.
+// They are confirmed at once. After an error, a recovery may still return them.
+func (l *Log) AppendShipped(batches []batch.Batch) error { return l.appendBatches(batches, true) }
+
+func (l *Log) appendBatches(batches []batch.Batch, isShipped bool) error {
+	last := l.GetSynced()
+	for _, b := range batches {
+		if err := b.CheckFollows(last); err != nil {
+			return err
+		}
+		last = b.GetPosition()
+	}
+	return l.writeFrame(batches, isShipped)
+}
+
+// Truncate durably discards the batches after afterIndex.
+func (l *Log) Truncate(afterIndex uint64) error {
+	baseIndex, syncedIndex := l.GetBase().Index, l.GetSynced().Index
+	if afterIndex < baseIndex || afterIndex > syncedIndex {
+		return fmt.Errorf("truncation index %d is outside the log's range [%d, %d]", afterIndex, baseIndex, syncedIndex)
+	}
+	l.positions = l.positions[:afterIndex-baseIndex+1]
+	l.segments.discardAfter(afterIndex)
+	return l.writeFrame(nil, false)
+}
+
+// Reset durably discards all batches and continues after base. The state is kept.
+func (l *Log) Reset(base batch.Position) error {
+	l.positions = []batch.Position{base}
+	l.segments.discardAfter(0)
+	return l.writeFrame(nil, false)
+}
+
+// SaveState durably replaces the caller's state. It also clears Recovered.Blank
+// and Recovered.Damaged, so state must record them if they still matter.
+func (l *Log) SaveState(state []byte) error {
+	if err := validateState(state); err != nil {
+		return err
+	}
+	l.state, l.loss = bytes.Clone(state), lossNone
+	return l.writeFrame(nil, false)
+}
+
+// Trim discards the synced batches through throughIndex. It does no I/O: the
+// next write persists the new base, and then releases the space.
+func (l *Log) Trim(throughIndex uint64) {
+	if baseIndex := l.GetBase().Index; throughIndex > baseIndex {
+		l.positions = l.positions[min(throughIndex, l.GetSynced().Index)-baseIndex:]
+	}
+}
+
+// Close closes the files. It confirms nothing.
+func (l *Log) Close() error {
+	l.failure = errClosed
+	return l.segments.closeSegments()
+}
+
+func validateState(state []byte) error {
+	if len(state) > MaxStateSize {
+		return fmt.Errorf("state has %d bytes; the limit is %d", len(state), MaxStateSize)
+	}
+	return nil
+}
+
+func (l *Log) writeFrame(batches []batch.Batch, isShipped bool) error {
+	if l.failure != nil {
+		return l.failure
+	}
+	last, payloadSize := l.GetSynced(), int64(0)
+	for _, b := range batches {
+		last, payloadSize = b.GetPosition(), payloadSize+int64(b.GetSize())
+	}
+	if payloadSize > maxPayloadSize {
+		return fmt.Errorf("batches have %d bytes; the limit for one append is %d", payloadSize, maxPayloadSize)
+	}
+	l.sequence++
+	h := header{
+		sequence: l.sequence, base: l.GetBase(), confirmed: l.GetSynced(),
+		lastIndex: last.Index, lastCursor: last.Cursor, payloadSize: uint32(payloadSize),
+		loss: l.loss, state: l.state,
+	}
+	confirmed := h.confirmed
+	if isShipped && len(batches) > 0 {
+		h.shippedHash, confirmed = last.Hash, last
+	}
+	frame := encodeFrame(&l.buffer, &h, batches, l.salt)
+
+	// Nothing may fail after the sync: an error promises that the batches were not synced.
+	err := l.segments.removeExcessSpare()
+	if err == nil {
+		err = l.segments.writeFrame(frame, h.lastIndex)
+	}
+	if err != nil {
+		l.failure = fmt.Errorf("write-ahead log: %w", err)
+		return l.failure
+	}
+	l.confirmed = confirmed
+	for _, b := range batches {
+		l.positions = append(l.positions, b.GetPosition())
+	}
+	l.segments.releaseThrough(h.base.Index)
+	return nil
+}
