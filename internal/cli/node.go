@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
+	"github.com/dosmark/tidemark/internal/testing/faults"
 )
 
 // The garbage that may accumulate between two collections. Voters are few and
@@ -36,13 +39,23 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 	return f
 }
 
-func (f *processFlags) newEnvironment(command *cobra.Command) node.Environment {
+func (f *processFlags) newEnvironment(command *cobra.Command, self faults.Peer, isVoter bool) (node.Environment, error) {
 	options := &slog.HandlerOptions{Level: f.logLevel}
 	var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
 	if f.logsJSON {
 		handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 	}
-	return node.Environment{Logger: slog.New(handler), FaultPlanPath: f.faultPlanPath}
+	environment := node.Environment{Logger: slog.New(handler)}
+	if f.faultPlanPath == "" {
+		return environment, nil
+	}
+	injector, err := faults.NewInjector(f.faultPlanPath, self, isVoter)
+	if err != nil {
+		return node.Environment{}, err
+	}
+	environment.FS, environment.Clock, environment.Dialer = injector.GetFS(), injector, injector
+	environment.AdminHandlers = map[string]http.Handler{faults.ControlPath: injector}
+	return environment, nil
 }
 
 func addConfigFlag(command *cobra.Command) *string {
@@ -84,8 +97,16 @@ func newVoterCommand() *cobra.Command {
 			return err
 		}
 		settings.Insecure = settings.Insecure || process.insecure
+		if err := settings.Validate(); err != nil {
+			return err
+		}
+		slot := settings.Voters[settings.GetSlotIndex()]
+		environment, err := process.newEnvironment(command, faults.Peer{Name: slot.Name, Region: slot.Region}, true)
+		if err != nil {
+			return err
+		}
 		gcpacer.Start(voterGarbageBytes)
-		voter, err := node.OpenVoter(settings, process.newEnvironment(command))
+		voter, err := node.OpenVoter(settings, environment)
 		if err != nil {
 			return err
 		}
@@ -106,8 +127,13 @@ func newReplicaCommand() *cobra.Command {
 		if err := settings.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
+		self := faults.Peer{Name: cmp.Or(settings.Name, settings.Advertise, settings.Listen), Region: settings.Region}
+		environment, err := process.newEnvironment(command, self, false)
+		if err != nil {
+			return err
+		}
 		gcpacer.Start(replicaGarbageBytes)
-		replica, err := node.OpenReplica(settings, process.newEnvironment(command))
+		replica, err := node.OpenReplica(settings, environment)
 		if err != nil {
 			return err
 		}

@@ -23,9 +23,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/faults"
 	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 	"github.com/dosmark/tidemark/internal/voter"
 )
 
@@ -34,23 +32,15 @@ const StoreDirectoryName = "store"
 
 var errShutdown = errors.New("shutdown was requested")
 
-// Environment is what a node takes from its process.
-type Environment struct {
-	Logger *slog.Logger
-	// FaultPlanPath, if set, puts the fault layer between the node and its disk, clock and network.
-	FaultPlanPath string
-}
-
 // Node is an open voter or replica.
 type Node struct {
 	settings config.Node
 	identity service.Node
 	logger   *slog.Logger
 
-	fs       vfs.FS
-	clock    clock.Clock
-	dialer   transport.Dialer
-	injector *faults.Injector // nil without a fault plan
+	environment Environment
+	fs          vfs.FS
+	clock       clock.Clock
 
 	credentials  *auth.Credentials
 	permissions  *auth.Permissions
@@ -72,7 +62,8 @@ type Node struct {
 // acquireResources opens what both roles need. The steps that can fail on a mistake in
 // the settings come before the first that writes to the data directory.
 func (n *Node) acquireResources(environment Environment, replication replica.Options) (err error) {
-	n.fs, n.clock, n.dialer = vfs.OS{}, clock.System{}, &net.Dialer{Control: stripe.GrowReceiveBuffer}
+	n.environment = environment.applyDefaults()
+	n.fs, n.clock = n.environment.FS, n.environment.Clock
 	if err := n.loadSecurity(); err != nil {
 		return err
 	}
@@ -81,13 +72,6 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 	}
 	n.identity.Version = version.Get()
 	n.logger = environment.Logger.With("node", n.identity.Name)
-	if environment.FaultPlanPath != "" {
-		self := faults.Peer{Name: n.identity.Name, Region: n.identity.Region}
-		if n.injector, err = faults.NewInjector(environment.FaultPlanPath, self, n.identity.IsVoter); err != nil {
-			return err
-		}
-		n.fs, n.clock, n.dialer = n.injector.GetFS(), n.injector, n.injector
-	}
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -140,7 +124,7 @@ func (n *Node) assembleParts(replication replica.Options) {
 
 // newNetwork returns a network that connects only to nodes with one of serverRoles.
 func (n *Node) newNetwork(serverRoles ...auth.Role) transport.Network {
-	return transport.Network{Dialer: n.dialer, TLS: n.credentials.NewClientConfig(serverRoles...)}
+	return transport.Network{Dialer: n.environment.Dialer, TLS: n.credentials.NewClientConfig(serverRoles...)}
 }
 
 func (n *Node) describeNode() service.Node {

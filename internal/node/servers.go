@@ -25,7 +25,6 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/httpapi"
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
-	"github.com/dosmark/tidemark/internal/testing/faults"
 	"github.com/dosmark/tidemark/internal/transport/stripe"
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
@@ -126,8 +125,8 @@ func (n *Node) newHTTPHandler(nativeServer api.TidemarkServer, limiter *server.L
 	mux.Handle("/debug/pprof/profile", n.requireRole(http.HandlerFunc(pprof.Profile), administration))
 	mux.Handle("/debug/pprof/trace", n.requireRole(http.HandlerFunc(pprof.Trace), administration))
 	n.registerMonitoring(mux)
-	if n.injector != nil {
-		mux.Handle(faults.ControlPath, n.requireRole(n.injector, administration))
+	for pattern, handler := range n.environment.AdminHandlers {
+		mux.Handle(pattern, n.requireRole(handler, administration))
 	}
 	hostName, _, err := net.SplitHostPort(n.identity.Address)
 	return httpapi.RejectBrowserRequests(mux, hostName), err

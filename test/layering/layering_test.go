@@ -34,3 +34,11 @@ func TestProgramHoldsNoTestSupport(t *testing.T) {
 		require.NotContains(t, dependencies, internalPrefix+support)
 	}
 }
+
+func TestLibrariesLinkNoTestingPackage(t *testing.T) {
+	for _, library := range []string{"client", "embed"} {
+		for _, dependency := range listDependencies(t, "github.com/dosmark/tidemark/"+library) {
+			require.NotContains(t, dependency, internalPrefix+"testing/", "%s imports it", library)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/stripe"
+)
+
+// Environment is what a node takes from its process. Only Logger is required. The other
+// fields default to the operating system's, and let a command insert the fault layer.
+type Environment struct {
+	Logger *slog.Logger
+	FS     vfs.FS
+	Clock  clock.Clock
+	Dialer transport.Dialer
+	// WrapPacketConn, if set, is applied to every UDP socket that the node opens.
+	WrapPacketConn func(net.PacketConn) net.PacketConn
+	// AdminHandlers maps further path patterns of the HTTP listener to their handlers. With TLS, they need the administrator role.
+	AdminHandlers map[string]http.Handler
+}
+
+func (e Environment) applyDefaults() Environment {
+	e.FS = cmp.Or[vfs.FS](e.FS, vfs.OS{})
+	e.Clock = cmp.Or[clock.Clock](e.Clock, clock.System{})
+	e.Dialer = cmp.Or[transport.Dialer](e.Dialer, &net.Dialer{Control: stripe.GrowReceiveBuffer})
+	return e
+}
