@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/serving/server"
@@ -123,7 +122,7 @@ func (s *watchStream) createWatcher(request *pb.WatchCreateRequest) error {
 	if sendError := s.stream.Send(&pb.WatchResponse{Header: s.convertHeader(header), WatchId: w.id, Created: true}); sendError != nil || err == nil {
 		return sendError
 	}
-	return s.sendCancellation(w, err)
+	return s.sendCompacted(w)
 }
 
 func (s *watchStream) allocateID() int64 {
@@ -143,15 +142,9 @@ func (s *watchStream) removeWatcher(w *watcher) {
 	delete(s.watchers, w.id)
 }
 
-// sendCancellation reports the error that ended one watch.
-func (s *watchStream) sendCancellation(w *watcher, cause error) error {
-	response := &pb.WatchResponse{WatchId: w.id, Canceled: true}
-	if errors.Is(cause, store.ErrTrimmed) {
-		response.CompactRevision = int64(s.service.GetFirstWatchCursor())
-	} else {
-		response.CancelReason = status.Convert(convertReadError(cause)).Message()
-	}
-	return s.sendControl(response)
+// sendCompacted ends a watch whose next events are trimmed.
+func (s *watchStream) sendCompacted(w *watcher) error {
+	return s.sendControl(&pb.WatchResponse{WatchId: w.id, Canceled: true, CompactRevision: int64(s.service.GetFirstWatchCursor())})
 }
 
 func (s *watchStream) sendControl(response *pb.WatchResponse) error {

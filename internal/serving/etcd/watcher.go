@@ -9,7 +9,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -37,18 +40,25 @@ type watcher struct {
 	isReady bool
 }
 
-// advanceWatcher sends what poll returns. An error of the watch cancels only
-// that watch; the returned error ends the stream.
+// advanceWatcher sends what poll returns. The returned error ends the stream.
+//
+// Only trimmed history cancels a single watch. clientv3 drops the reason of any other
+// cancellation of an established watch, and closes its channel as if the caller had asked for that.
 func (s *watchStream) advanceWatcher(w *watcher, poll func() (service.Update, error)) error {
 	update, err := s.pollWholeRevisions(poll)
 	if err == nil {
 		err = s.sendUpdate(w, update)
 	}
-	if err == nil || errors.Is(err, service.ErrUnavailable) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || s.stream.Context().Err() != nil {
-		return err
+	switch {
+	case errors.Is(err, store.ErrTrimmed):
+		s.removeWatcher(w)
+		return s.sendCompacted(w)
+	case errors.Is(err, auth.ErrPermissionDenied) && len(s.watchers) > 1:
+		// The client then resumes each watch, and reports the reason with which this one is rejected.
+		return status.Errorf(codes.Unavailable, "watch %d must be created again: %v", w.id, err)
+	default:
+		return convertReadError(err)
 	}
-	s.removeWatcher(w)
-	return s.sendCancellation(w, err)
 }
 
 // pollWholeRevisions joins updates until one ends with a complete revision.

@@ -162,4 +162,6 @@ func TestWatchStreamsJSONLines(t *testing.T) {
 	waitForLine(`"stale":true,"stale_reason":"upstream lost"`)
 	node.StopService()
 	waitForLine(`"code":14`)
+	require.False(t, lines.Scan())
+	require.ErrorIs(t, lines.Err(), io.ErrUnexpectedEOF, "a failed watch must not end as a complete response")
 }

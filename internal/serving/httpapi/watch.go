@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/api"
 )
@@ -27,11 +28,14 @@ type watchStream struct {
 func newWatchHandler(mux *runtime.ServeMux, server api.TidemarkServer) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, _ map[string]string) {
 		stream := &watchStream{request: request, writer: writer}
-		if err := stream.runWatch(server); stream.hasSent {
-			_ = jsonMarshaler{}.NewEncoder(writer).Encode(status.Convert(err).Proto()) // Fails only if the client has gone.
-		} else {
+		err := stream.runWatch(server)
+		if !stream.hasSent {
 			runtime.HTTPError(request.Context(), mux, jsonMarshaler{}, writer, request, err)
+			return
 		}
+		_ = stream.sendLine(status.Convert(err).Proto()) // Fails only if the client has gone.
+		// The status is 200 already, so only an incomplete body shows the failure to a client such as curl.
+		panic(http.ErrAbortHandler)
 	}
 }
 
@@ -50,9 +54,11 @@ func (s *watchStream) runWatch(server api.TidemarkServer) error {
 
 func (s *watchStream) Context() context.Context { return s.request.Context() }
 
-func (s *watchStream) Send(response *api.WatchResponse) error {
+func (s *watchStream) Send(response *api.WatchResponse) error { return s.sendLine(response) }
+
+func (s *watchStream) sendLine(message proto.Message) error {
 	s.hasSent = true
-	if err := (jsonMarshaler{}).NewEncoder(s.writer).Encode(response); err != nil {
+	if err := (jsonMarshaler{}).NewEncoder(s.writer).Encode(message); err != nil {
 		return err
 	}
 	return http.NewResponseController(s.writer).Flush()
