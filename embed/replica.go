@@ -27,6 +27,8 @@ type Options struct {
 	Region        string
 	// Join holds the addresses of any nodes of the cluster.
 	Join []string
+	// Cluster, if set, is the name of the only cluster that the replica joins.
+	Cluster string
 	// Listen is where other nodes connect. It defaults to a free loopback port,
 	// which suits only a cluster on one machine.
 	Listen          string
@@ -55,7 +57,7 @@ type Replica struct {
 // only the start.
 func Start(ctx context.Context, options Options) (*Replica, error) {
 	settings := &config.Replica{
-		Region: options.Region, Join: options.Join, Advertise: options.Advertise,
+		Region: options.Region, Join: options.Join, Cluster: options.Cluster, Advertise: options.Advertise,
 		Node: config.Node{
 			Name: options.Name, DataDirectory: options.DataDirectory, Listen: options.Listen, HTTPListen: options.HTTPListen, Insecure: options.Insecure,
 			TLS: config.TLS{CAFile: options.TLSCAFile, CertificateFile: options.TLSCertificateFile, KeyFile: options.TLSKeyFile},

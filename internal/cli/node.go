@@ -147,6 +147,7 @@ func addReplicaFlags(command *cobra.Command) *config.Replica {
 	flags.StringVar(&settings.DataDirectory, "data-dir", "", "`directory` of the replica's copy; it may be empty or absent")
 	flags.StringVar(&settings.Region, "region", "", "the replica's `region`")
 	flags.StringSliceVar(&settings.Join, "join", nil, "`addresses` of any nodes of the cluster")
+	flags.StringVar(&settings.Cluster, "cluster", "", "`name` of the cluster, as in the voters' configuration (default: the one that all seeds belong to)")
 	flags.StringVar(&settings.Listen, "listen", "127.0.0.1:7460", "`address` for the native API, the etcd API and other nodes")
 	flags.StringVar(&settings.HTTPListen, "http-listen", "", "`address` for HTTP/JSON, metrics, probes and the status page (default: none)")
 	flags.StringVar(&settings.Advertise, "advertise", "", "`address` at which other nodes reach this one (default: the listen address)")

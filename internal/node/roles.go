@@ -34,7 +34,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	}
 	slot := settings.Voters[settings.GetSlotIndex()]
 	n := &Node{settings: settings.Node, identity: service.Node{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
-	err := n.acquireResources(environment, replica.Options{GetLagBound: func() time.Duration { return n.voter.GetStatus().Lag }})
+	err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, GetLagBound: func() time.Duration { return n.voter.GetStatus().Lag }})
 	if err == nil {
 		n.voter, err = voter.New(voter.Options{
 			Config:   settings,
@@ -62,7 +62,7 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 		return nil, fmt.Errorf("data directory %s belongs to a voter", settings.DataDirectory)
 	}
 	n := &Node{settings: settings.Node, identity: service.Node{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
-	if err := n.acquireResources(environment, replica.Options{Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
+	if err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}
 	return n, nil

@@ -28,7 +28,6 @@ var errNoFreeParent = errors.New("no replica of the region can take a child yet"
 func (f *follower) findUpstream(ctx context.Context) *attachment {
 	warnings := f.node.newPacer(warningInterval)
 	defer f.node.setSearchError(nil)
-	// A starting node asks its seeds first, to check that they are of its cluster.
 	useSeeds := f.feed.current == nil
 	var referral *peerpb.NodeStatus
 	for attempt := 0; ctx.Err() == nil && !f.node.isLeaving.Load(); attempt++ {
@@ -104,7 +103,6 @@ func (f *follower) requestReferral(ctx context.Context, useSeeds bool) (*peerpb.
 			f.learnNeighbors(result.status)
 			return result.status, nil
 		}
-		f.node.stopOnMismatch(result.err)
 		err = result.err
 	}
 	return nil, fmt.Errorf("none of %d known nodes answers; the last error is: %w", len(peers), err)

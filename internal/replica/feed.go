@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -119,6 +120,9 @@ func (f *feed) startSubscription(ctx context.Context, source *peerpb.Peer, onLat
 	f.group.Go(func() {
 		defer close(started.ended)
 		err := request.Receive(ctx, func(ctx context.Context, received batch.Batch) error {
+			if id := received.GetClusterID(); !bytes.Equal(id[:], n.getClusterID()) && n.getClusterID() != nil {
+				return fmt.Errorf("%w: a batch has cluster ID %v", errForeignNode, id)
+			}
 			if n.isRemote(source) {
 				n.wanTailBytes.Add(uint64(received.GetSize()))
 			}

@@ -30,9 +30,10 @@ import (
 )
 
 const (
-	voterRegion   = "home"
-	replicaRegion = "edge"
-	testTimeout   = 30 * time.Second
+	testClusterName = "test"
+	voterRegion     = "home"
+	replicaRegion   = "edge"
+	testTimeout     = 30 * time.Second
 )
 
 // shortRetention trims all but the last moments of history.
@@ -81,7 +82,7 @@ func newTestCluster(t *testing.T, voterCount int, retention store.Retention) *te
 	t.Helper()
 	c := &testCluster{t: t, retention: retention, journal: batchtest.NewJournal(), random: rand.NewChaCha8([32]byte{})}
 	for index := range voterCount {
-		voter := c.startNode(Options{Name: fmt.Sprint("voter-", index), Region: voterRegion, IsVoter: true}, faultfs.NewMemory(0))
+		voter := c.startNode(Options{Name: fmt.Sprint("voter-", index), Region: voterRegion, IsVoter: true, ClusterName: testClusterName}, faultfs.NewMemory(0))
 		c.voters = append(c.voters, voter)
 		c.runUntilCleanup(func(ctx context.Context) { c.feedVoter(ctx, voter) })
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	IsVoter               bool
 	// GetLagBound, which only a voter sets, returns how far it may be behind the writer.
 	GetLagBound func() time.Duration
+	// ClusterName is required on a voter. A replica that sets it joins no cluster of another name.
+	ClusterName string
 	// Seeds are the addresses of any nodes of the cluster. A voter has none.
 	Seeds []string
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
@@ -67,6 +69,9 @@ type Node struct {
 	mismatch chan error
 	// catchUpSource is nil unless CatchUp is running.
 	catchUpSource atomic.Pointer[peerpb.Peer]
+	// selectedSeed is the status on which an empty replica has based its choice of a cluster.
+	selectedSeed       atomic.Pointer[peerpb.NodeStatus]
+	learnedClusterName atomic.Pointer[string]
 
 	isLeaving         atomic.Bool
 	isInstalling      atomic.Bool
@@ -112,7 +117,11 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() { n.copier.Run(ctx) })
 	if !n.options.IsVoter {
 		group.Go(func() { n.monitorLag(ctx) })
-		group.Go(func() { newFollower(n).followJournal(ctx) })
+		group.Go(func() { n.monitorCluster(ctx) })
+		group.Go(func() {
+			n.selectCluster(ctx)
+			newFollower(n).followJournal(ctx)
+		})
 	}
 	select {
 	case <-ctx.Done():

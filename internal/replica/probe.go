@@ -1,14 +1,14 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -29,27 +29,39 @@ func ProbeAddress(ctx context.Context, pool *transport.Pool, address string, req
 }
 
 // probePeer returns the status of peer, of which only Address needs to be set.
-// It returns store.ErrClusterMismatch if the peer belongs to another cluster.
+// It returns errForeignNode if the peer belongs to another cluster.
 func (n *Node) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+	status, err := n.probeAnyCluster(ctx, peer, request)
+	if err == nil {
+		err = n.checkCluster(status)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return status, nil
+}
+
+func (n *Node) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.getTimeout(peer))
 	defer cancel()
 	status, err := ProbeAddress(ctx, n.pool, peer.Address, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %s", peer.Address, transport.DescribeError(err))
 	}
-	if err := n.checkCluster(status); err != nil {
-		return nil, err
-	}
 	return status, nil
 }
 
-func (n *Node) checkCluster(status *peerpb.NodeStatus) error {
-	own := n.options.Store.GetHead().ClusterID
-	if own.IsZero() || len(status.ClusterId) == 0 || bytes.Equal(own[:], status.ClusterId) {
-		return nil
+// probeAddresses returns the status of the node at each address, of any cluster, or nil. It also returns the first error.
+func (n *Node) probeAddresses(ctx context.Context, addresses []string) ([]*peerpb.NodeStatus, error) {
+	answers, failures := make([]*peerpb.NodeStatus, len(addresses)), make([]error, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		group.Go(func() {
+			answers[index], failures[index] = n.probeAnyCluster(ctx, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
+		})
 	}
-	return fmt.Errorf("%w: the data directory belongs to cluster %v, but %s at %s belongs to cluster %x",
-		store.ErrClusterMismatch, own, status.Peer.GetName(), status.Peer.GetAddress(), status.ClusterId)
+	group.Wait()
+	return answers, cmp.Or(failures...)
 }
 
 type probeResult struct {

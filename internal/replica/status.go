@@ -70,6 +70,7 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 	status := &peerpb.NodeStatus{
 		Peer:              n.self,
 		IsVoter:           n.options.IsVoter,
+		ClusterName:       n.getClusterName(),
 		Version:           version.Get(),
 		Head:              peerpb.NewJournalPosition(head.Position),
 		HeadAgeNanos:      -1,

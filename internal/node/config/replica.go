@@ -12,6 +12,8 @@ type Replica struct {
 	Region string
 	// Join holds the addresses of any nodes of the cluster.
 	Join []string
+	// Cluster, if set, is the name of the only cluster that the replica joins.
+	Cluster string
 	// Advertise is where other replicas reach this one. It defaults to the bound Listen address.
 	Advertise string
 	// CopyRateLimit bounds the background copy of values, in bytes per second. Zero is unlimited.

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// clusterFault names the choice of a cluster to the liveness tracker.
+	clusterFault = "cluster"
+	// replacementCheckInterval is how often a replica without an upstream checks that its cluster still exists.
+	replacementCheckInterval = 500 * time.Millisecond
+)
+
+// errForeignNode reports a node of another cluster. Addresses are reused, so one such node proves nothing about this one.
+var errForeignNode = errors.New("node of another cluster")
+
+// getClusterID returns the ID of the store's cluster, or of the one that an empty replica has selected, or nil.
+func (n *Node) getClusterID() []byte {
+	if head := n.options.Store.GetHead(); !head.ClusterID.IsZero() {
+		return head.ClusterID[:]
+	}
+	return n.selectedSeed.Load().GetClusterId()
+}
+
+// getClusterName returns "" on a replica that has not heard the name from a node of its cluster yet.
+func (n *Node) getClusterName() string {
+	if n.options.IsVoter {
+		return n.options.ClusterName
+	}
+	return *cmp.Or(n.learnedClusterName.Load(), new(""))
+}
+
+func (n *Node) hasOtherClusterID(status *peerpb.NodeStatus) bool {
+	own := n.getClusterID()
+	return own != nil && len(status.GetClusterId()) > 0 && !bytes.Equal(own, status.ClusterId)
+}
+
+// areDifferentNames treats "" as unknown. Release 0.1.0 reports no cluster name.
+func areDifferentNames(a, b string) bool { return a != "" && b != "" && a != b }
+
+func describeCluster(status *peerpb.NodeStatus) string {
+	return fmt.Sprintf("%s at %s belongs to cluster %q with ID %x", status.Peer.GetName(), status.Peer.GetAddress(), status.ClusterName, status.ClusterId)
+}
+
+// checkCluster returns errForeignNode if status comes from another cluster.
+func (n *Node) checkCluster(status *peerpb.NodeStatus) error {
+	switch {
+	case areDifferentNames(n.options.ClusterName, status.ClusterName):
+		return fmt.Errorf("%w: %s, expected cluster %q", errForeignNode, describeCluster(status), n.options.ClusterName)
+	case n.hasOtherClusterID(status):
+		return fmt.Errorf("%w: %s, expected ID %x", errForeignNode, describeCluster(status), n.getClusterID())
+	case n.getClusterName() == "" && len(status.ClusterId) > 0 && n.getClusterID() != nil:
+		n.learnedClusterName.Store(&status.ClusterName)
+	}
+	return nil
+}
+
+// selectCluster returns once the seeds of an empty replica agree on a cluster, or ctx ends.
+func (n *Node) selectCluster(ctx context.Context) {
+	defer n.options.Liveness.ClearFault(clusterFault)
+	// A seed's answer stands until its next one, so that an outage does not settle a disagreement.
+	answers := make([]*peerpb.NodeStatus, len(n.options.Seeds))
+	var loggedMessage string
+	for ; n.getClusterID() == nil && ctx.Err() == nil; clock.Sleep(ctx, clock.AddJitter(retryInterval)) {
+		latest, probeErr := n.probeAddresses(ctx, n.options.Seeds)
+		for index, status := range latest {
+			answers[index] = cmp.Or(status, answers[index])
+		}
+		selected, err := selectSeed(answers, n.options.ClusterName)
+		if selected != nil {
+			n.selectedSeed.Store(selected)
+			return
+		}
+		if err = cmp.Or(err, probeErr); err != nil && err.Error() != loggedMessage && ctx.Err() == nil {
+			loggedMessage = err.Error()
+			n.options.Logger.Warn("cannot select a cluster yet", "error", err)
+			n.options.Liveness.SetFault(clusterFault, "no upstream: "+loggedMessage)
+		}
+	}
+}
+
+// selectSeed returns a seed whose cluster no other contradicts. Unless clusterName is empty, only seeds that
+// report that name count. answers may contain nil. Both results are nil if no seed belongs to a cluster yet.
+func selectSeed(answers []*peerpb.NodeStatus, clusterName string) (selected *peerpb.NodeStatus, err error) {
+	var candidates []*peerpb.NodeStatus
+	for _, status := range answers {
+		switch {
+		case status == nil:
+		case clusterName != "" && status.ClusterName != clusterName:
+			err = fmt.Errorf("no seed reports cluster %q: %s", clusterName, describeCluster(status))
+		default:
+			if candidates = append(candidates, status); len(status.ClusterId) > 0 {
+				selected = status
+			}
+		}
+	}
+	if selected == nil {
+		return nil, err
+	}
+	for _, other := range candidates {
+		isAgreed := bytes.Equal(other.ClusterId, selected.ClusterId)
+		if len(other.ClusterId) == 0 {
+			// A voter without data belongs to a new cluster, unless it is one of this cluster's voters.
+			isMember := slices.ContainsFunc(selected.Voters, func(voter *peerpb.Peer) bool { return voter.Name == other.Peer.GetName() })
+			isAgreed = !other.IsVoter || isMember && !areDifferentNames(other.ClusterName, selected.ClusterName)
+		}
+		if !isAgreed {
+			return nil, fmt.Errorf("the seeds disagree: %s, but %s; correct --join, or name the cluster with --cluster",
+				describeCluster(selected), describeCluster(other))
+		}
+	}
+	return selected, nil
+}
+
+// monitorCluster stops a replica whose data belongs to a cluster that it must not serve.
+func (n *Node) monitorCluster(ctx context.Context) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
+		if n.upstream.getStatus() == nil && !n.options.Store.GetHead().ClusterID.IsZero() {
+			n.stopOnMismatch(n.checkClusterExists(ctx))
+		}
+	}
+}
+
+// checkClusterExists returns store.ErrClusterMismatch if another cluster has replaced the
+// store's, as after a restore, or if the store's cluster does not have the configured name.
+func (n *Node) checkClusterExists(ctx context.Context) error {
+	head, addresses := n.options.Store.GetHead(), slices.Clone(n.options.Seeds)
+	for _, voter := range listVoters(head.Membership) {
+		addresses = append(addresses, voter.Address)
+	}
+	answers, _ := n.probeAddresses(ctx, addresses) // A node that does not answer proves nothing.
+	var foreign *peerpb.NodeStatus
+	var seedCount, voterCount int
+	for index, status := range answers {
+		switch isOwn := bytes.Equal(status.GetClusterId(), head.ClusterID[:]); {
+		case isOwn && areDifferentNames(n.options.ClusterName, status.ClusterName):
+			return fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName)
+		case isOwn && status.IsLive():
+			return nil
+		case !n.hasOtherClusterID(status):
+		case index >= len(n.options.Seeds):
+			foreign, voterCount = status, voterCount+1
+		case !areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName):
+			foreign, seedCount = status, seedCount+1
+		}
+	}
+	if seedCount < len(n.options.Seeds) && 2*voterCount <= len(addresses)-len(n.options.Seeds) {
+		return nil
+	}
+	return fmt.Errorf("%w: the data directory belongs to cluster %v, but %s", store.ErrClusterMismatch, head.ClusterID, describeCluster(foreign))
+}

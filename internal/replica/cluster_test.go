@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// startForeignVoter starts the only voter of another cluster.
+func (c *testCluster) startForeignVoter() *testNode {
+	foreign := c.startNode(Options{Name: "foreign", Region: voterRegion, IsVoter: true, ClusterName: "other"}, faultfs.NewMemory(0))
+	membership := &batch.Membership{Voters: []batch.Voter{{Name: "foreign", Region: voterRegion, Address: foreign.self.Address}}}
+	require.NoError(c.t, foreign.applyBatch(c.t.Context(), batch.BuildControl(batch.ClusterID{9}, batch.Genesis, 1, membership)))
+	return foreign
+}
+
+func withSeeds(seeds ...*testNode) func(*Options) {
+	return func(options *Options) {
+		options.Seeds = nil
+		for _, seed := range seeds {
+			options.Seeds = append(options.Seeds, seed.self.Address)
+		}
+	}
+}
+
+func withClusterName(name string) func(*Options) {
+	return func(options *Options) { options.ClusterName = name }
+}
+
+func TestEmptyReplicaDoesNotGuessWhenSeedsDisagree(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2, store.Retention{})
+	c.putKeys(10, 10)
+	seeds := withSeeds(c.voters[0], c.startForeignVoter(), c.voters[1])
+	for _, voter := range c.voters {
+		c.addLink(voter, 30*time.Millisecond) // The foreign seed answers first.
+	}
+	unnamed, named := c.startReplica(seeds), c.startReplica(seeds, withClusterName(testClusterName))
+	c.requireConverged(named)
+	c.waitUntil("the reason names the disagreement", func() bool {
+		require.Zero(t, unnamed.getHead().ClusterID)
+		return strings.Contains(unnamed.getLiveness().Reason, "the seeds disagree")
+	})
+
+	for _, voter := range c.voters {
+		voter.stop()
+	}
+	require.Never(t, func() bool { return !unnamed.getHead().ClusterID.IsZero() }, time.Second, 10*time.Millisecond)
+}
+
+func TestRunningReplicaSkipsForeignSeed(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, store.Retention{})
+	replica := c.startReplica()
+	c.waitUntilLive(replica)
+	replica.stop()
+	link := c.addLink(c.voters[0], 30*time.Millisecond)
+	replica = c.startReplicaOnDisk(replica.disk, withSeeds(c.startForeignVoter(), c.voters[0]))
+	c.waitUntilLive(replica)
+
+	link.SetBlocked(true, true)
+	require.Never(t, func() bool { return len(replica.result) > 0 }, 4*time.Second, 10*time.Millisecond)
+	link.SetBlocked(false, false)
+	c.waitUntilLive(replica)
+}
+
+func TestReplicaStopsIfItsDataIsNotOfTheNamedCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, store.Retention{})
+	replica := c.startReplica()
+	c.waitUntilLive(replica)
+	replica.stop()
+	replica = c.startReplicaOnDisk(replica.disk, withClusterName("other"))
+	c.waitUntil("the replica has stopped", func() bool { return len(replica.result) > 0 })
+	require.ErrorIs(t, <-replica.result, store.ErrClusterMismatch)
+}
+
+func TestBlankVoterDoesNotCatchUpFromAnotherCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, store.Retention{})
+	c.putKeys(10, 10)
+	blank := c.startNode(Options{Name: "blank", Region: voterRegion, IsVoter: true, ClusterName: testClusterName}, faultfs.NewMemory(0))
+	require.NoError(t, blank.CatchUp(t.Context(), []string{c.startForeignVoter().self.Address, c.voters[0].self.Address}))
+	require.Equal(t, c.voters[0].getHead().ClusterID, blank.getHead().ClusterID)
+}
+
+func TestVoterOfNewClusterContradictsOtherSeeds(t *testing.T) {
+	voter := &peerpb.Peer{Name: "voter-1"}
+	running := &peerpb.NodeStatus{ClusterId: []byte{1}, ClusterName: "staging", Voters: []*peerpb.Peer{voter}}
+	_, err := selectSeed([]*peerpb.NodeStatus{running, {Peer: voter, IsVoter: true, ClusterName: "production"}}, "")
+	require.ErrorContains(t, err, "the seeds disagree")
+	selected, err := selectSeed([]*peerpb.NodeStatus{running, nil, {Peer: voter, IsVoter: true, ClusterName: "staging"}}, "")
+	require.NoError(t, err)
+	require.Same(t, running, selected)
+}
