@@ -24,7 +24,7 @@ type Pool struct {
 }
 
 type idleConnection struct {
-	address    string
+	target     Target
 	connection *grpc.ClientConn
 	expiry     *time.Timer
 }
@@ -32,13 +32,18 @@ type idleConnection struct {
 // NewPool returns an empty pool.
 func NewPool(network Network) *Pool { return &Pool{network: network} }
 
-// UseConnection calls use with a connection to address. If use returns an
-// error, the connection is closed: it may be broken, or full of unread data.
+// UseConnection is UseTarget over TCP, for a single call or a node of an unknown region.
 func (p *Pool) UseConnection(address string, use func(*grpc.ClientConn) error) error {
-	connection := p.takeIdle(func(entry *idleConnection) bool { return entry.address == address })
+	return p.UseTarget(Target{Address: address}, use)
+}
+
+// UseTarget calls use with a connection to target. If use returns an
+// error, the connection is closed: it may be broken, or full of unread data.
+func (p *Pool) UseTarget(target Target, use func(*grpc.ClientConn) error) error {
+	connection := p.takeIdle(func(entry *idleConnection) bool { return entry.target == target })
 	if connection == nil {
 		var err error
-		if connection, err = p.network.Connect(address); err != nil {
+		if connection, err = p.network.ConnectTarget(target); err != nil {
 			return err
 		}
 	}
@@ -46,7 +51,7 @@ func (p *Pool) UseConnection(address string, use func(*grpc.ClientConn) error) e
 		connection.Close()
 		return err
 	}
-	if evicted := p.addIdle(address, connection); evicted != nil {
+	if evicted := p.addIdle(target, connection); evicted != nil {
 		evicted.Close()
 	}
 	return nil
@@ -79,13 +84,13 @@ func (p *Pool) takeIdle(matches func(*idleConnection) bool) *grpc.ClientConn {
 }
 
 // addIdle returns the connection that no longer fits in the pool, or nil.
-func (p *Pool) addIdle(address string, connection *grpc.ClientConn) *grpc.ClientConn {
+func (p *Pool) addIdle(target Target, connection *grpc.ClientConn) *grpc.ClientConn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
 		return connection
 	}
-	added := &idleConnection{address: address, connection: connection}
+	added := &idleConnection{target: target, connection: connection}
 	added.expiry = time.AfterFunc(idleTimeout, func() {
 		if expired := p.takeIdle(func(entry *idleConnection) bool { return entry == added }); expired != nil {
 			expired.Close()
