@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
@@ -104,13 +103,21 @@ func (n *Node) newServers() (*servers, error) {
 		n.voter.Register(grpcServer)
 	}
 	handler, err := n.newHTTPHandler(nativeServer, limiter)
-	return &servers{node: n, grpc: grpcServer, http: &http.Server{
+	httpServer := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		MaxHeaderBytes:    httpMaxHeaderSize,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-	}}, err
+	}
+	server.LimitHTTPConnections(httpServer, cmp.Or(n.settings.MaxConnections, config.DefaultMaxConnections), n.isClientRequest)
+	return &servers{node: n, grpc: grpcServer, http: httpServer}, err
+}
+
+// isClientRequest reports whether request is neither a probe nor a scrape, and has a certificate if it needs one.
+func (n *Node) isClientRequest(request *http.Request) bool {
+	isMonitoring := slices.Contains([]string{"/livez", "/readyz", "/metrics"}, request.URL.Path)
+	return !isMonitoring && (n.credentials == nil || len(request.TLS.VerifiedChains) > 0)
 }
 
 func (n *Node) newHTTPHandler(nativeServer api.TidemarkServer, limiter *server.Limiter) (http.Handler, error) {
@@ -136,7 +143,6 @@ func (n *Node) newHTTPHandler(nativeServer api.TidemarkServer, limiter *server.L
 func (s *servers) listTasks() []func(context.Context) error {
 	tasks := []func(context.Context) error{func(context.Context) error { return s.grpc.Serve(s.node.listener) }}
 	if listener := s.node.httpListener; listener != nil {
-		listener = netutil.LimitListener(listener, cmp.Or(s.node.settings.MaxConnections, config.DefaultMaxConnections))
 		// A probe has no certificate, so handlers ask for one themselves.
 		if tlsConfig := s.node.credentials.NewServerConfig(tls.VerifyClientCertIfGiven); tlsConfig != nil {
 			listener = tls.NewListener(listener, tlsConfig)

@@ -3,7 +3,9 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -76,4 +78,39 @@ func TestClientsCannotLockOutNodes(t *testing.T) {
 	require.True(t, excess.WaitForStateChange(ctx, connectivity.Ready), "the excess connection stayed open")
 	require.NoError(t, admitted.Close())
 	testnode.WaitUntil(t, "another client gets the slot", func() bool { return getStatus(excess) == nil })
+}
+
+func TestSocketsWithoutAHandshakeHoldNoSlot(t *testing.T) {
+	const maxConnections = 2
+	c := startLimitedCluster(t, maxConnections)
+	voter, tlsConfig := c.voters[2], c.issueCredentials(auth.RoleClient, "billing").NewClientConfig(nodeRoles...)
+	for _, address := range slices.Repeat([]string{voter.Listen, voter.HTTPListen}, 2*maxConnections) {
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer socket.Close()
+	}
+	connection, err := transport.Network{Dialer: &net.Dialer{}, TLS: tlsConfig}.Connect(voter.Listen)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = api.NewTidemarkClient(connection).GetStatus(testnode.NewContext(t), &api.GetStatusRequest{})
+	require.NoError(t, err)
+
+	// Each call leaves a connection of its own open, unless the node closes it.
+	getHTTPStatus := func(path string) int {
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: testnode.Timeout}
+		t.Cleanup(httpClient.CloseIdleConnections)
+		response, err := httpClient.Get("https://" + voter.HTTPListen + path)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, err)
+		return response.StatusCode
+	}
+	for range maxConnections {
+		require.Equal(t, http.StatusOK, getHTTPStatus("/v1/status"))
+	}
+	require.Equal(t, http.StatusTooManyRequests, getHTTPStatus("/v1/status"))
+	for _, path := range []string{"/livez", "/readyz", "/metrics"} {
+		require.Equal(t, http.StatusOK, getHTTPStatus(path), path)
+	}
 }

@@ -35,13 +35,12 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		m.limiter.slots.removeSocket(socket)
 		return nil, nil, err
 	}
-	if secure, isTLS := info.(credentials.TLSInfo); isTLS && auth.GetConnectionIdentity(&secure.State).Role == auth.RoleClient {
-		m.limiter.slots.acquireSlot(socket) // An idle client makes no call that shows what it is.
-	}
+	secure, _ := info.(credentials.TLSInfo)
 	return &meteredConnection{
 		Conn:       secured,
 		socket:     socket,
-		slots:      &m.limiter.slots,
+		slots:      m.limiter.slots,
+		isClient:   auth.GetConnectionIdentity(&secure.State).Role == auth.RoleClient,
 		account:    m.limiter.transit.openAccount(socket.RemoteAddr().String(), func() { socket.Close() }),
 		reader:     bufio.NewReaderSize(secured, readBufferSize),
 		unreadSize: len(http2.ClientPreface),
@@ -57,11 +56,14 @@ type meteredConnection struct {
 	socket  net.Conn
 	slots   *connectionSlots
 	account *transitAccount
+	// isClient is true if a certificate shows that the other end is a client.
+	isClient bool
 
 	// These belong to gRPC's reading goroutine, which also runs the tap handle.
 	reader       *bufio.Reader
 	unreadSize   int // The rest of the current frame.
 	lastStreamID uint32
+	hasPreface   bool // The first frame has arrived, which ends the handshakes.
 	isAdmitted   bool // The connection has a slot, or is a node's.
 
 	// These belong to gRPC's writing goroutine, whose writes may end anywhere in a frame.
@@ -93,6 +95,9 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		if !c.hasPreface {
+			c.finishHandshake()
+		}
 		frame := parseFrameHeader(header)
 		c.unreadSize, c.lastStreamID = frameHeaderSize+int(frame.Length), frame.StreamID
 		c.recordReceivedFrame(frame)
@@ -100,6 +105,15 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	size, err := c.reader.Read(buffer[:min(len(buffer), c.unreadSize)])
 	c.unreadSize -= size
 	return size, err
+}
+
+// finishHandshake takes a free slot, since an idle client makes no call that would.
+// Without a free one, a connection that may be a node's keeps its rank in the eviction order.
+func (c *meteredConnection) finishHandshake() {
+	c.hasPreface = true
+	if c.isClient || c.slots.getHolderCount() < c.slots.limit {
+		c.isAdmitted = c.slots.acquireSlot(c.socket)
+	}
 }
 
 func (c *meteredConnection) recordReceivedFrame(frame http2.FrameHeader) {

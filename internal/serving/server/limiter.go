@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -57,7 +56,7 @@ type Limiter struct {
 	// callKinds holds the full name of each client method. It is complete before the server starts.
 	callKinds        map[string]service.CallKind
 	congestion       congestion
-	slots            connectionSlots
+	slots            *connectionSlots
 	transit          transitMemory
 	requestMemory    *semaphore.Weighted
 	errRequestMemory error
@@ -73,7 +72,7 @@ func NewLimiter(backend *service.Service, limits Limits, logger *slog.Logger) *L
 		service:           backend,
 		callKinds:         map[string]service.CallKind{},
 		congestion:        congestion{maxStartDelay: cmp.Or(limits.MaxStartDelay, defaultMaxStartDelay)},
-		slots:             connectionSlots{limit: connectionCount, holders: map[io.Closer]struct{}{}},
+		slots:             newConnectionSlots(connectionCount),
 		transit:           transitMemory{limit: cmp.Or(limits.TransitMemorySize, defaultTransitMemorySize), logger: logger, accounts: map[*transitAccount]struct{}{}},
 		requestMemory:     semaphore.NewWeighted(requestMemorySize),
 		errRequestMemory:  fmt.Errorf("%w: it has reached its limit of %d bytes of requests", service.ErrOverloaded, requestMemorySize),

@@ -1,64 +1,71 @@
 package server
 
 import (
+	"container/list"
 	"io"
-	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// probationTimeout covers the TCP, TLS and HTTP/2 handshakes from any region.
-	probationTimeout  = 5 * time.Second
-	maxProbationCount = 1024
+	// pendingTimeout covers the TCP, TLS and HTTP/2 handshakes from any region.
+	pendingTimeout = 5 * time.Second
+	// spareSocketCount is the number of pending sockets that stay open while every slot is taken.
+	spareSocketCount = 1024
 )
 
 // connectionSlots bounds the connections of clients without locking out other
-// nodes. Only its first call shows that a connection is a node's, so one that
-// finds no slot is accepted on probation: it is closed unless it makes a call
-// between nodes, or gets a slot, within probationTimeout.
+// nodes or probes. A new socket is pending, and holds no slot: it is closed unless,
+// within pendingTimeout, it finishes its handshakes and then gets a slot or an exemption.
 type connectionSlots struct {
 	limit int
 
-	mutex     sync.Mutex
-	holders   map[io.Closer]struct{}
-	probation []probation // In order of eviction: known clients, then the others, oldest first.
+	mutex   sync.Mutex
+	holders map[io.Closer]struct{}
+	// pending holds each pending socket's element of evictionOrder.
+	pending map[io.Closer]*list.Element
+	// evictionOrder holds pendingSocket values: known clients, then the others, oldest first.
+	evictionOrder list.List
 }
 
-type probation struct {
+type pendingSocket struct {
 	socket io.Closer
 	expiry *time.Timer
 }
 
+func newConnectionSlots(limit int) *connectionSlots {
+	return &connectionSlots{limit: limit, holders: map[io.Closer]struct{}{}, pending: map[io.Closer]*list.Element{}}
+}
+
 func (s *connectionSlots) addSocket(socket io.Closer) {
-	if s.acquireSlot(socket) {
-		return
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.probation) == maxProbationCount {
-		s.probation[0].expiry.Reset(0)
-		s.probation = s.probation[1:]
+	if len(s.holders)+len(s.pending) >= s.limit+spareSocketCount {
+		evicted := s.evictionOrder.Front().Value.(pendingSocket)
+		s.removePending(evicted.socket)
+		evicted.expiry.Reset(0)
 	}
-	s.probation = append(s.probation, probation{socket, time.AfterFunc(probationTimeout, func() { socket.Close() })})
+	s.pending[socket] = s.evictionOrder.PushBack(pendingSocket{socket, time.AfterFunc(pendingTimeout, func() { socket.Close() })})
 }
 
 // acquireSlot reports whether socket has a slot, and takes a free one if it had none.
-// A socket on probation that asks for one is a client's.
+// A pending socket that asks for one is a client's.
 func (s *connectionSlots) acquireSlot(socket io.Closer) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, hasSlot := s.holders[socket]; hasSlot || len(s.holders) < s.limit {
-		s.holders[socket] = struct{}{}
-		s.endProbation(socket)
-		return true
+	element, isPending := s.pending[socket]
+	switch {
+	case !isPending:
+		_, hasSlot := s.holders[socket]
+		return hasSlot
+	case len(s.holders) == s.limit:
+		// Otherwise nearby clients that keep reconnecting would evict a distant node during its handshake.
+		s.evictionOrder.MoveToFront(element)
+		return false
 	}
-	// Otherwise nearby clients that keep reconnecting would evict a distant node during its handshake.
-	if index := s.findProbation(socket); index > 0 {
-		client := s.probation[index]
-		s.probation = slices.Insert(slices.Delete(s.probation, index, index+1), 0, client)
-	}
-	return false
+	s.holders[socket] = struct{}{}
+	s.removePending(socket)
+	return true
 }
 
 // removeSocket exempts socket from the limit, because it is closed or a node's.
@@ -66,7 +73,7 @@ func (s *connectionSlots) removeSocket(socket io.Closer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.holders, socket)
-	s.endProbation(socket)
+	s.removePending(socket)
 }
 
 func (s *connectionSlots) getHolderCount() int {
@@ -75,13 +82,9 @@ func (s *connectionSlots) getHolderCount() int {
 	return len(s.holders)
 }
 
-func (s *connectionSlots) findProbation(socket io.Closer) int {
-	return slices.IndexFunc(s.probation, func(p probation) bool { return p.socket == socket })
-}
-
-func (s *connectionSlots) endProbation(socket io.Closer) {
-	if index := s.findProbation(socket); index >= 0 {
-		s.probation[index].expiry.Stop()
-		s.probation = slices.Delete(s.probation, index, index+1)
+func (s *connectionSlots) removePending(socket io.Closer) {
+	if element, isPending := s.pending[socket]; isPending {
+		s.evictionOrder.Remove(element).(pendingSocket).expiry.Stop()
+		delete(s.pending, socket)
 	}
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,11 +16,11 @@ func (s *fakeSocket) Close() error {
 	return nil
 }
 
-func TestReconnectingClientsDoNotEvictANodeOnProbation(t *testing.T) {
+func TestReconnectingClientsDoNotEvictAPendingNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, node := connectionSlots{holders: map[io.Closer]struct{}{}}, new(fakeSocket)
+		slots, node := newConnectionSlots(0), new(fakeSocket)
 		slots.addSocket(node)
-		clients := make([]fakeSocket, 3*maxProbationCount)
+		clients := make([]fakeSocket, 3*spareSocketCount)
 		for i := range clients {
 			slots.addSocket(&clients[i])
 			require.False(t, slots.acquireSlot(&clients[i]))
@@ -36,9 +35,9 @@ func TestReconnectingClientsDoNotEvictANodeOnProbation(t *testing.T) {
 			}
 			return count
 		}
-		require.Equal(t, maxProbationCount-1, countOpenClients(time.Millisecond))
+		require.Equal(t, spareSocketCount-1, countOpenClients(time.Millisecond))
 		slots.removeSocket(node)
-		require.Zero(t, countOpenClients(probationTimeout))
+		require.Zero(t, countOpenClients(pendingTimeout))
 		require.False(t, node.isClosed.Load())
 	})
 }
