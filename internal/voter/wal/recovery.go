@@ -76,6 +76,7 @@ func Open(options Options) (*Log, Recovered, error) {
 	if err != nil {
 		return nil, Recovered{}, errors.Join(err, l.Close())
 	}
+	l.segments.eraser.addSegments(&l.segments, l.GetSynced().Index)
 	return l, Recovered{
 		State: bytes.Clone(l.state), Base: l.GetBase(), Batches: batches,
 		Blank: l.loss == lossBlank, Damaged: l.loss == lossDamaged,

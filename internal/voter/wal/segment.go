@@ -47,9 +47,8 @@ func (s *segment) readBlocks(data []byte, offset int64) error {
 
 // eraseUnreadableBlocks overwrites them, which also makes the device remap their sectors.
 func (s *segment) eraseUnreadableBlocks() error {
-	zeros := vfs.AllocateAligned(vfs.BlockSize)
 	for _, offset := range s.unreadableOffsets {
-		if _, err := s.file.WriteAt(zeros, offset); err != nil {
+		if _, err := s.file.WriteAt(zeroBlocks[:vfs.BlockSize], offset); err != nil {
 			return err
 		}
 	}
@@ -70,7 +69,10 @@ type segmentPool struct {
 	live   []*segment
 	offset int64
 	spare  []*segment
+	eraser eraser
 }
+
+func (p *segmentPool) getActive() *segment { return p.live[len(p.live)-1] }
 
 // openSegments opens every segment in the directory, as live.
 func (p *segmentPool) openSegments() error {
@@ -121,7 +123,7 @@ func (p *segmentPool) writeFrame(frame []byte, lastIndex uint64) error {
 			return err
 		}
 	}
-	s := p.live[len(p.live)-1]
+	s := p.getActive()
 	if _, err := s.file.WriteAt(frame, p.offset); err != nil {
 		return err
 	}
@@ -135,7 +137,7 @@ func (p *segmentPool) hasRoom(frameSize int64) bool {
 	if len(p.live) == 0 {
 		return false
 	}
-	size := p.live[len(p.live)-1].size
+	size := p.getActive().size
 	return size < p.segmentSize || p.offset+frameSize <= size
 }
 
@@ -161,7 +163,8 @@ func (p *segmentPool) discardAfter(index uint64) {
 // releaseThrough makes spare the segments that hold no batch after baseIndex,
 // which must be the base of a durable header.
 func (p *segmentPool) releaseThrough(baseIndex uint64) {
-	active := p.live[len(p.live)-1]
+	active := p.getActive()
+	p.eraser.baseIndex = baseIndex
 	p.live = slices.DeleteFunc(p.live, func(s *segment) bool {
 		if s == active || s.lastIndex > baseIndex {
 			return false
@@ -180,6 +183,7 @@ func (p *segmentPool) removeExcessSpare() error {
 	}
 	s := p.spare[0]
 	p.spare = slices.Delete(p.spare, 0, 1)
+	p.eraser.removeSegment(s)
 	return errors.Join(s.file.Close(), p.fs.Remove(p.getPath(s.number)))
 }
 

@@ -120,6 +120,7 @@ func (l *Log) SaveState(state []byte) error {
 func (l *Log) Trim(throughIndex uint64) {
 	if baseIndex := l.GetBase().Index; throughIndex > baseIndex {
 		l.positions = l.positions[min(throughIndex, l.GetSynced().Index)-baseIndex:]
+		l.segments.eraser.trimCount++
 	}
 }
 
@@ -162,6 +163,9 @@ func (l *Log) writeFrame(batches []batch.Batch, isShipped bool) error {
 	// Nothing may fail after the sync: an error promises that the batches were not synced.
 	err := l.segments.removeExcessSpare()
 	if err == nil {
+		err = l.segments.eraser.eraseOldest()
+	}
+	if err == nil {
 		err = l.segments.writeFrame(frame, h.lastIndex)
 	}
 	if err != nil {
@@ -172,6 +176,7 @@ func (l *Log) writeFrame(batches []batch.Batch, isShipped bool) error {
 	for _, b := range batches {
 		l.positions = append(l.positions, b.GetPosition())
 	}
+	l.segments.eraser.recordFrame(l.segments.getActive(), l.segments.offset, &h)
 	l.segments.releaseThrough(h.base.Index)
 	return nil
 }

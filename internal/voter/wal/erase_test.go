@@ -1,0 +1,51 @@
+package wal
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+)
+
+// TestTrimmedPayloadsAreErasedAndOthersKept ends a random workload with the heartbeats
+// of an idle cluster, which reuse few of the segments.
+func TestTrimmedPayloadsAreErasedAndOthersKept(t *testing.T) {
+	const secret = "hunter2-"
+	rapid.Check(t, func(r *rapid.T) {
+		disk, l := createLog(t, rapid.Uint64().Draw(r, "seed"))
+		var expected []batch.Batch
+		appendValue := func(value []byte) {
+			batches := buildBatches(l.GetSynced(), 1, 1, value)
+			require.NoError(r, l.AppendShipped(batches))
+			expected = append(expected, batches...)
+		}
+		recoverLog := func(*rapid.T) {
+			require.NoError(r, disk.CutPower(faultfs.OutcomeRandom))
+			var recovered Recovered
+			l, recovered = openLog(t, disk)
+			require.False(r, recovered.Damaged)
+			require.Equal(r, fmt.Sprint(expected[recovered.Base.Index:]), fmt.Sprint(recovered.Batches))
+		}
+		r.Repeat(map[string]func(*rapid.T){
+			"appendAndTrim": func(r *rapid.T) {
+				for range rapid.IntRange(1, 2*eraseDelay).Draw(r, "count") {
+					appendValue(bytes.Repeat([]byte(secret), rapid.IntRange(1, 1200).Draw(r, "repeatCount")))
+					l.Trim(l.GetBase().Index + rapid.Uint64Range(0, 2).Draw(r, "trimLength"))
+				}
+			},
+			"confirm":  func(r *rapid.T) { require.NoError(r, l.Append(nil)) },
+			"cutPower": recoverLog,
+		})
+		for range eraseDelay + 2*len(l.segments.eraser.extents) + 2 {
+			appendValue(nil)
+			l.Trim(l.GetSynced().Index)
+		}
+		require.Empty(r, disk.FindText(secret))
+		recoverLog(r)
+	})
+}
