@@ -32,7 +32,7 @@ func RestoreVoter(settings *config.Voter, source *backup.Backup) error {
 		}
 	}
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}
-	if err := store.Restore(options, source.GetRestoreCursor(), source.ReadRecords); err != nil {
+	if err := store.Restore(options, source.GetRestoreCursor(), nil, source.ReadRecords); err != nil {
 		return errors.Join(err, os.RemoveAll(storeDirectory))
 	}
 	return voter.Format(vfs.OS{}, settings)

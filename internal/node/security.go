@@ -113,7 +113,7 @@ func (s checkedForwardStream) RecvMsg(message any) error {
 		return err
 	}
 	for _, write := range message.(*peerpb.ForwardRequest).Writes {
-		write.Forbidden = s.access.CheckTransaction(write.Transaction) != nil || write.CompactCursor != 0 && s.access.CheckCompact() != nil
+		write.Forbidden = s.access.CheckTransaction(write.GetTransaction()) != nil || write.GetCompactCursor() != 0 && s.access.CheckCompact() != nil
 	}
 	return nil
 }

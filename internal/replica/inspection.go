@@ -32,7 +32,7 @@ func (s inspectionServer) Probe(_ context.Context, request *peerpb.ProbeRequest)
 func (s inspectionServer) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
 	reader := s.node.options.Store.Reader
 	head := reader.GetHead()
-	response := &peerpb.VerifyResponse{Position: peerpb.NewJournalPosition(head.Position)}
+	response := &peerpb.VerifyResponse{Position: peerpb.NewJournalPosition(head.Position), ComputedDigest: head.State.GetDigest()}
 	err := reader.Scan(kv.NewPrefixRange(nil), store.ScanOptions{Cursor: head.Cursor}, func(record kv.Record) bool {
 		response.ComputedDigest += kv.HashRecord(record.Key, record.Metadata)
 		return ctx.Err() == nil

@@ -59,7 +59,7 @@ func (s *Store) verifyBatch(b batch.Batch) error {
 // computeDigest returns the digest after b without changing the index. It also
 // takes the index's cache misses, under the read lock, where they block no reader.
 func (s *Store) computeDigest(head *Head, b batch.Batch) uint64 {
-	digest := head.Digest
+	digest := head.Digest - head.State.GetDigest() + head.ApplyBatch(b).State.GetDigest()
 	terms := make(map[xxh3.Uint128]uint64, b.GetPosition().Cursor-head.Cursor) // of the keys that b has changed so far
 	s.visitChanges(b, func(group []change) {
 		defer s.mutex.RLock().Unlock()
@@ -91,13 +91,14 @@ func (s *Store) applyBatch(b batch.Batch, location index.Location) {
 	compactCursor, dictionaries, results := collectEntries(b, s.scratch.requests[:0])
 	s.scratch.requests = results
 	runGroups(s.mutex, results, func(_ int, group []requests.Entry) { s.requests.AddGroup(group) })
-	membership, now := b.GetMembership(), s.options.Clock.GetElapsed()
+	cluster, membership, now := s.GetHead().ApplyBatch(b), b.GetMembership(), s.options.Clock.GetElapsed()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.journal.getNewest()
 	s.journal.records.Append(batchRecord{
 		position:      b.GetPosition(),
+		cluster:       cluster,
 		membership:    cmp.Or(membership, previous.membership),
 		dictionaries:  addDictionaries(previous.dictionaries, dictionaries),
 		compactCursor: max(compactCursor, previous.compactCursor),

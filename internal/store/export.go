@@ -66,7 +66,7 @@ type cutEncoder struct {
 // newCutEncoder needs the mutex.
 func (r *Reader) newCutEncoder(cut *batchRecord) *cutEncoder {
 	header := chunk.Header{
-		ClusterID: r.GetHead().ClusterID, Position: cut.position,
+		ClusterID: r.GetHead().ClusterID, Position: cut.position, Cluster: cut.cluster,
 		Membership: cut.membership, CompactCursor: cut.compactCursor, Dictionaries: *cut.dictionaries,
 	}
 	return &cutEncoder{reader: r, index: r.index, cut: *cut, output: chunk.NewEncoder(header)}

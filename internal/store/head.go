@@ -16,6 +16,7 @@ type Head struct {
 	// ClusterID is zero until the store has applied a batch or installed a snapshot.
 	ClusterID batch.ClusterID
 	batch.Position
+	batch.Cluster
 	// Membership is the latest membership record, or nil before the first.
 	Membership *batch.Membership
 	// Dictionaries decodes every value up to Position.
@@ -60,6 +61,7 @@ func (r *Reader) publishHead(clusterID batch.ClusterID) {
 	r.head.Store(&Head{
 		ClusterID:     clusterID,
 		Position:      newest.position,
+		Cluster:       newest.cluster,
 		Membership:    newest.membership,
 		Dictionaries:  *newest.dictionaries,
 		CompactCursor: newest.compactCursor,

@@ -100,6 +100,7 @@ func (s *Store) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 	s.index, s.requests, s.journal = snapshot.Index, snapshot.Requests, journal{}
 	s.journal.records.Append(batchRecord{
 		position:      snapshot.Position,
+		cluster:       snapshot.Cluster,
 		membership:    snapshot.Membership,
 		dictionaries:  new(snapshot.Dictionaries),
 		compactCursor: snapshot.CompactCursor,

@@ -19,6 +19,7 @@ type batchRecord struct {
 	membership    *batch.Membership
 	dictionaries  *compression.Dictionaries // shared between records
 	position      batch.Position
+	cluster       batch.Cluster
 	compactCursor uint64
 	live          index.Usage
 

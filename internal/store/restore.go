@@ -7,29 +7,33 @@ import (
 	"iter"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
-// Restore creates a store that holds records, which must be in key order, at
+// Restore creates a store that holds state and records, which must be in key order, at
 // index 0 and cursor. The store has no cluster ID, so the cluster that starts
 // from it gets a new one. After an error or a crash the store is still empty.
-func Restore(options Options, cursor uint64, records iter.Seq2[kv.Record, error]) error {
+func Restore(options Options, cursor uint64, state *clusterstate.State, records iter.Seq2[kv.Record, error]) error {
 	s, err := Open(options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.restoreRecords(cursor, records), s.Close())
+	return errors.Join(s.restoreRecords(cursor, state, records), s.Close())
 }
 
-func (s *Store) restoreRecords(cursor uint64, records iter.Seq2[kv.Record, error]) error {
+func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records iter.Seq2[kv.Record, error]) error {
 	if position := s.GetHead().Position; position != batch.Genesis {
 		return fmt.Errorf("cannot restore into %s, which holds a store at %v", s.options.Directory, position)
 	}
 	snapshot, loader := s.newEmptySnapshot(), index.NewLoader()
-	snapshot.Position.Cursor = cursor
+	snapshot.Position.Cursor, snapshot.Position.Digest = cursor, state.GetDigest()
+	if state != nil {
+		snapshot.Cluster = batch.Cluster{FormatVersion: batch.LatestFormatVersion, State: state}
+	}
 	var previousKey []byte
 	for record, err := range records {
 		if err != nil {
@@ -57,5 +61,5 @@ func (s *Store) restoreRecords(cursor uint64, records iter.Seq2[kv.Record, error
 }
 
 func (s *Store) newEmptySnapshot() chunk.Snapshot {
-	return chunk.Snapshot{Header: chunk.Header{Position: batch.Genesis}, Index: index.New(), Requests: requests.NewTable(s.options.RequestWindow)}
+	return chunk.Snapshot{Header: chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}, Index: index.New(), Requests: requests.NewTable(s.options.RequestWindow)}
 }

@@ -38,6 +38,8 @@ type CoreOptions struct {
 	Limits consensus.Limits
 	// Now is the monotonic time, as for Tick.
 	Now time.Duration
+	// GetWallTime dates the batches. No decision depends on it.
+	GetWallTime func() time.Time
 }
 
 // Core is one incarnation of a voter: it joins the protocol to the sequencer
@@ -47,8 +49,9 @@ type CoreOptions struct {
 // Forward, AddDictionary, CompleteApplyTask, CompleteCatchUp and those of the embedded Node.
 type Core struct {
 	*consensus.Node
-	store *store.Store
-	now   time.Duration
+	store       *store.Store
+	now         time.Duration
+	getWallTime func() time.Time
 
 	// sequencer is nil unless this voter orders the writes of sequencerEpoch.
 	sequencer      *sequencer.Sequencer
@@ -83,8 +86,9 @@ func NewCore(options CoreOptions) *Core {
 			Head:            getHead(options.Store),
 			Now:             options.Now,
 		}),
-		store: options.Store,
-		now:   options.Now,
+		store:       options.Store,
+		now:         options.Now,
+		getWallTime: options.GetWallTime,
 	}
 }
 
@@ -95,6 +99,9 @@ func getHead(s *store.Store) consensus.Head {
 
 // Tick advances the time to now, which is monotonic and has any origin.
 func (c *Core) Tick(now time.Duration) {
+	if c.sequencer != nil {
+		c.sequencer.AdvanceTime(now-c.now, c.getWallTime())
+	}
 	c.now = now
 	c.Node.Tick(now)
 }

@@ -134,7 +134,8 @@ func (v *Voter) replaceCore(disk *Disk, recovered consensus.Recovered) {
 
 	v.lock.Run(func() {
 		v.disk, v.core = disk, NewCore(CoreOptions{
-			Config: v.options.Config, Store: v.options.Store, Recovered: recovered, Limits: v.options.Limits,
+			GetWallTime: v.options.Clock.GetWallTime,
+			Config:      v.options.Config, Store: v.options.Store, Recovered: recovered, Limits: v.options.Limits,
 			Incarnation: incarnation, NewClusterID: newRandomID(), Now: v.options.Clock.GetElapsed(),
 		})
 		tryReceive(v.applyTasks)

@@ -16,23 +16,28 @@
 //	    80     8  cursor after the batch
 //	    88     8  state digest after the batch
 //	    96     4  size of the membership record, usually 0
-//	   100        membership record, then entries (see entry.go) up to the end
+//	   100     8  the writer's wall time, in Unix nanoseconds (from version 2 on)
+//	   108     8  uptime of the cluster, in nanoseconds (from version 2 on)
+//	   116     4  size of the cluster state changes, usually 0 (from version 2 on)
+//
+// The membership record and the changes follow, then entries (see entry.go) up to the end.
 package batch
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
 const (
-	// FormatVersion versions the batch encoding, on disk and on the wire.
-	FormatVersion = 1
-	// HeaderSize is the size of an empty batch.
+	// HeaderSize is the size of the fields that a batch of any version has.
 	HeaderSize = 100
 	// MaxSize leaves room for ordinary entries before one of the largest size.
 	MaxSize = kv.MaxEffectSize + 8<<20
@@ -49,6 +54,10 @@ const (
 	cursorOffset         = 80
 	digestOffset         = 88
 	membershipSizeOffset = 96
+	timeOffset           = 100
+	uptimeOffset         = 108
+	stateSizeOffset      = 116
+	version2HeaderSize   = 120
 )
 
 var (
@@ -90,10 +99,12 @@ func Parse(data []byte) (Batch, error) {
 	if actual := computeHash(b.data); actual != Hash(b.data) {
 		return Batch{}, fmt.Errorf("%w: hash is %v, expected %v", ErrCorrupt, actual, Hash(b.data))
 	}
-	if version := b.readUint32(versionOffset); version != FormatVersion {
-		return Batch{}, fmt.Errorf("batch has format version %d; this release reads version %d", version, FormatVersion)
+	if version := b.GetFormatVersion(); version < FormatVersion1 || version > LatestFormatVersion {
+		return Batch{}, fmt.Errorf("batch has format version %d, which is %w", version, wire.ErrUnsupported)
 	}
-	if err := b.validateBody(); err != nil {
+	if err := b.validateBody(); errors.Is(err, wire.ErrUnsupported) {
+		return Batch{}, fmt.Errorf("batch %d of format version %d: %w", b.GetIndex(), b.GetFormatVersion(), err)
+	} else if err != nil {
 		return Batch{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return b, nil
@@ -116,10 +127,13 @@ func computeHash(data []byte) Hash { return xxh3.Hash128(data[sizeOffset:]).Byte
 // validateBody establishes what the accessors rely on: every field is in
 // bounds, and the entries that change data have consecutive cursors.
 func (b Batch) validateBody() error {
-	if uint64(b.readUint32(membershipSizeOffset)) > uint64(len(b.data)-HeaderSize) {
-		return errors.New("membership record extends past the batch")
+	if b.getMembershipOffset() > len(b.data) || b.getEntriesOffset() > len(b.data) {
+		return errors.New("header, membership record or cluster state changes extend past the batch")
 	}
-	if _, err := ParseMembership(b.data[HeaderSize:b.getEntriesOffset()]); err != nil {
+	if _, err := ParseMembership(b.data[b.getMembershipOffset():b.getStateOffset()]); err != nil {
+		return err
+	}
+	if _, err := clusterstate.ParseChanges(b.data[b.getStateOffset():b.getEntriesOffset()]); err != nil {
 		return err
 	}
 	return b.validateEntries()
@@ -130,6 +144,25 @@ func (b Batch) GetBytes() []byte { return b.data }
 
 // GetSize returns the size of the encoding.
 func (b Batch) GetSize() int { return len(b.data) }
+
+// GetFormatVersion returns the version of the batch's own encoding. See also Cluster.FormatVersion.
+func (b Batch) GetFormatVersion() uint32 { return b.readUint32(versionOffset) }
+
+// GetTime returns the writer's wall time, which is information only, or the zero time if the batch has none.
+func (b Batch) GetTime() time.Time {
+	if b.GetFormatVersion() < FormatVersion2 || b.readUint64(timeOffset) == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(b.readUint64(timeOffset)))
+}
+
+// GetUptime returns Cluster.Uptime at the time when the batch was sealed, or 0 if the batch has none.
+func (b Batch) GetUptime() time.Duration {
+	if b.GetFormatVersion() < FormatVersion2 {
+		return 0
+	}
+	return time.Duration(b.readUint64(uptimeOffset))
+}
 
 // GetClusterID returns the ID of the history that the batch belongs to.
 func (b Batch) GetClusterID() ClusterID { return ClusterID(b.data[clusterIDOffset:]) }
@@ -159,8 +192,14 @@ func (b Batch) GetPosition() Position {
 
 // GetMembership decodes the batch's membership record. It returns nil if there is none.
 func (b Batch) GetMembership() *Membership {
-	membership, _ := ParseMembership(b.data[HeaderSize:b.getEntriesOffset()]) // Parse has validated it.
+	membership, _ := ParseMembership(b.data[b.getMembershipOffset():b.getStateOffset()]) // Parse has validated it.
 	return membership
+}
+
+// GetStateChanges decodes the batch's changes of the cluster state.
+func (b Batch) GetStateChanges() []clusterstate.Change {
+	changes, _ := clusterstate.ParseChanges(b.data[b.getStateOffset():b.getEntriesOffset()]) // Parse has validated them.
+	return changes
 }
 
 // CheckFollows returns ErrChainMismatch unless b is the batch right after previous.
@@ -173,7 +212,25 @@ func (b Batch) CheckFollows(previous Position) error {
 	return nil
 }
 
-func (b Batch) getEntriesOffset() int { return HeaderSize + int(b.readUint32(membershipSizeOffset)) }
+func (b Batch) getMembershipOffset() int { return getHeaderSize(b.GetFormatVersion()) }
+
+func (b Batch) getStateOffset() int {
+	return b.getMembershipOffset() + int(b.readUint32(membershipSizeOffset))
+}
+
+func (b Batch) getEntriesOffset() int {
+	if b.GetFormatVersion() < FormatVersion2 {
+		return b.getStateOffset()
+	}
+	return b.getStateOffset() + int(b.readUint32(stateSizeOffset))
+}
+
+func getHeaderSize(formatVersion uint32) int {
+	if formatVersion < FormatVersion2 {
+		return HeaderSize
+	}
+	return version2HeaderSize
+}
 
 func (b Batch) readUint32(offset int) uint32 { return binary.LittleEndian.Uint32(b.data[offset:]) }
 

@@ -64,9 +64,31 @@ func TestParseRejectsEveryFlippedBitAndTruncation(t *testing.T) {
 func TestParseNamesAnUnknownFormatVersion(t *testing.T) {
 	_, built := buildSampleBatch()
 	data := bytes.Clone(built.GetBytes())
-	data[20] = batch.FormatVersion + 1
+	data[20] = 99
 	_, err := batch.Parse(repairHeader(data))
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 99")
+}
+
+func TestParseNamesAnUnknownFlagOrOutcome(t *testing.T) {
+	for _, test := range []struct {
+		formatVersion  uint32
+		outcome, flags byte
+		expected       string
+	}{
+		{batch.FormatVersion1, 0, 0x80, "entry flag 0x80"},
+		{batch.FormatVersion2, 0, 0x80, "entry flag 0x80"},
+		{batch.FormatVersion1, byte(batch.OutcomeInvalid), 0, "outcome 11"},
+		{batch.FormatVersion2, 200, 0, "outcome 200"},
+	} {
+		builder := batch.Cluster{FormatVersion: test.formatVersion}.NewBuilder(batchtest.ClusterID, batch.Genesis, 1)
+		entryOffset := builder.Seal(nil).GetSize()
+		builder.AppendEntry(batch.Entry{}, nil)
+		data := builder.Seal(nil).GetBytes()
+		data[entryOffset], data[entryOffset+1] = test.outcome, test.flags
+		_, err := batch.Parse(repairHeader(data))
+		require.ErrorContains(t, err, test.expected)
+		require.NotErrorIs(t, err, batch.ErrCorrupt)
+	}
 }
 
 func TestCheckFollowsRejectsAnotherHistory(t *testing.T) {

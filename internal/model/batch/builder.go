@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
@@ -17,11 +19,13 @@ type Builder struct {
 	clusterID ClusterID
 	epoch     uint64
 	previous  Position
-	// cursor and digest describe the state after the entries appended so far.
-	cursor uint64
-	digest uint64
-	// entries is reused for every batch; Seal copies it.
-	entries []byte
+	// cursor, digest and cluster describe the state after everything appended so far.
+	cursor          uint64
+	digest          uint64
+	cluster         Cluster
+	unixNanoseconds int64
+	// entries and stateChanges are reused for every batch; Seal copies them.
+	entries, stateChanges []byte
 }
 
 // Change is a mutation to encode, with the metadata that it replaces.
@@ -33,15 +37,27 @@ type Change struct {
 	Previous        kv.Metadata
 }
 
-// NewBuilder returns a builder whose first batch follows previous.
+// NewBuilder returns a builder whose first batch follows previous, in the latest format and without cluster state.
 func NewBuilder(clusterID ClusterID, previous Position, epoch uint64) *Builder {
-	return &Builder{clusterID: clusterID, epoch: epoch, previous: previous, cursor: previous.Cursor, digest: previous.Digest}
+	return Cluster{FormatVersion: LatestFormatVersion}.NewBuilder(clusterID, previous, epoch)
+}
+
+// NewBuilder returns a builder that continues a journal whose cluster is c at previous.
+func (c Cluster) NewBuilder(clusterID ClusterID, previous Position, epoch uint64) *Builder {
+	return &Builder{clusterID: clusterID, epoch: epoch, previous: previous, cursor: previous.Cursor, digest: previous.Digest, cluster: c}
 }
 
 // BuildControl returns a batch without entries: an epoch start or an
 // admission, or a heartbeat if membership is nil.
+//
+// The first batch gives a new cluster the latest format version. Any other has
+// version 1, since a new writer builds it before it knows the cluster's version.
 func BuildControl(clusterID ClusterID, previous Position, epoch uint64, membership *Membership) Batch {
-	return NewBuilder(clusterID, previous, epoch).Seal(membership)
+	cluster := Cluster{FormatVersion: FormatVersion1}
+	if previous.Index == 0 {
+		cluster.FormatVersion = LatestFormatVersion
+	}
+	return cluster.NewBuilder(clusterID, previous, epoch).Seal(membership)
 }
 
 // GetPrevious returns the position that the open batch follows.
@@ -50,8 +66,35 @@ func (b *Builder) GetPrevious() Position { return b.previous }
 // GetCursor returns the cursor after the entries appended so far.
 func (b *Builder) GetCursor() uint64 { return b.cursor }
 
-// GetEntriesSize returns the encoded size of the open batch's entries.
-func (b *Builder) GetEntriesSize() int { return len(b.entries) }
+// GetEntriesSize returns the encoded size of the open batch's entries and cluster state changes.
+func (b *Builder) GetEntriesSize() int { return len(b.entries) + len(b.stateChanges) }
+
+// GetCluster returns the cluster after everything appended so far.
+func (b *Builder) GetCluster() Cluster { return b.cluster }
+
+// Upgrade raises the format version, from the open batch on.
+func (b *Builder) Upgrade(formatVersion uint32) {
+	b.cluster.FormatVersion = max(b.cluster.FormatVersion, formatVersion)
+}
+
+// AdvanceTime adds elapsed to the uptime, and sets the wall time of the batches from the open one on.
+func (b *Builder) AdvanceTime(elapsed time.Duration, wallTime time.Time) {
+	b.cluster.Uptime += elapsed
+	b.unixNanoseconds = wallTime.UnixNano()
+}
+
+// ChangeState adds changes to the open batch, which must have FormatVersion2 or later.
+func (b *Builder) ChangeState(changes ...clusterstate.Change) {
+	if b.cluster.FormatVersion < FormatVersion2 {
+		panic(fmt.Sprintf("format version %d has no cluster state", b.cluster.FormatVersion))
+	}
+	for _, change := range changes {
+		b.stateChanges = clusterstate.AppendChange(b.stateChanges, change)
+	}
+	next := b.cluster.State.ApplyChanges(changes...)
+	b.digest += next.GetDigest() - b.cluster.State.GetDigest()
+	b.cluster.State = next
+}
 
 // AppendEntry adds an entry to the open batch. With changes, entry.Cursor and
 // the Version of each put must be GetCursor() + 1.
@@ -60,6 +103,9 @@ func (b *Builder) AppendEntry(entry Entry, changes []Change) {
 		if b.cursor++; entry.Cursor != b.cursor {
 			panic(fmt.Sprintf("entry has cursor %d, expected %d", entry.Cursor, b.cursor))
 		}
+	}
+	if b.cluster.FormatVersion < FormatVersion2 {
+		entry.Author, entry.Reason = nil, nil
 	}
 	buffer := appendEntryHeader(b.entries, &entry)
 	sizeFieldOffset := len(buffer)
@@ -92,6 +138,14 @@ func appendEntryHeader(buffer []byte, entry *Entry) []byte {
 		buffer[flagsOffset] |= flagDictionary
 		buffer = wire.AppendSized(buffer, entry.Dictionary)
 	}
+	if len(entry.Author) > 0 {
+		buffer[flagsOffset] |= flagAuthor
+		buffer = wire.AppendSized(buffer, entry.Author)
+	}
+	if len(entry.Reason) > 0 {
+		buffer[flagsOffset] |= flagReason
+		buffer = wire.AppendSized(buffer, entry.Reason)
+	}
 	return buffer
 }
 
@@ -113,13 +167,16 @@ func appendMutation(buffer []byte, change *Change) []byte {
 // Seal returns the open batch, with membership if that is not nil, and opens the next one.
 func (b *Builder) Seal(membership *Membership) Batch {
 	encodedMembership := membership.Encode()
-	var header [HeaderSize]byte
-	data := slices.Concat(header[:], encodedMembership, b.entries)
+	var header [version2HeaderSize]byte
+	binary.LittleEndian.PutUint64(header[timeOffset:], uint64(b.unixNanoseconds))
+	binary.LittleEndian.PutUint64(header[uptimeOffset:], uint64(b.cluster.Uptime))
+	binary.LittleEndian.PutUint32(header[stateSizeOffset:], uint32(len(b.stateChanges)))
+	data := slices.Concat(header[:getHeaderSize(b.cluster.FormatVersion)], encodedMembership, b.stateChanges, b.entries)
 	if len(data) > MaxSize {
 		panic(fmt.Sprintf("batch has %d bytes; the limit is %d", len(data), MaxSize))
 	}
 	binary.LittleEndian.PutUint32(data[sizeOffset:], uint32(len(data)))
-	binary.LittleEndian.PutUint32(data[versionOffset:], FormatVersion)
+	binary.LittleEndian.PutUint32(data[versionOffset:], b.cluster.FormatVersion)
 	copy(data[clusterIDOffset:], b.clusterID[:])
 	copy(data[previousHashOffset:], b.previous.Hash[:])
 	binary.LittleEndian.PutUint64(data[epochOffset:], b.epoch)
@@ -132,6 +189,6 @@ func (b *Builder) Seal(membership *Membership) Batch {
 	copy(data, hash[:])
 
 	sealed := Batch{data: data}
-	b.previous, b.entries = sealed.GetPosition(), b.entries[:0]
+	b.previous, b.entries, b.stateChanges = sealed.GetPosition(), b.entries[:0], b.stateChanges[:0]
 	return sealed
 }

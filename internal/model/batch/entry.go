@@ -21,6 +21,8 @@ import (
 //	20  request ID and fingerprint, with flagRequestID
 //	v   compact cursor, with flagCompact
 //	v   size of the dictionary, then the dictionary, with flagDictionary
+//	v   size of the author, then the author, with flagAuthor
+//	v   size of the reason, then the reason, with flagReason
 //	4   size of the mutations that follow
 //
 // A mutation is encoded as follows. A delete ends after the create version.
@@ -35,7 +37,18 @@ const (
 	flagRequestID = 1 << iota
 	flagCompact
 	flagDictionary
+	flagAuthor
+	flagReason
 )
+
+// entryFormats says which flags and outcomes each format version has.
+var entryFormats = [LatestFormatVersion + 1]struct {
+	flags        uint8
+	outcomeCount Outcome
+}{
+	FormatVersion1: {flagRequestID | flagCompact | flagDictionary, OutcomeInvalid},
+	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason, outcomeCount},
+}
 
 // Origin identifies a forwarded request, so that its forwarder finds it in the journal.
 type Origin struct {
@@ -56,7 +69,11 @@ type Entry struct {
 	CompactCursor uint64
 	// Dictionary, if not empty, is the next of the journal's compression.Dictionaries.
 	Dictionary []byte
+	// Author names the client of an entry with mutations. Reason, if not empty, explains a
+	// refusal; it must not quote the refused keys or values (P2). FormatVersion1 omits both.
+	Author, Reason []byte
 
+	flags uint8
 	// mutations spans the batch up to the end of this entry, so that offsets are batch offsets.
 	mutations wire.Decoder
 }
@@ -99,6 +116,7 @@ func (b Batch) GetEntries() iter.Seq[Entry] {
 func (b Batch) readEntry(decoder *wire.Decoder) (entry Entry) {
 	entry.Outcome = Outcome(decoder.ReadUint8())
 	flags := decoder.ReadUint8()
+	entry.flags = flags
 	entry.Session = decoder.ReadUint64()
 	entry.Sequence = decoder.ReadUvarint()
 	entry.Cursor = decoder.ReadUvarint()
@@ -110,7 +128,13 @@ func (b Batch) readEntry(decoder *wire.Decoder) (entry Entry) {
 		entry.CompactCursor = decoder.ReadUvarint()
 	}
 	if flags&flagDictionary != 0 {
-		entry.Dictionary = decoder.ReadBytes(decoder.ReadUvarint())
+		entry.Dictionary = decoder.ReadSized()
+	}
+	if flags&flagAuthor != 0 {
+		entry.Author = decoder.ReadSized()
+	}
+	if flags&flagReason != 0 {
+		entry.Reason = decoder.ReadSized()
 	}
 	size := len(decoder.ReadBytes(uint64(decoder.ReadUint32())))
 	end := decoder.GetOffset()
@@ -119,7 +143,7 @@ func (b Batch) readEntry(decoder *wire.Decoder) (entry Entry) {
 }
 
 func readMutation(decoder *wire.Decoder, version uint64) (mutation Mutation) {
-	mutation.Key = decoder.ReadBytes(decoder.ReadUvarint())
+	mutation.Key = decoder.ReadSized()
 	if mutation.CreateVersion = decoder.ReadUvarint(); mutation.CreateVersion == 0 {
 		return mutation
 	}
@@ -127,24 +151,29 @@ func readMutation(decoder *wire.Decoder, version uint64) (mutation Mutation) {
 	mutation.PutCount = decoder.ReadUvarint()
 	mutation.ValueHash = decoder.ReadUint64()
 	mutation.Value.Size = int(min(decoder.ReadUvarint(), math.MaxInt32))
-	mutation.Value.Data = decoder.ReadBytes(decoder.ReadUvarint())
+	mutation.Value.Data = decoder.ReadSized()
 	mutation.ValueOffset = decoder.GetOffset() - len(mutation.Value.Data)
 	return mutation
 }
 
 func (b Batch) validateEntries() error {
-	cursor := b.GetPreviousCursor()
+	cursor, format := b.GetPreviousCursor(), entryFormats[b.GetFormatVersion()]
 	decoder := wire.NewDecoder(b.data, b.getEntriesOffset())
 	for decoder.HasRemaining() {
 		entry := b.readEntry(&decoder)
+		if unknown := entry.flags &^ format.flags; unknown != 0 {
+			return fmt.Errorf("entry flag %#x is %w", unknown, wire.ErrUnsupported)
+		}
+		if entry.Outcome >= format.outcomeCount {
+			return fmt.Errorf("outcome %d is %w", entry.Outcome, wire.ErrUnsupported)
+		}
 		if entry.HasMutations() {
 			if cursor++; entry.Cursor != cursor {
 				return fmt.Errorf("entry has cursor %d, expected %d", entry.Cursor, cursor)
 			}
 		}
-		if entry.Outcome >= outcomeCount || max(entry.Cursor, entry.CompactCursor) > cursor {
-			return fmt.Errorf("entry after cursor %d has outcome %d, cursor %d and compact cursor %d",
-				cursor, entry.Outcome, entry.Cursor, entry.CompactCursor)
+		if max(entry.Cursor, entry.CompactCursor) > cursor {
+			return fmt.Errorf("entry after cursor %d has cursor %d and compact cursor %d", cursor, entry.Cursor, entry.CompactCursor)
 		}
 		if size := len(entry.Dictionary); size > compression.MaxDictionarySize {
 			return fmt.Errorf("dictionary has %d bytes; the limit is %d", size, compression.MaxDictionarySize)

@@ -28,6 +28,9 @@ const (
 	// OutcomeForbidden means that the forwarding replica may not write the keys.
 	OutcomeForbidden
 
+	// OutcomeInvalid means that the writer did not understand the request. It is the first outcome of FormatVersion2.
+	OutcomeInvalid
+
 	outcomeCount
 )
 

@@ -29,7 +29,7 @@ type Position struct {
 	Index uint64
 	// Cursor counts the transactions that changed data, from 1 for an empty store.
 	Cursor uint64
-	// Digest is the wrapping sum of kv.HashRecord over all keys.
+	// Digest is the wrapping sum of kv.HashRecord over all keys, plus the digest of the cluster state.
 	Digest uint64
 	Hash   Hash
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
 // Validate returns an error that names the first malformed part or exceeded limit.
@@ -36,6 +37,9 @@ func (t *validationTotals) addTransaction(transaction *Transaction, depth int) e
 	if depth > kv.MaxTransactionDepth {
 		return fmt.Errorf("transaction is nested more than %d levels deep", kv.MaxTransactionDepth)
 	}
+	if transaction == nil {
+		return nil
+	}
 	for _, condition := range transaction.GetConditions() {
 		if err := t.addCondition(condition); err != nil {
 			return fmt.Errorf("condition: %w", err)
@@ -48,7 +52,7 @@ func (t *validationTotals) addTransaction(transaction *Transaction, depth int) e
 			}
 		}
 	}
-	return nil
+	return wire.CheckKnownFields("transaction", transaction.unknownFields)
 }
 
 func (t *validationTotals) addCondition(condition *Condition) error {
@@ -57,12 +61,15 @@ func (t *validationTotals) addCondition(condition *Condition) error {
 	if Field_name[int32(condition.Field)] == "" || Relation_name[int32(condition.Relation)] == "" {
 		return fmt.Errorf("field %d or relation %d is unknown", condition.Field, condition.Relation)
 	}
-	return cmp.Or(condition.GetRange().Validate(), kv.ValidateValue(condition.Value))
+	return cmp.Or(condition.GetRange().Validate(), kv.ValidateValue(condition.Value), wire.CheckKnownFields("condition", condition.unknownFields))
 }
 
 func (t *validationTotals) addOperation(operation *Operation, depth int) error {
 	t.operationCount++
 	t.size += len(operation.Key) + len(operation.End) + len(operation.Value)
+	if err := wire.CheckKnownFields("transaction's operation", operation.unknownFields); err != nil {
+		return err
+	}
 	switch operation.Kind {
 	case Kind_KIND_PUT:
 		if len(operation.End) > 0 {

@@ -10,6 +10,9 @@ import (
 // ErrMalformed reports a field that extends past the end of the input or overflows.
 var ErrMalformed = errors.New("field is truncated or overflows")
 
+// ErrUnsupported reports a version, kind or flag of a later release. Such input is intact, and must not be discarded as corrupt.
+var ErrUnsupported = errors.New("unknown to this release")
+
 // Decoder reads consecutive fields from untrusted bytes. After the first
 // failure every read returns zero, so a caller checks GetError once, at the end.
 type Decoder struct {
@@ -47,6 +50,9 @@ func (d *Decoder) ReadBytes(size uint64) []byte {
 	d.offset += int(size)
 	return d.data[start:d.offset:d.offset]
 }
+
+// ReadSized returns what AppendSized appended, without copying it.
+func (d *Decoder) ReadSized() []byte { return d.ReadBytes(d.ReadUvarint()) }
 
 // ReadUvarint reads a variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {

@@ -49,3 +49,13 @@ func countFields(fieldCount *int, data []byte, descriptor protoreflect.MessageDe
 	}
 	return nil
 }
+
+// CheckKnownFields returns an error that names the first of the unknownFields of
+// a decoded message. Ignoring a field of a request would change its meaning.
+func CheckKnownFields(messageName string, unknownFields []byte) error {
+	if len(unknownFields) == 0 {
+		return nil
+	}
+	number, _, _ := protowire.ConsumeTag(unknownFields)
+	return fmt.Errorf("field %d of a %s is %w", number, messageName, ErrUnsupported)
+}

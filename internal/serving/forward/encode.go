@@ -8,7 +8,19 @@ import (
 // newPendingRequest does the work that is proportional to the request's size,
 // so that the Forwarder can call it outside its lock.
 func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
-	write := &peerpb.ForwardedWrite{Transaction: request.Transaction, CompactCursor: request.CompactCursor}
+	write := new(peerpb.ForwardedWrite)
+	switch {
+	case request.Transaction != nil:
+		write.Kind = &peerpb.ForwardedWrite_Transaction{Transaction: request.Transaction}
+	case request.CompactCursor != 0:
+		write.Kind = &peerpb.ForwardedWrite_CompactCursor{CompactCursor: request.CompactCursor}
+	case request.StateUpdate != nil:
+		write.Kind = &peerpb.ForwardedWrite_StateUpdate{StateUpdate: request.StateUpdate}
+	case request.UpgradeVersion != 0:
+		write.Kind = &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: request.UpgradeVersion}
+	default:
+		write.Kind = &peerpb.ForwardedWrite_Barrier{Barrier: true}
+	}
 	if request.ID != "" {
 		id := hashRequestID(request.ID)
 		write.RequestId, write.Fingerprint = id[:], txn.ComputeFingerprint(request.Transaction)
@@ -21,6 +33,6 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 func newCloseRequest(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
 	return &peerpb.ForwardedWrite{
 		Sequence: write.Sequence, RequestId: write.RequestId, Fingerprint: write.Fingerprint,
-		RetryAfterCursor: write.RetryAfterCursor, CloseRequest: true,
+		RetryAfterCursor: write.RetryAfterCursor, Kind: &peerpb.ForwardedWrite_CloseRequest{CloseRequest: true},
 	}
 }

@@ -94,6 +94,11 @@ func (f *Forwarder) GetPendingCount() int {
 
 func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
 	pending := newPendingRequest(request, callback)
+	// The writer of a cluster that is not upgraded may take a new kind of request for a barrier.
+	if pending.write.GetRequiredFormatVersion() > f.options.Store.GetHead().FormatVersion {
+		callback(NewUnorderedResult(&request, ErrNotUpgraded))
+		return 0
+	}
 	f.updateSession(func(session *Session) {
 		// An idle forwarder does not read the journal, which saves a wake-up per batch on most replicas.
 		if session.GetPendingCount() == 0 {

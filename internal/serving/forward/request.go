@@ -10,16 +10,24 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// Request is a transaction, a compaction or, with neither, a read barrier.
+// Request has at most one of Transaction, CompactCursor, StateUpdate and UpgradeVersion. With none it is a read barrier.
 type Request struct {
 	// Transaction must have passed txn.Validate, and must not change afterwards.
 	Transaction *txn.Transaction
 	// CompactCursor, if not 0, moves the trim point of the whole cluster.
 	CompactCursor uint64
+	// StateUpdate must be valid. It ends with ErrConditionFailed if an expected row differs.
+	StateUpdate *peerpb.StateUpdate
+	// UpgradeVersion, if not 0, raises the cluster's format version.
+	UpgradeVersion uint32
+
+	Client identity.Client
 	// ID, if not empty, makes every attempt return the result of the first.
 	ID string
 	// IsFirstAttempt promises that no node has seen ID before.
@@ -29,8 +37,6 @@ type Request struct {
 	// which may be a first attempt that was delayed for longer than its retry.
 	RetryAfterCursor uint64
 }
-
-func (r *Request) isBarrier() bool { return r.Transaction == nil && r.CompactCursor == 0 }
 
 // isOnlyAttempt reports whether the request's outcome follows from this attempt
 // alone. If not, another forwarder may hold an attempt, and only a saved record can refuse it.
@@ -78,6 +84,7 @@ var (
 	ErrAlreadyCompacted = errors.New("the cursor is already compacted")
 	ErrFutureCursor     = errors.New("the journal has not reached the cursor")
 	ErrForbidden        = errors.New("the voters' permissions do not let this replica forward writes to these keys")
+	ErrInvalid          = errors.New("the writer does not accept the request")
 )
 
 // Causes that the forwarding node determines.
@@ -86,6 +93,7 @@ var (
 	ErrUnavailable   = errors.New("no writer is reachable")
 	ErrStorageFailed = errors.New("the writer's storage failed")
 	ErrWriterChanged = errors.New("the writer changed before the write was saved")
+	ErrNotUpgraded   = errors.New("the request needs a later format version than the cluster has; run tidemark admin upgrade")
 	ErrResultMissed  = errors.New("this node skipped the part of the journal that would hold the result")
 )
 
@@ -100,11 +108,15 @@ var errorsByOutcome = [...]error{
 	batch.OutcomeAlreadyCompacted: ErrAlreadyCompacted,
 	batch.OutcomeFutureCursor:     ErrFutureCursor,
 	batch.OutcomeForbidden:        ErrForbidden,
+	batch.OutcomeInvalid:          ErrInvalid,
 }
 
 // newRecordedResult returns the result that entry gives request.
 func newRecordedResult(request *Request, entry *batch.Entry) Result {
 	result := Result{Outcome: Refused, Err: errorsByOutcome[entry.Outcome], Cursor: entry.Cursor, HasMutations: entry.HasMutations()}
+	if len(entry.Reason) > 0 {
+		result.Err = fmt.Errorf("%w: %s", result.Err, entry.Reason)
+	}
 	switch {
 	case entry.Outcome == batch.OutcomeApplied:
 		result.Outcome = Saved

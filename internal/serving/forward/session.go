@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -84,7 +85,7 @@ func (s *Session) Submit(request Request, callback func(Result), now time.Durati
 
 func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint64 {
 	// Barriers are exempt: the Forwarder shares them, and reads must not fail because writes are overloaded.
-	if !pending.isBarrier() && (s.pendingCount >= s.pendingLimit || s.pendingSize+pending.size > MaxPendingSize) {
+	if !pending.write.IsBarrier() && (s.pendingCount >= s.pendingLimit || s.pendingSize+pending.size > MaxPendingSize) {
 		s.completions = append(s.completions, Completion{pending.callback, NewUnorderedResult(&pending.Request, ErrOverloaded)})
 		return 0
 	}
@@ -112,20 +113,23 @@ func (s *Session) CancelAll(cause error) {
 // TakeMessage returns the next message for the writer of GetApplied().Epoch, or nil if nothing is queued.
 func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
 	var writes []*peerpb.ForwardedWrite
+	var clients []identity.Client
 	for size := 0; len(s.sendQueue) > 0 && size < maxMessageSize; s.sendQueue = s.sendQueue[1:] {
 		if pending := s.findRequest(s.sendQueue[0]); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
-			writes = append(writes, pending.write)
+			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minWriteSize)
 		}
 	}
 	if len(writes) == 0 {
 		return nil
 	}
-	return &peerpb.ForwardRequest{
+	message := &peerpb.ForwardRequest{
 		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
 		LowestPendingSequence: s.firstSequence, Writes: writes,
 	}
+	message.SetClients(clients)
+	return message
 }
 
 // TakeCompletions returns the results determined since the last call.
@@ -163,7 +167,7 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 		}
 		pending.isSent = false
 		// After a failure a write is not resent, since its sync may be what failed (I3).
-		if !cause.Planned && !pending.isBarrier() {
+		if !cause.Planned && !pending.write.IsBarrier() {
 			if pending.isOnlyAttempt() {
 				s.abandonRequest(pending, fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason))
 				return
@@ -192,7 +196,7 @@ func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
 		return
 	}
 	for _, sequence := range refusal.Sequences {
-		if pending := s.findRequest(sequence); pending != nil && !pending.isBarrier() && pending.isOnlyAttempt() {
+		if pending := s.findRequest(sequence); pending != nil && !pending.write.IsBarrier() && pending.isOnlyAttempt() {
 			s.completeRequest(pending, Result{Outcome: Refused, Err: fmt.Errorf("%w: %s", ErrStorageFailed, refusal.Reason)})
 		}
 	}

@@ -12,7 +12,8 @@
 // order, then the requests from oldest to newest, and one end.
 //
 //	header   4 format version, 16 cluster ID, 48 position, v compact cursor,
-//	         v size and membership record, v number of dictionaries, and v size and bytes of each
+//	         v size and membership record, v number of dictionaries, and v size and bytes of each;
+//	         from version 2 on, v uptime, and v size and rows of the cluster state
 //	key      v size of the prefix shared with the previous key, v size and rest
 //	         of the key, v version, v version minus create version, v put count,
 //	         8 value hash, v value size, v bytes saved by compression, v segment,
@@ -29,6 +30,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/store/index"
@@ -36,8 +38,6 @@ import (
 )
 
 const (
-	formatVersion = 1
-
 	sizeOffset      = 8
 	numberOffset    = 12
 	frameHeaderSize = 16
@@ -55,8 +55,10 @@ var ErrCorrupt = errors.New("corrupt snapshot")
 
 // Header is the replicated state at the cut, other than keys and requests.
 type Header struct {
-	ClusterID     batch.ClusterID
-	Position      batch.Position
+	ClusterID batch.ClusterID
+	Position  batch.Position
+	// Cluster.FormatVersion is also that of the chunks, so every node that can follow the journal can read them.
+	Cluster       batch.Cluster
 	Membership    *batch.Membership
 	CompactCursor uint64
 	Dictionaries  compression.Dictionaries
@@ -82,7 +84,7 @@ type Encoder struct {
 // NewEncoder returns an encoder whose first chunk starts with header.
 func NewEncoder(header Header) *Encoder {
 	buffer := append(make([]byte, frameHeaderSize), tagHeader)
-	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
+	buffer = binary.LittleEndian.AppendUint32(buffer, header.Cluster.FormatVersion)
 	buffer = append(buffer, header.ClusterID[:]...)
 	buffer = batch.AppendPosition(buffer, header.Position)
 	buffer = binary.AppendUvarint(buffer, header.CompactCursor)
@@ -90,6 +92,13 @@ func NewEncoder(header Header) *Encoder {
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.Dictionaries)))
 	for _, dictionary := range header.Dictionaries {
 		buffer = wire.AppendSized(buffer, dictionary)
+	}
+	if header.Cluster.FormatVersion >= batch.FormatVersion2 {
+		var rows []byte
+		for change := range header.Cluster.State.ListChanges() {
+			rows = clusterstate.AppendChange(rows, change)
+		}
+		buffer = wire.AppendSized(binary.AppendUvarint(buffer, uint64(header.Cluster.Uptime)), rows)
 	}
 	return &Encoder{buffer: buffer}
 }

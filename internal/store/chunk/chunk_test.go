@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
@@ -25,6 +27,8 @@ var (
 // encodeSample returns a snapshot of keys, whose header has the digest of digestKeys.
 func encodeSample(keys, digestKeys []string) []byte {
 	header := Header{Position: batch.Position{Index: 2, Cursor: 5}, Membership: &batch.Membership{Voters: []batch.Voter{{Name: "a"}}}}
+	state := new(clusterstate.State).ApplyChanges(clusterstate.Change{Table: clusterstate.Roster, Key: "r", Value: "1"})
+	header.Cluster, header.Position.Digest = batch.Cluster{FormatVersion: batch.LatestFormatVersion, State: state}, state.GetDigest()
 	for _, key := range digestKeys {
 		header.Position.Digest += kv.HashRecord([]byte(key), sampleRevision.Metadata)
 	}
@@ -66,10 +70,9 @@ func TestDecoderRejectsInconsistentKeys(t *testing.T) {
 }
 
 func TestNewerFormatVersionIsNotCorruption(t *testing.T) {
-	encoder := NewEncoder(Header{})
-	encoder.buffer[frameHeaderSize+1]++
+	encoder := NewEncoder(Header{Cluster: batch.Cluster{FormatVersion: 99}})
 	_, err := decodeSnapshot(encoder.SealChunk())
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 99")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
@@ -84,10 +87,10 @@ func FuzzDecoder(f *testing.F) {
 		encoder := Encoder{buffer: append(make([]byte, frameHeaderSize), items...)}
 		snapshot, err := decodeSnapshot(encoder.SealChunk())
 		if err != nil {
-			require.True(t, errors.Is(err, ErrCorrupt) || errors.Is(err, errUnknownVersion), err)
+			require.True(t, errors.Is(err, ErrCorrupt) || errors.Is(err, wire.ErrUnsupported), err)
 			return
 		}
-		var digest uint64
+		digest := snapshot.Cluster.State.GetDigest()
 		snapshot.Index.Scan(&index.Interval{}, snapshot.Position.Cursor, false, len(items), func(key []byte, revision *index.Revision) {
 			require.Equal(t, *revision, snapshot.Index.Get(key, snapshot.Position.Cursor))
 			digest += kv.HashRecord(key, revision.Metadata)

@@ -6,19 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
-
-// errUnknownVersion is not corruption: recovery must not discard a checkpoint of a newer release.
-var errUnknownVersion = errors.New("snapshot has format version")
 
 // Snapshot is the decoded state at a cut.
 type Snapshot struct {
@@ -49,7 +48,7 @@ func NewDecoder(requestCapacity int, hasSegment func(id uint32) bool) *Decoder {
 // AddChunk decodes the next chunk. It does not retain chunk.
 func (d *Decoder) AddChunk(chunk []byte) error {
 	if d.err == nil {
-		if d.err = d.decodeChunk(chunk); d.err != nil && !errors.Is(d.err, errUnknownVersion) {
+		if d.err = d.decodeChunk(chunk); d.err != nil && !errors.Is(d.err, wire.ErrUnsupported) {
 			d.err = fmt.Errorf("%w: chunk %d: %w", ErrCorrupt, d.chunkNumber, d.err)
 		}
 		d.chunkNumber++
@@ -112,22 +111,31 @@ func (d *Decoder) decodeItem(input *wire.Decoder) error {
 }
 
 func (d *Decoder) decodeHeader(input *wire.Decoder) (err error) {
-	if version := input.ReadUint32(); version != formatVersion {
-		return fmt.Errorf("%w %d; this release reads version %d", errUnknownVersion, version, formatVersion)
+	version := input.ReadUint32()
+	if version < batch.FormatVersion1 || version > batch.LatestFormatVersion {
+		return fmt.Errorf("snapshot has format version %d, which is %w", version, wire.ErrUnsupported)
 	}
 	header := &d.snapshot.Header
+	header.Cluster.FormatVersion = version
 	copy(header.ClusterID[:], input.ReadBytes(uint64(len(header.ClusterID))))
 	header.Position = batch.ReadPosition(input)
 	header.CompactCursor = input.ReadUvarint()
-	header.Membership, err = batch.ParseMembership(input.ReadBytes(input.ReadUvarint()))
+	header.Membership, err = batch.ParseMembership(input.ReadSized())
 	for range min(input.ReadUvarint(), compression.MaxDictionaryCount) {
-		header.Dictionaries = header.Dictionaries.AddDictionary(input.ReadBytes(input.ReadUvarint()))
+		header.Dictionaries = header.Dictionaries.AddDictionary(input.ReadSized())
 	}
+	if err != nil || version < batch.FormatVersion2 {
+		return err
+	}
+	header.Cluster.Uptime = time.Duration(input.ReadUvarint())
+	rows, err := clusterstate.ParseChanges(input.ReadSized())
+	header.Cluster.State = header.Cluster.State.ApplyChanges(rows...)
+	d.digest = header.Cluster.State.GetDigest()
 	return err
 }
 
 func (d *Decoder) decodeKey(input *wire.Decoder) error {
-	shared, suffix := input.ReadUvarint(), input.ReadBytes(input.ReadUvarint())
+	shared, suffix := input.ReadUvarint(), input.ReadSized()
 	if shared > uint64(len(d.key)) || bytes.Compare(suffix, d.key[shared:]) <= 0 {
 		return fmt.Errorf("the key after %q is not greater", d.key)
 	}

@@ -71,7 +71,8 @@ func (p *process) startIncarnation() error {
 
 func (p *process) replaceCore(disk *voter.Disk, recovered consensus.Recovered) {
 	core := voter.NewCore(voter.CoreOptions{
-		Config: p.config, Store: p.store, Recovered: recovered, Limits: p.sim.scenario.limits,
+		GetWallTime: p.GetWallTime,
+		Config:      p.config, Store: p.store, Recovered: recovered, Limits: p.sim.scenario.limits,
 		Incarnation: p.sim.drawID(), NewClusterID: p.sim.drawID(), Now: p.GetElapsed(),
 	})
 	p.voter = &voterState{core: core, disk: disk, recoveredCount: len(recovered.Batches), report: &consensus.Report{}}

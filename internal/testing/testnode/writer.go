@@ -81,7 +81,7 @@ func (w *Writer) HoldsTransaction() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return slices.ContainsFunc(w.held, func(request *peerpb.ForwardRequest) bool {
-		return slices.ContainsFunc(request.Writes, func(write *peerpb.ForwardedWrite) bool { return write.Transaction != nil })
+		return slices.ContainsFunc(request.Writes, func(write *peerpb.ForwardedWrite) bool { return write.GetTransaction() != nil })
 	})
 }
 

@@ -1,6 +1,13 @@
 package peerpb
 
-import "github.com/dosmark/tidemark/internal/model/wire"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/wire"
+)
 
 // UnmarshalOwned implements transport.OwningUnmarshaler. The generated decoder
 // alone would let a deeply nested transaction overflow the writer's stack.
@@ -8,5 +15,58 @@ func (r *ForwardRequest) UnmarshalOwned(data []byte) error {
 	if err := wire.CheckFields(data, r); err != nil {
 		return err
 	}
-	return r.UnmarshalVT(data)
+	if err := r.UnmarshalVT(data); err != nil {
+		return err
+	}
+	if count := len(r.ClientIndexes); count > 0 && (count != len(r.Writes) || int(slices.Max(r.ClientIndexes)) >= len(r.Clients)) {
+		return fmt.Errorf("%d client indexes do not match %d writes and %d clients", count, len(r.Writes), len(r.Clients))
+	}
+	return nil
+}
+
+// SetClients records the client of each write, and lists each distinct one once.
+func (r *ForwardRequest) SetClients(clients []identity.Client) {
+	indexes := map[identity.Client]uint32{}
+	r.Clients, r.ClientIndexes = nil, make([]uint32, len(clients))
+	for i, client := range clients {
+		index, isListed := indexes[client]
+		if !isListed {
+			index = uint32(len(r.Clients))
+			indexes[client] = index
+			r.Clients = append(r.Clients, &Client{Name: client.Name, Role: client.Role, Certificate: []byte(client.Certificate), Connection: client.Connection})
+		}
+		r.ClientIndexes[i] = index
+	}
+}
+
+// GetWriteClient returns the client of Writes[writeIndex], or nil if the forwarder named none.
+// The writes of one client share the pointer.
+func (r *ForwardRequest) GetWriteClient(writeIndex int) *Client {
+	if len(r.ClientIndexes) == 0 {
+		return nil
+	}
+	return r.Clients[r.ClientIndexes[writeIndex]]
+}
+
+// Decode returns the zero identity if c is nil.
+func (c *Client) Decode() identity.Client {
+	return identity.Client{Name: c.GetName(), Role: c.GetRole(), Certificate: string(c.GetCertificate()), Connection: c.GetConnection()}
+}
+
+// CheckKnownFields returns an error if the write has a kind or a field of a later release.
+func (w *ForwardedWrite) CheckKnownFields() error {
+	return wire.CheckKnownFields("forwarded write", w.unknownFields)
+}
+
+// IsBarrier reports whether the write asks for nothing but an entry in the journal.
+func (w *ForwardedWrite) IsBarrier() bool {
+	return w.GetBarrier() || w.Kind == nil && len(w.unknownFields) == 0
+}
+
+// GetRequiredFormatVersion returns the lowest format version in which the journal can record the write.
+func (w *ForwardedWrite) GetRequiredFormatVersion() uint32 {
+	if w.GetStateUpdate() != nil {
+		return batch.FormatVersion2
+	}
+	return batch.FormatVersion1
 }

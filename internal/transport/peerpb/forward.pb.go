@@ -36,8 +36,11 @@ type ForwardRequest struct {
 	// The forwarder no longer waits for any sequence number below this one.
 	LowestPendingSequence uint64            `protobuf:"varint,4,opt,name=lowest_pending_sequence,json=lowestPendingSequence,proto3" json:"lowest_pending_sequence,omitempty"`
 	Writes                []*ForwardedWrite `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Clients               []*Client         `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
+	// For each write, the index of its client. Empty from a node of format version 1.
+	ClientIndexes []uint32 `protobuf:"varint,7,rep,packed,name=client_indexes,json=clientIndexes,proto3" json:"client_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardRequest) Reset() {
@@ -105,22 +108,111 @@ func (x *ForwardRequest) GetWrites() []*ForwardedWrite {
 	return nil
 }
 
-// ForwardedWrite is a transaction, a compaction or, with neither, a read barrier.
+func (x *ForwardRequest) GetClients() []*Client {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetClientIndexes() []uint32 {
+	if x != nil {
+		return x.ClientIndexes
+	}
+	return nil
+}
+
+// Client is an identity.Client.
+type Client struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Connection    uint64                 `protobuf:"varint,4,opt,name=connection,proto3" json:"connection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Client) Reset() {
+	*x = Client{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Client) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Client) ProtoMessage() {}
+
+func (x *Client) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Client.ProtoReflect.Descriptor instead.
+func (*Client) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Client) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Client) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Client) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Client) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+// ForwardedWrite is one request. The writer refuses it if it has an unknown field.
 type ForwardedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the session.
-	Sequence      uint64           `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Transaction   *txn.Transaction `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	CompactCursor uint64           `protobuf:"varint,3,opt,name=compact_cursor,json=compactCursor,proto3" json:"compact_cursor,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A node of format version 1 sends a barrier without a kind.
+	//
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*ForwardedWrite_Transaction
+	//	*ForwardedWrite_CompactCursor
+	//	*ForwardedWrite_CloseRequest
+	//	*ForwardedWrite_Barrier
+	//	*ForwardedWrite_StateUpdate
+	//	*ForwardedWrite_UpgradeVersion
+	Kind isForwardedWrite_Kind `protobuf_oneof:"kind"`
 	// Empty, or the 16 bytes of a batch.RequestID.
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A hash of the transaction; set with request_id.
 	Fingerprint uint32 `protobuf:"fixed32,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// If not 0, an earlier attempt may have been ordered at or after this cursor.
 	RetryAfterCursor uint64 `protobuf:"varint,6,opt,name=retry_after_cursor,json=retryAfterCursor,proto3" json:"retry_after_cursor,omitempty"`
-	// Asks for the first result of request_id if there is one, and otherwise
-	// closes the ID, so that no attempt can ever be applied.
-	CloseRequest bool `protobuf:"varint,7,opt,name=close_request,json=closeRequest,proto3" json:"close_request,omitempty"`
 	// Set by the receiving voter if the sender's certificate may not write these keys.
 	Forbidden     bool `protobuf:"varint,8,opt,name=forbidden,proto3" json:"forbidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -129,7 +221,7 @@ type ForwardedWrite struct {
 
 func (x *ForwardedWrite) Reset() {
 	*x = ForwardedWrite{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[1]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +233,7 @@ func (x *ForwardedWrite) String() string {
 func (*ForwardedWrite) ProtoMessage() {}
 
 func (x *ForwardedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[1]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +246,7 @@ func (x *ForwardedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedWrite.ProtoReflect.Descriptor instead.
 func (*ForwardedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{1}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ForwardedWrite) GetSequence() uint64 {
@@ -164,16 +256,63 @@ func (x *ForwardedWrite) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ForwardedWrite) GetKind() isForwardedWrite_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
 func (x *ForwardedWrite) GetTransaction() *txn.Transaction {
 	if x != nil {
-		return x.Transaction
+		if x, ok := x.Kind.(*ForwardedWrite_Transaction); ok {
+			return x.Transaction
+		}
 	}
 	return nil
 }
 
 func (x *ForwardedWrite) GetCompactCursor() uint64 {
 	if x != nil {
-		return x.CompactCursor
+		if x, ok := x.Kind.(*ForwardedWrite_CompactCursor); ok {
+			return x.CompactCursor
+		}
+	}
+	return 0
+}
+
+func (x *ForwardedWrite) GetCloseRequest() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ForwardedWrite_CloseRequest); ok {
+			return x.CloseRequest
+		}
+	}
+	return false
+}
+
+func (x *ForwardedWrite) GetBarrier() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ForwardedWrite_Barrier); ok {
+			return x.Barrier
+		}
+	}
+	return false
+}
+
+func (x *ForwardedWrite) GetStateUpdate() *StateUpdate {
+	if x != nil {
+		if x, ok := x.Kind.(*ForwardedWrite_StateUpdate); ok {
+			return x.StateUpdate
+		}
+	}
+	return nil
+}
+
+func (x *ForwardedWrite) GetUpgradeVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*ForwardedWrite_UpgradeVersion); ok {
+			return x.UpgradeVersion
+		}
 	}
 	return 0
 }
@@ -199,18 +338,168 @@ func (x *ForwardedWrite) GetRetryAfterCursor() uint64 {
 	return 0
 }
 
-func (x *ForwardedWrite) GetCloseRequest() bool {
-	if x != nil {
-		return x.CloseRequest
-	}
-	return false
-}
-
 func (x *ForwardedWrite) GetForbidden() bool {
 	if x != nil {
 		return x.Forbidden
 	}
 	return false
+}
+
+type isForwardedWrite_Kind interface {
+	isForwardedWrite_Kind()
+}
+
+type ForwardedWrite_Transaction struct {
+	Transaction *txn.Transaction `protobuf:"bytes,2,opt,name=transaction,proto3,oneof"`
+}
+
+type ForwardedWrite_CompactCursor struct {
+	CompactCursor uint64 `protobuf:"varint,3,opt,name=compact_cursor,json=compactCursor,proto3,oneof"`
+}
+
+type ForwardedWrite_CloseRequest struct {
+	// Asks for the first result of request_id if there is one, and otherwise
+	// closes the ID, so that no attempt can ever be applied.
+	CloseRequest bool `protobuf:"varint,7,opt,name=close_request,json=closeRequest,proto3,oneof"`
+}
+
+type ForwardedWrite_Barrier struct {
+	Barrier bool `protobuf:"varint,9,opt,name=barrier,proto3,oneof"`
+}
+
+type ForwardedWrite_StateUpdate struct {
+	StateUpdate *StateUpdate `protobuf:"bytes,10,opt,name=state_update,json=stateUpdate,proto3,oneof"`
+}
+
+type ForwardedWrite_UpgradeVersion struct {
+	// Raises the cluster's format version to this one.
+	UpgradeVersion uint32 `protobuf:"varint,11,opt,name=upgrade_version,json=upgradeVersion,proto3,oneof"`
+}
+
+func (*ForwardedWrite_Transaction) isForwardedWrite_Kind() {}
+
+func (*ForwardedWrite_CompactCursor) isForwardedWrite_Kind() {}
+
+func (*ForwardedWrite_CloseRequest) isForwardedWrite_Kind() {}
+
+func (*ForwardedWrite_Barrier) isForwardedWrite_Kind() {}
+
+func (*ForwardedWrite_StateUpdate) isForwardedWrite_Kind() {}
+
+func (*ForwardedWrite_UpgradeVersion) isForwardedWrite_Kind() {}
+
+// StateUpdate changes the cluster state atomically, if every expected row has its value.
+type StateUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expected      []*StateRow            `protobuf:"bytes,1,rep,name=expected,proto3" json:"expected,omitempty"`
+	Changes       []*StateRow            `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateUpdate) Reset() {
+	*x = StateUpdate{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateUpdate) ProtoMessage() {}
+
+func (x *StateUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateUpdate.ProtoReflect.Descriptor instead.
+func (*StateUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StateUpdate) GetExpected() []*StateRow {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *StateUpdate) GetChanges() []*StateRow {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// StateRow is a clusterstate.Change. An empty value means that the row is absent.
+type StateRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateRow) Reset() {
+	*x = StateRow{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateRow) ProtoMessage() {}
+
+func (x *StateRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateRow.ProtoReflect.Descriptor instead.
+func (*StateRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StateRow) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *StateRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StateRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
 }
 
 // ForwardRefusal names writes that were ordered in a batch whose first sync
@@ -228,7 +517,7 @@ type ForwardRefusal struct {
 
 func (x *ForwardRefusal) Reset() {
 	*x = ForwardRefusal{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +529,7 @@ func (x *ForwardRefusal) String() string {
 func (*ForwardRefusal) ProtoMessage() {}
 
 func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +542,7 @@ func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRefusal.ProtoReflect.Descriptor instead.
 func (*ForwardRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{2}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardRefusal) GetEpoch() uint64 {
@@ -288,23 +577,44 @@ var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\"\xd7\x01\n" +
+	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\"\xb2\x02\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x126\n" +
 	"\x17lowest_pending_sequence\x18\x04 \x01(\x04R\x15lowestPendingSequence\x128\n" +
-	"\x06writes\x18\x05 \x03(\v2 .tidemark.peer.v1.ForwardedWriteR\x06writes\"\xc5\x02\n" +
+	"\x06writes\x18\x05 \x03(\v2 .tidemark.peer.v1.ForwardedWriteR\x06writes\x122\n" +
+	"\aclients\x18\x06 \x03(\v2\x18.tidemark.peer.v1.ClientR\aclients\x12%\n" +
+	"\x0eclient_indexes\x18\a \x03(\rR\rclientIndexes\"r\n" +
+	"\x06Client\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x04 \x01(\x04R\n" +
+	"connection\"\xde\x03\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
-	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionR\vtransaction\x12%\n" +
-	"\x0ecompact_cursor\x18\x03 \x01(\x04R\rcompactCursor\x12\x1d\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
+	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
+	"\x0ecompact_cursor\x18\x03 \x01(\x04H\x00R\rcompactCursor\x12%\n" +
+	"\rclose_request\x18\a \x01(\bH\x00R\fcloseRequest\x12\x1a\n" +
+	"\abarrier\x18\t \x01(\bH\x00R\abarrier\x12B\n" +
+	"\fstate_update\x18\n" +
+	" \x01(\v2\x1d.tidemark.peer.v1.StateUpdateH\x00R\vstateUpdate\x12)\n" +
+	"\x0fupgrade_version\x18\v \x01(\rH\x00R\x0eupgradeVersion\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12,\n" +
-	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12#\n" +
-	"\rclose_request\x18\a \x01(\bR\fcloseRequest\x12\x1c\n" +
-	"\tforbidden\x18\b \x01(\bR\tforbidden\"v\n" +
+	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12\x1c\n" +
+	"\tforbidden\x18\b \x01(\bR\tforbiddenB\x06\n" +
+	"\x04kind\"{\n" +
+	"\vStateUpdate\x126\n" +
+	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
+	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\"H\n" +
+	"\bStateRow\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"v\n" +
 	"\x0eForwardRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1c\n" +
@@ -326,23 +636,30 @@ func file_internal_transport_peerpb_forward_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_forward_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(*ForwardRequest)(nil),  // 0: tidemark.peer.v1.ForwardRequest
-	(*ForwardedWrite)(nil),  // 1: tidemark.peer.v1.ForwardedWrite
-	(*ForwardRefusal)(nil),  // 2: tidemark.peer.v1.ForwardRefusal
-	(*txn.Transaction)(nil), // 3: tidemark.txn.v1.Transaction
+	(*Client)(nil),          // 1: tidemark.peer.v1.Client
+	(*ForwardedWrite)(nil),  // 2: tidemark.peer.v1.ForwardedWrite
+	(*StateUpdate)(nil),     // 3: tidemark.peer.v1.StateUpdate
+	(*StateRow)(nil),        // 4: tidemark.peer.v1.StateRow
+	(*ForwardRefusal)(nil),  // 5: tidemark.peer.v1.ForwardRefusal
+	(*txn.Transaction)(nil), // 6: tidemark.txn.v1.Transaction
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
-	1, // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
-	3, // 1: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
-	0, // 2: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	2, // 3: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
+	1, // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
+	6, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	3, // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
+	4, // 4: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
+	4, // 5: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
+	0, // 6: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	5, // 7: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -350,13 +667,21 @@ func file_internal_transport_peerpb_forward_proto_init() {
 	if File_internal_transport_peerpb_forward_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_forward_proto_msgTypes[2].OneofWrappers = []any{
+		(*ForwardedWrite_Transaction)(nil),
+		(*ForwardedWrite_CompactCursor)(nil),
+		(*ForwardedWrite_CloseRequest)(nil),
+		(*ForwardedWrite_Barrier)(nil),
+		(*ForwardedWrite_StateUpdate)(nil),
+		(*ForwardedWrite_UpgradeVersion)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_forward_proto_rawDesc), len(file_internal_transport_peerpb_forward_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,7 +12,7 @@ import (
 func TestForwardRequestBoundsNesting(t *testing.T) {
 	transaction := txn.New(txn.NewPut([]byte("k"), nil))
 	for depth := 1; depth <= 4*kv.MaxTransactionDepth; depth++ {
-		data, err := (&ForwardRequest{Writes: []*ForwardedWrite{{Transaction: transaction}}}).MarshalVT()
+		data, err := (&ForwardRequest{Writes: []*ForwardedWrite{{Kind: &ForwardedWrite_Transaction{Transaction: transaction}}}}).MarshalVT()
 		require.NoError(t, err)
 		err = new(ForwardRequest).UnmarshalOwned(data)
 		if depth <= kv.MaxTransactionDepth {

@@ -24,7 +24,7 @@ func (c *Compressor) CompressRequest(forwarded *peerpb.ForwardRequest) Request {
 	request := Request{ForwardRequest: forwarded, compressedValues: make(map[*txn.Operation][]byte, len(forwarded.Writes))}
 	dictionaries := c.saved.GetHead().Dictionaries
 	for _, write := range forwarded.Writes {
-		txn.VisitOperations(write.Transaction, func(operation *txn.Operation) {
+		txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
 			c.trainer.ObserveValue(operation.Key, operation.Value)
 			if data := dictionaries.CompressValue(operation.Value); data != nil {
 				request.compressedValues[operation] = data

@@ -51,7 +51,7 @@ func lookUpWrite(saved *store.Reader, key []byte, id batch.RequestID) savedLooku
 }
 
 func getFirstKey(write *peerpb.ForwardedWrite) []byte {
-	if operations := write.Transaction.GetThen(); len(operations) > 0 {
+	if operations := write.GetTransaction().GetThen(); len(operations) > 0 {
 		return operations[0].Key
 	}
 	return nil

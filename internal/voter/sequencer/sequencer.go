@@ -8,6 +8,7 @@ package sequencer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -47,7 +48,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 	state := newPendingState(saved, last.Index)
 	return &Sequencer{
 		epoch:      epoch,
-		builder:    batch.NewBuilder(clusterID, last, epoch),
+		builder:    saved.GetHead().NewBuilder(clusterID, last, epoch),
 		state:      state,
 		executor:   executor{state: state},
 		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
@@ -56,27 +57,34 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 
 // Add orders the writes of request that are not duplicates, and keeps references
 // to them. It calls emit with each batch that fills up. It ignores a request of
-// another epoch, and orders nothing from a malformed one.
+// another epoch, and refuses a write that it does not understand: with an entry, or
+// in a journal of format version 1, which has no such outcome, with an error.
 func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
 		return nil
-	}
-	for _, write := range request.Writes {
-		if err := validateWrite(write); err != nil {
-			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
-		}
 	}
 	s.executor.compressedValues = request.compressedValues
 	if s.state.getValuesSize() > maxPendingSize {
 		s.executor.compressedValues = nil
 	}
 	for i, write := range request.Writes {
-		s.state.selectLookup(request.lookups, i)
+		formatVersion := s.builder.GetCluster().FormatVersion
+		err := validateWrite(write, formatVersion)
+		if err != nil && formatVersion < batch.FormatVersion2 {
+			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
+		}
 		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
-		if !isBarrier(write) && !s.duplicates.markOrdered(request.ForwardRequest, write.Sequence, s.getOpenIndex()) {
+		if !write.IsBarrier() && !s.duplicates.markOrdered(request.ForwardRequest, write.Sequence, s.getOpenIndex()) {
 			continue
 		}
-		s.orderWrite(batch.Origin{Session: request.Session, Sequence: write.Sequence}, write)
+		entry := batch.Entry{Origin: batch.Origin{Session: request.Session, Sequence: write.Sequence}}
+		if entry.Cursor = s.builder.GetCursor(); err != nil {
+			entry.Outcome, entry.Reason = batch.OutcomeInvalid, []byte(err.Error())
+			s.builder.AppendEntry(entry, nil)
+		} else {
+			s.state.selectLookup(request.lookups, i)
+			s.orderWrite(entry, write, request.GetWriteClient(i))
+		}
 		if s.builder.GetEntriesSize() >= targetBatchSize {
 			emit(s.Seal(nil))
 		}
@@ -87,6 +95,11 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 // AddDictionary publishes dictionary in the open batch.
 func (s *Sequencer) AddDictionary(dictionary []byte) {
 	s.builder.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor()}, Dictionary: dictionary}, nil)
+}
+
+// AdvanceTime adds elapsed, which is monotonic time since New or the previous call, to the cluster's uptime.
+func (s *Sequencer) AdvanceTime(elapsed time.Duration, wallTime time.Time) {
+	s.builder.AdvanceTime(elapsed, wallTime)
 }
 
 // HasEntries reports whether the open batch has any entry.
@@ -104,27 +117,30 @@ func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
 
 func (s *Sequencer) getOpenIndex() uint64 { return s.builder.GetPrevious().Index + 1 }
 
-func (s *Sequencer) orderWrite(origin batch.Origin, write *peerpb.ForwardedWrite) {
-	entry := batch.Entry{Origin: origin, RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor()}}
+func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, client *peerpb.Client) {
 	var changes []batch.Change
 	switch {
 	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write):
 		// A retry: entry has its answer.
 	case write.Forbidden:
 		entry.Outcome = batch.OutcomeForbidden
-	case write.CloseRequest:
+	case write.GetCloseRequest():
 		entry.Outcome = batch.OutcomeClosed
-	case write.CompactCursor != 0:
-		s.orderCompaction(&entry, write.CompactCursor)
-	default:
-		if entry.Outcome, changes = s.executor.executeTransaction(write.Transaction, entry.Cursor+1); len(changes) > 0 {
-			entry.Cursor++
+	case write.GetCompactCursor() != 0:
+		s.orderCompaction(&entry, write.GetCompactCursor())
+	case write.GetStateUpdate() != nil:
+		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
+	case write.GetUpgradeVersion() != 0:
+		s.builder.Upgrade(write.GetUpgradeVersion())
+	case write.GetTransaction() != nil:
+		if entry.Outcome, changes = s.executor.executeTransaction(write.GetTransaction(), entry.Cursor+1); len(changes) > 0 {
+			entry.Cursor, entry.Author = entry.Cursor+1, []byte(client.GetName())
 		}
 	}
 	// Evicting a result at the current cursor would expire every request that
 	// names that cursor, and so block the writes that could advance it.
 	if !entry.RequestID.IsZero() && len(changes) == 0 && s.state.isFullAtCursor() {
-		entry = batch.Entry{Origin: origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
+		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
 	}
 	s.builder.AppendEntry(entry, changes)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes)
@@ -158,15 +174,4 @@ func (s *Sequencer) orderCompaction(entry *batch.Entry, cursor uint64) {
 	default:
 		entry.CompactCursor = cursor
 	}
-}
-
-func isBarrier(write *peerpb.ForwardedWrite) bool {
-	return write.Transaction == nil && write.CompactCursor == 0 && len(write.RequestId) == 0
-}
-
-func validateWrite(write *peerpb.ForwardedWrite) error {
-	if size := len(write.RequestId); size != 0 && size != len(batch.RequestID{}) {
-		return fmt.Errorf("request ID has %d bytes, expected %d", size, len(batch.RequestID{}))
-	}
-	return txn.Validate(write.Transaction)
 }

@@ -137,7 +137,7 @@ func TestConditionsSeeAllEarlierWritesInOrder(t *testing.T) {
 				cursor++
 			}
 			expected = next
-			entry := writer.orderWrite(&peerpb.ForwardedWrite{Transaction: transaction})
+			entry := writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(transaction)})
 			require.Equal(t, batch.RequestResult{Outcome: outcome, Cursor: cursor}, entry.RequestResult)
 			writer.saveBatches(rapid.IntRange(0, len(writer.unsaved)).Draw(t, "saved"))
 		}
@@ -160,7 +160,7 @@ func TestAgeOfLookupsChangesNoBatch(t *testing.T) {
 		writer, twin := newTestWriter(t), newTestWriter(t)
 		var waiting []Request
 		for sequence := range uint64(30) {
-			write := &peerpb.ForwardedWrite{Sequence: sequence, Transaction: drawTransaction(t, 0)}
+			write := &peerpb.ForwardedWrite{Sequence: sequence, Kind: newTransactionKind(drawTransaction(t, 0))}
 			if id := rapid.ByteRange(0, 3*requestWindow).Draw(t, "id"); id < requestWindow {
 				write.RequestId = (&batch.RequestID{id + 1})[:]
 			}
@@ -187,7 +187,7 @@ func TestForwardedWriteIsOrderedOnceAndOnlyInItsEpoch(t *testing.T) {
 	newRequest := func(epoch, lowestPending uint64, sequences ...uint64) *peerpb.ForwardRequest {
 		request := &peerpb.ForwardRequest{Epoch: epoch, Session: 9, LowestPendingSequence: lowestPending}
 		for _, sequence := range sequences {
-			request.Writes = append(request.Writes, &peerpb.ForwardedWrite{Sequence: sequence, Transaction: put})
+			request.Writes = append(request.Writes, &peerpb.ForwardedWrite{Sequence: sequence, Kind: newTransactionKind(put)})
 		}
 		return request
 	}
@@ -207,17 +207,19 @@ func TestForwardedWriteIsOrderedOnceAndOnlyInItsEpoch(t *testing.T) {
 func TestRequestIDReturnsTheFirstResult(t *testing.T) {
 	writer := newTestWriter(t)
 	orderAttempt := func(id byte, write *peerpb.ForwardedWrite) batch.RequestResult {
-		write.RequestId, write.Transaction = (&batch.RequestID{id})[:], put
+		if write.RequestId = (&batch.RequestID{id})[:]; write.Kind == nil {
+			write.Kind = newTransactionKind(put)
+		}
 		result := writer.orderWrite(write).RequestResult
 		result.Fingerprint = 0
 		return result
 	}
 	saved, closed := batch.RequestResult{Cursor: 2}, batch.RequestResult{Cursor: 2, Outcome: batch.OutcomeClosed}
 	require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{}))
-	require.Equal(t, closed, orderAttempt(2, &peerpb.ForwardedWrite{CloseRequest: true}))
+	require.Equal(t, closed, orderAttempt(2, &peerpb.ForwardedWrite{Kind: closeKind}))
 	for range 2 { // First from the pending state, then from the store.
 		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{RetryAfterCursor: 1}))
-		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{CloseRequest: true}))
+		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{Kind: closeKind}))
 		require.Equal(t, closed, orderAttempt(2, &peerpb.ForwardedWrite{}))
 		require.Equal(t, batch.OutcomeIDReused, orderAttempt(1, &peerpb.ForwardedWrite{Fingerprint: 5}).Outcome)
 		writer.saveBatches(len(writer.unsaved))
@@ -234,7 +236,10 @@ func TestRequestIDReturnsTheFirstResult(t *testing.T) {
 func TestClosedIDStaysRefusedAndResultsAtOneCursorBlockNoWrite(t *testing.T) {
 	writer := newTestWriter(t)
 	orderAttempt := func(id byte, cursor uint64, closes bool) batch.Outcome {
-		write := &peerpb.ForwardedWrite{RequestId: (&batch.RequestID{id})[:], Transaction: put, RetryAfterCursor: cursor, CloseRequest: closes}
+		write := &peerpb.ForwardedWrite{RequestId: (&batch.RequestID{id})[:], Kind: newTransactionKind(put), RetryAfterCursor: cursor}
+		if closes {
+			write.Kind = closeKind
+		}
 		outcome := writer.orderWrite(write).Outcome
 		writer.saveBatches(len(writer.unsaved))
 		// A new writer must reach the same decisions from its store alone.
@@ -253,10 +258,10 @@ func TestClosedIDStaysRefusedAndResultsAtOneCursorBlockNoWrite(t *testing.T) {
 
 func TestCompactionMustAdvanceWithinTheJournal(t *testing.T) {
 	writer := newTestWriter(t)
-	writer.orderWrite(&peerpb.ForwardedWrite{Transaction: put})
-	require.Equal(t, batch.OutcomeFutureCursor, writer.orderWrite(&peerpb.ForwardedWrite{CompactCursor: 3}).Outcome)
-	require.Equal(t, uint64(2), writer.orderWrite(&peerpb.ForwardedWrite{CompactCursor: 2}).CompactCursor)
-	require.Equal(t, batch.OutcomeAlreadyCompacted, writer.orderWrite(&peerpb.ForwardedWrite{CompactCursor: 2}).Outcome)
+	writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(put)})
+	require.Equal(t, batch.OutcomeFutureCursor, writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_CompactCursor{CompactCursor: 3}}).Outcome)
+	require.Equal(t, uint64(2), writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_CompactCursor{CompactCursor: 2}}).CompactCursor)
+	require.Equal(t, batch.OutcomeAlreadyCompacted, writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_CompactCursor{CompactCursor: 2}}).Outcome)
 }
 
 func TestOversizedRangeDeleteChangesNothing(t *testing.T) {
@@ -266,21 +271,21 @@ func TestOversizedRangeDeleteChangesNothing(t *testing.T) {
 		for i := range kv.MaxOperationCount {
 			transaction.Then = append(transaction.Then, txn.NewPut(fmt.Appendf(nil, "%03d/%d", group, i), nil))
 		}
-		writer.orderWrite(&peerpb.ForwardedWrite{Transaction: transaction})
+		writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(transaction)})
 	}
 	writer.saveBatches(len(writer.unsaved))
-	entry := writer.orderWrite(&peerpb.ForwardedWrite{Transaction: txn.New(txn.NewDelete(kv.NewPrefixRange(nil)))})
+	entry := writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(txn.New(txn.NewDelete(kv.NewPrefixRange(nil))))})
 	require.Equal(t, batch.OutcomeTooLarge, entry.Outcome)
-	writer.orderWrite(&peerpb.ForwardedWrite{Transaction: txn.New(txn.NewDelete(kv.Range{Key: []byte("001/"), End: []byte{0}}))})
+	writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(txn.New(txn.NewDelete(kv.Range{Key: []byte("001/"), End: []byte{0}})))})
 	writer.saveBatches(len(writer.unsaved))
 	require.EqualValues(t, kv.MaxOperationCount, writer.store.GetHead().KeyCount)
 }
 
 func FuzzAddForwardRequest(f *testing.F) {
 	seed, err := (&peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{
-		{Sequence: 1, Transaction: put, RequestId: make([]byte, 16)},
-		{Sequence: 2, Transaction: &txn.Transaction{Conditions: []*txn.Condition{txn.NewVersionCondition([]byte("k"), 2)}}},
-		{Sequence: 3, CompactCursor: 2},
+		{Sequence: 1, Kind: newTransactionKind(put), RequestId: make([]byte, 16)},
+		{Sequence: 2, Kind: newTransactionKind(&txn.Transaction{Conditions: []*txn.Condition{txn.NewVersionCondition([]byte("k"), 2)}})},
+		{Sequence: 3, Kind: &peerpb.ForwardedWrite_CompactCursor{CompactCursor: 2}},
 	}}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(seed)
@@ -313,7 +318,7 @@ func BenchmarkAdd(b *testing.B) {
 			writer.lastSequence++
 			key := fmt.Appendf(nil, "policy/%016x", writer.lastSequence%keyCount*0x9e3779b97f4a7c15)
 			request.Writes = append(request.Writes, &peerpb.ForwardedWrite{
-				Sequence: writer.lastSequence, Transaction: txn.New(txn.NewPut(key, value)), RequestId: fmt.Appendf(nil, "%016x", writer.lastSequence),
+				Sequence: writer.lastSequence, Kind: newTransactionKind(txn.New(txn.NewPut(key, value))), RequestId: fmt.Appendf(nil, "%016x", writer.lastSequence),
 			})
 		}
 		writer.saveBatches(max(len(writer.unsaved)-unsavedCount, 0))
@@ -330,4 +335,10 @@ func BenchmarkAdd(b *testing.B) {
 	for range b.N/groupSize + 1 {
 		addGroup()
 	}
+}
+
+var closeKind = &peerpb.ForwardedWrite_CloseRequest{CloseRequest: true}
+
+func newTransactionKind(transaction *txn.Transaction) *peerpb.ForwardedWrite_Transaction {
+	return &peerpb.ForwardedWrite_Transaction{Transaction: transaction}
 }

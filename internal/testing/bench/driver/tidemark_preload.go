@@ -51,7 +51,7 @@ func (p *preloader) prepareVoter(voter devcluster.Node) error {
 	}
 	if p.firstStore == "" {
 		p.firstStore = directory
-		return store.Restore(store.Options{FS: vfs.OS{}, Directory: directory, Clock: clock.System{}, TrackRequests: true}, bench.PreloadCursor, p.convertRecords)
+		return store.Restore(store.Options{FS: vfs.OS{}, Directory: directory, Clock: clock.System{}, TrackRequests: true}, bench.PreloadCursor, nil, p.convertRecords)
 	}
 	entries, err := os.ReadDir(p.firstStore)
 	for _, entry := range entries {

@@ -1,0 +1,35 @@
+package batch
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+)
+
+// The format versions, which cover batches, snapshots and the kinds of request.
+const (
+	FormatVersion1 = 1
+	// FormatVersion2 adds the cluster state, times, authors and the reasons of refusals.
+	FormatVersion2 = 2
+	// LatestFormatVersion is that of a new cluster. An existing one gets it from an upgrade request.
+	LatestFormatVersion = FormatVersion2
+)
+
+// Cluster is what the journal up to some batch says about the cluster itself, apart from its voters.
+type Cluster struct {
+	// FormatVersion is the highest version of any batch.
+	FormatVersion uint32
+	// Uptime is the sum of the times for which the writers have worked, each on its own
+	// monotonic clock. It never runs faster than real time, so nothing that it times ends early.
+	Uptime time.Duration
+	State  *clusterstate.State
+}
+
+// ApplyBatch returns the cluster after b.
+func (c Cluster) ApplyBatch(b Batch) Cluster {
+	return Cluster{
+		FormatVersion: max(c.FormatVersion, b.GetFormatVersion()),
+		Uptime:        max(c.Uptime, b.GetUptime()),
+		State:         c.State.ApplyChanges(b.GetStateChanges()...),
+	}
+}

@@ -1,0 +1,18 @@
+package sequencer
+
+import (
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// orderStateUpdate changes the cluster state if every expected row has its value.
+func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate) batch.Outcome {
+	state := s.builder.GetCluster().State
+	for _, expected := range peerpb.DecodeStateRows(update.Expected) {
+		if state.GetRows(expected.Table).GetValue(expected.Key) != expected.Value {
+			return batch.OutcomeConditionFailed
+		}
+	}
+	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
+	return batch.OutcomeApplied
+}

@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+func newUpgradedWriter(t *testing.T) *testWriter {
+	writer := newTestWriter(t)
+	writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: batch.LatestFormatVersion}})
+	return writer
+}
+
+func newStateWrite(expected, value string) *peerpb.ForwardedWrite {
+	update := peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Settings, Key: "k", Value: value})
+	update.Expected = peerpb.EncodeStateRows(clusterstate.Change{Table: clusterstate.Settings, Key: "k", Value: expected})
+	return &peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_StateUpdate{StateUpdate: update}}
+}
+
+func TestStateUpdateSeesUnsavedOnesAndKeepsTheCursor(t *testing.T) {
+	writer := newUpgradedWriter(t)
+	require.Equal(t, batch.OutcomeApplied, writer.orderWrite(newStateWrite("", "1")).Outcome)
+	require.Equal(t, batch.OutcomeConditionFailed, writer.orderWrite(newStateWrite("", "2")).Outcome)
+	require.Equal(t, batch.OutcomeApplied, writer.orderWrite(newStateWrite("1", "3")).Outcome)
+	writer.saveBatches(len(writer.unsaved))
+	head := writer.store.GetHead()
+	require.Equal(t, "3", head.State.GetRows(clusterstate.Settings).GetValue("k"))
+	require.Equal(t, batch.Genesis.Cursor, head.Cursor)
+}
+
+func TestRequestOfALaterReleaseIsRefusedByName(t *testing.T) {
+	unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
+	unknownKind, operation := new(peerpb.ForwardedWrite), txn.NewPut([]byte("k"), nil)
+	require.NoError(t, unknownKind.UnmarshalVT(unknownField))
+	require.NoError(t, operation.UnmarshalVT(unknownField))
+	for expected, write := range map[string]*peerpb.ForwardedWrite{
+		"field 99 of a forwarded write":         unknownKind,
+		"field 99 of a transaction's operation": {Kind: newTransactionKind(txn.New(operation))},
+		"format version 99":                     {Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: 99}},
+	} {
+		entry := newUpgradedWriter(t).orderWrite(write)
+		require.Equal(t, batch.OutcomeInvalid, entry.Outcome)
+		require.Contains(t, string(entry.Reason), expected)
+
+		writer := newTestWriter(t)
+		request := Request{ForwardRequest: &peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{write}}}
+		require.ErrorContains(t, writer.Add(request, writer.emitBatch), expected)
+		require.False(t, writer.HasEntries())
+	}
+}
+
+func TestAuthorAndTimeAreRecordedFromTheUpgradeOn(t *testing.T) {
+	orderPut := func(writer *testWriter) (batch.Entry, batch.Batch) {
+		request := &peerpb.ForwardRequest{Epoch: 1, Session: 1, Writes: []*peerpb.ForwardedWrite{{Kind: newTransactionKind(put)}}}
+		request.SetClients([]identity.Client{{Name: "publisher"}})
+		writer.AdvanceTime(time.Second, time.Unix(100, 0))
+		return writer.deliverRequest(request)[0], writer.unsaved[len(writer.unsaved)-1]
+	}
+	entry, sealed := orderPut(newTestWriter(t))
+	require.EqualValues(t, batch.FormatVersion1, sealed.GetFormatVersion())
+	require.Empty(t, entry.Author)
+	require.Zero(t, sealed.GetTime())
+
+	entry, sealed = orderPut(newUpgradedWriter(t))
+	require.Equal(t, "publisher", string(entry.Author))
+	require.Equal(t, time.Unix(100, 0), sealed.GetTime())
+	require.Equal(t, time.Second, sealed.GetUptime())
+}

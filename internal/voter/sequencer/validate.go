@@ -1,0 +1,34 @@
+package sequencer
+
+import (
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// validateWrite returns an error unless this release understands all of write, and can record it in formatVersion.
+func validateWrite(write *peerpb.ForwardedWrite, formatVersion uint32) error {
+	if err := write.CheckKnownFields(); err != nil {
+		return err
+	}
+	if size := len(write.RequestId); size != 0 && size != len(batch.RequestID{}) {
+		return fmt.Errorf("request ID has %d bytes, expected %d", size, len(batch.RequestID{}))
+	}
+	if required := write.GetRequiredFormatVersion(); required > formatVersion {
+		return fmt.Errorf("the request needs format version %d, but the cluster has version %d", required, formatVersion)
+	}
+	switch kind := write.Kind.(type) {
+	case *peerpb.ForwardedWrite_Transaction:
+		return txn.Validate(kind.Transaction)
+	case *peerpb.ForwardedWrite_StateUpdate:
+		return kind.StateUpdate.Validate()
+	case *peerpb.ForwardedWrite_UpgradeVersion:
+		if kind.UpgradeVersion > batch.LatestFormatVersion {
+			return fmt.Errorf("format version %d is %w", kind.UpgradeVersion, wire.ErrUnsupported)
+		}
+	}
+	return nil
+}
