@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
@@ -22,7 +23,7 @@ var (
 	// ErrConditionFailed is the refusal of a write with an outdated version.
 	ErrConditionFailed = errors.New("condition failed")
 	// ErrTrimmed means that the requested history is no longer retained.
-	ErrTrimmed = errors.New("history is trimmed")
+	ErrTrimmed = kv.ErrTrimmed
 	// ErrClusterChanged means that the endpoints serve another history, as after
 	// a restore. Discard all cursors and cached records, and create a new Client.
 	ErrClusterChanged = errors.New("cluster identity changed")

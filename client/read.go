@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/dosmark/tidemark/api"
 )
@@ -31,44 +30,6 @@ type Record struct {
 type Page struct {
 	Header
 	Records []Record
-}
-
-// ReadOption constrains the state that a read shows. By default a read shows the
-// node's newest state, which includes everything that the Client has seen.
-type ReadOption func(*api.ReadOptions)
-
-// WithMinCursor makes the read wait until the node has reached cursor.
-func WithMinCursor(cursor uint64) ReadOption {
-	return func(options *api.ReadOptions) { options.MinCursor = max(options.MinCursor, cursor) }
-}
-
-// WithExactCursor reads the state at cursor, even if the Client has seen a newer
-// one. The read fails with ErrTrimmed if that state is no longer retained.
-func WithExactCursor(cursor uint64) ReadOption {
-	return func(options *api.ReadOptions) { options.AtCursor, options.MinCursor = cursor, 0 }
-}
-
-// WithLinearizability makes the read show every write that was saved before it
-// began. This costs one commit latency.
-func WithLinearizability() ReadOption {
-	return func(options *api.ReadOptions) { options.Linearizable = true }
-}
-
-// WithMaxStaleness makes the read show every write that was saved more than
-// staleness before it began.
-func WithMaxStaleness(staleness time.Duration) ReadOption {
-	if staleness < time.Millisecond {
-		return WithLinearizability()
-	}
-	return func(options *api.ReadOptions) { options.MaxStalenessMs = uint64(staleness.Milliseconds()) }
-}
-
-func (c *Client) buildReadOptions(s *session, options ...ReadOption) *api.ReadOptions {
-	result := &api.ReadOptions{ClusterId: s.clusterID, MinCursor: c.GetCursor()}
-	for _, option := range options {
-		option(result)
-	}
-	return result
 }
 
 // acceptHeader converts a header, and keeps later reads from going back before it.

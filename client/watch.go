@@ -7,13 +7,13 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // watchSilenceTimeout marks a watch stale. A healthy node sends a response at
@@ -29,6 +29,9 @@ type Event struct {
 	Cursor  uint64
 	Deleted bool
 }
+
+// GetCursor returns e.Cursor.
+func (e Event) GetCursor() uint64 { return e.Cursor }
 
 // Update is one step of a watch. Every change up to Cursor has been delivered.
 type Update struct {
@@ -132,9 +135,7 @@ func (w *watcher) followStream(ctx context.Context, s *session) error {
 		header := w.client.acceptHeader(response.Header)
 		w.cursor = max(w.cursor, header.Cursor)
 		header.Cursor = w.cursor
-		wholeCount := sort.Search(len(events), func(i int) bool { return events[i].Cursor > w.cursor })
-		w.publishUpdate(ctx, Update{Header: header, Events: events[:wholeCount:wholeCount]})
-		events = events[wholeCount:]
+		w.publishUpdate(ctx, Update{Header: header, Events: kv.CutWholeTransactions(&events, w.cursor)})
 	}
 }
 

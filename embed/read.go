@@ -5,32 +5,20 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"sort"
-	"time"
 	"unsafe"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/service"
-	"github.com/dosmark/tidemark/internal/store"
 )
 
 // ErrTrimmed means that the requested history is no longer retained.
-var ErrTrimmed = store.ErrTrimmed
+var ErrTrimmed = client.ErrTrimmed
 
 var errIterationEnded = errors.New("the caller ended the iteration")
 
 // ReadOptions constrains the state that a read shows. The zero value reads the replica's newest state at once.
-type ReadOptions struct {
-	// MinCursor makes the read wait until the replica has reached it.
-	MinCursor uint64
-	// ExactCursor, if not 0, reads the state at that cursor.
-	ExactCursor uint64
-	// Linearizable shows every write that was saved before the call. It costs one commit latency.
-	Linearizable bool
-	// MaxStaleness, if not 0, shows every write that was saved more than this long before the call.
-	MaxStaleness time.Duration
-}
+type ReadOptions = client.ReadOptions
 
 // View is the state at one cursor. It is valid only during the call that received it.
 type View struct {
@@ -53,6 +41,7 @@ func (r *Replica) Get(ctx context.Context, key string, buffer []byte) (result cl
 func (r *Replica) Read(ctx context.Context, options ReadOptions, readView func(View) error) (client.Header, error) {
 	converted := service.ReadOptions{
 		MinCursor: options.MinCursor, AtCursor: options.ExactCursor, Linearizable: options.Linearizable, MaxStaleness: options.MaxStaleness,
+		IsEmbedded: true,
 	}
 	header, err := r.service.Read(ctx, converted, func(view service.View) error { return readView(View{view}) })
 	return convertHeader(header), err
@@ -110,7 +99,7 @@ func (r *Replica) List(ctx context.Context, prefix string, options ReadOptions) 
 // whole transactions, and also report each change between live and stale. The
 // sequence ends with an error: ctx's, ErrTrimmed, or why the replica stopped.
 func (r *Replica) Watch(ctx context.Context, prefix string, afterCursor uint64) iter.Seq2[client.Update, error] {
-	options := service.WatchOptions{Keys: kv.NewPrefixRange([]byte(prefix))}
+	options := service.WatchOptions{Keys: kv.NewPrefixRange([]byte(prefix)), IsEmbedded: true}
 	if afterCursor != 0 {
 		options.FirstCursor = afterCursor + 1
 	}
@@ -120,10 +109,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string, afterCursor uint64) 
 			for _, event := range update.Events {
 				pending = append(pending, client.Event{Key: string(event.Key), Value: bytes.Clone(event.Value), Cursor: event.Cursor, Deleted: !event.Exists()})
 			}
-			// The events past the update's cursor belong to a transaction that the next update continues.
-			count := sort.Search(len(pending), func(index int) bool { return pending[index].Cursor > update.Cursor })
-			events := pending[:count:count]
-			if pending = pending[count:]; !yield(client.Update{Header: convertHeader(update.Header), Events: events}, nil) {
+			if !yield(client.Update{Header: convertHeader(update.Header), Events: kv.CutWholeTransactions(&pending, update.Cursor)}, nil) {
 				return errIterationEnded
 			}
 			return nil

@@ -5,11 +5,12 @@ import (
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 var (
 	// ErrTrimmed matches a TrimmedError.
-	ErrTrimmed = errors.New("history is trimmed")
+	ErrTrimmed = kv.ErrTrimmed
 	// ErrFutureCursor reports a cursor or index that the store has not reached.
 	ErrFutureCursor = errors.New("position is ahead of the store")
 	// ErrValueMissing matches a MissingValueError.

@@ -29,6 +29,8 @@ type ReadOptions struct {
 	MaxStaleness time.Duration
 	// NoWait fails the read with ErrUnavailable if the other options would make it wait.
 	NoWait bool
+	// IsEmbedded marks a caller in the node's process, which holds the data and so may read all of it.
+	IsEmbedded bool
 }
 
 var errWouldWait = fmt.Errorf("%w: the read would have to wait", ErrUnavailable)
@@ -40,7 +42,7 @@ func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(V
 	if err := s.waitForOptions(ctx, &options); err != nil {
 		return Header{}, err
 	}
-	access := s.options.Permissions.GetAccess(ctx)
+	access := s.getAccess(ctx, options.IsEmbedded)
 	for attemptCount := 1; ; attemptCount++ {
 		header, head := s.observeHead(s.options.Liveness.GetState())
 		if options.AtCursor != 0 {
@@ -58,6 +60,14 @@ func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(V
 			return Header{}, err
 		}
 	}
+}
+
+// getAccess ignores the ctx of an embedded caller, whose identity would be that of the host service's own client.
+func (s *Service) getAccess(ctx context.Context, isEmbedded bool) auth.Access {
+	if isEmbedded {
+		return auth.Access{}
+	}
+	return s.options.Permissions.GetAccess(ctx)
 }
 
 // memoryAccounts lets an embedded get allocate nothing.

@@ -34,6 +34,8 @@ type WatchOptions struct {
 	FirstCursor uint64
 	// ClusterID, if set, must be the node's.
 	ClusterID string
+	// IsEmbedded is as in ReadOptions.
+	IsEmbedded bool
 }
 
 // Event is the change of one key. It may refer to the journal, and must not be modified.
@@ -108,7 +110,7 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 // OpenWatch starts a watch, which the caller must close. It calls onReady, which
 // must not block, when Poll has something to report and every HeartbeatInterval.
 func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady func()) (*Watch, error) {
-	access := s.options.Permissions.GetAccess(ctx)
+	access := s.getAccess(ctx, options.IsEmbedded)
 	if err := cmp.Or(s.checkCluster(options.ClusterID), checkReadable(access, options.Keys)); err != nil {
 		return nil, err
 	}
