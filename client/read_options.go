@@ -8,8 +8,7 @@ import (
 )
 
 // ReadOptions constrains the state that a read shows, here and in package embed. The
-// zero value shows the node's newest state, which includes everything that the Client
-// has seen. A read that is given several values satisfies all of them.
+// zero value shows the node's newest state, which includes everything that the Client has seen.
 type ReadOptions struct {
 	// MinCursor makes the read wait until a node has reached it.
 	MinCursor uint64
@@ -22,34 +21,41 @@ type ReadOptions struct {
 	MaxStaleness time.Duration
 }
 
-// ReadOption is a ReadOptions value, usually with one field set.
-type ReadOption = ReadOptions
+// ReadOption adds constraints to one read of a Client.
+type ReadOption func(*api.ReadOptions)
+
+// WithOptions applies every field of options that is set.
+func WithOptions(options ReadOptions) ReadOption {
+	return func(request *api.ReadOptions) {
+		request.MinCursor = max(request.MinCursor, options.MinCursor)
+		request.AtCursor = cmp.Or(options.ExactCursor, request.AtCursor)
+		request.Linearizable = request.Linearizable || options.Linearizable
+		if options.MaxStaleness >= time.Millisecond {
+			request.MaxStalenessMs = uint64(options.MaxStaleness.Milliseconds())
+		} else if options.MaxStaleness != 0 {
+			request.Linearizable = true
+		}
+	}
+}
 
 // WithMinCursor sets ReadOptions.MinCursor.
-func WithMinCursor(cursor uint64) ReadOption { return ReadOption{MinCursor: cursor} }
+func WithMinCursor(cursor uint64) ReadOption { return WithOptions(ReadOptions{MinCursor: cursor}) }
 
 // WithExactCursor sets ReadOptions.ExactCursor.
-func WithExactCursor(cursor uint64) ReadOption { return ReadOption{ExactCursor: cursor} }
+func WithExactCursor(cursor uint64) ReadOption { return WithOptions(ReadOptions{ExactCursor: cursor}) }
 
 // WithLinearizability sets ReadOptions.Linearizable.
-func WithLinearizability() ReadOption { return ReadOption{Linearizable: true} }
+func WithLinearizability() ReadOption { return WithOptions(ReadOptions{Linearizable: true}) }
 
 // WithMaxStaleness sets ReadOptions.MaxStaleness. A staleness of 0 makes the read linearizable.
 func WithMaxStaleness(staleness time.Duration) ReadOption {
-	return ReadOption{MaxStaleness: max(staleness, 0), Linearizable: staleness <= 0}
+	return WithOptions(ReadOptions{MaxStaleness: staleness, Linearizable: staleness == 0})
 }
 
 func (c *Client) buildReadOptions(s *session, options ...ReadOption) *api.ReadOptions {
 	result := &api.ReadOptions{ClusterId: s.clusterID}
 	for _, option := range options {
-		result.MinCursor = max(result.MinCursor, option.MinCursor)
-		result.AtCursor = cmp.Or(option.ExactCursor, result.AtCursor)
-		result.Linearizable = result.Linearizable || option.Linearizable
-		if milliseconds := uint64(option.MaxStaleness.Milliseconds()); option.MaxStaleness >= time.Millisecond {
-			result.MaxStalenessMs = min(milliseconds, cmp.Or(result.MaxStalenessMs, milliseconds))
-		} else if option.MaxStaleness != 0 {
-			result.Linearizable = true
-		}
+		option(result)
 	}
 	if result.AtCursor == 0 {
 		result.MinCursor = max(result.MinCursor, c.GetCursor())
