@@ -35,6 +35,9 @@ type Settings struct {
 	SettleTimeout time.Duration
 	// WatcherCount is the number of watchers that the fleet scenario opens on each replica.
 	WatcherCount int `json:",omitempty"`
+	// CaseNames selects cases of the fairness scenario, and Scale, if not 0, multiplies their sizes.
+	CaseNames []string `json:",omitempty"`
+	Scale     float64  `json:",omitempty"`
 	FleetOptions
 	Topology topology.Topology `json:"-"`
 	// Directory is the parent of the run's temporary directory.

@@ -62,6 +62,14 @@ var Scenarios = []Scenario{
 		Name: "watch-behind", Summary: "a watch starts a million entries behind, beside live watches",
 		Dataset: smallDataset, Rates: peakRates, Duration: 46 * time.Second, Measure: measureWatchCatchUp,
 	},
+	{
+		Name: "watch-fanout", Summary: "the delay from a node's apply to the last of 40,000 etcd watchers of one prefix",
+		Dataset: smallDataset, Rates: []int{1}, Duration: 10 * time.Second, Measure: measureWatchFanout,
+	},
+	{
+		Name: "fairness", Summary: "T12: one client sends each kind of expensive request beside peak writes, with replicas capped at 2 GiB",
+		Dataset: smallDataset, Rates: peakRates, Duration: 5 * time.Second, Measure: measureFairness,
+	},
 	newFaultScenario("voter-pause", "a voter outside the writer's region is paused", Pause, selectRemoteVoter),
 	requireTidemark(newFaultScenario("relay-kill", "the relay above a region's gateway is killed", Kill, selectRelay)),
 	requireTidemark(newFaultScenario("relay-pause", "the relay above a region's gateway is paused", Pause, selectRelay)),

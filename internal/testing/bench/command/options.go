@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -15,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/driver"
+	"github.com/dosmark/tidemark/internal/testing/bench/heavy"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
@@ -40,6 +42,8 @@ type options struct {
 	settleTimeout, peerTimeout time.Duration
 	seed                       uint64
 	watcherCount               int
+	caseNames                  []string
+	scale                      float64
 	fleet                      bench.FleetOptions
 
 	directory, programDirectory, manifestPath, topologyPath string
@@ -58,7 +62,9 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.joinInterval, "join-interval", 9*time.Second, "time between joins in the main job; 0 disables them")
 	flags.DurationVar(&o.settleTimeout, "settle-timeout", 30*time.Second, "longest wait for a quiet disk before a measurement; 0 disables the wait")
 	flags.DurationVar(&o.peerTimeout, "peer-timeout", 5*time.Minute, "time after which a run of etcd or nats is reported as failed")
-	flags.IntVar(&o.watcherCount, "watchers", 0, "watchers on each replica in the fleet scenario")
+	flags.IntVar(&o.watcherCount, "watchers", 0, "watchers on each replica in the fleet scenario, or in all in watch-fanout")
+	flags.StringSliceVar(&o.caseNames, "cases", nil, "cases of the fairness scenario (default: all of "+strings.Join(heavy.ListCaseNames(), ", ")+")")
+	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of the fairness scenario (default 1)")
 	flags.DurationVar(&o.fleet.Retention, "retention", 0, "age at which Tidemark nodes trim their history (default: theirs)")
 	flags.Int64Var(&o.fleet.CopyRateLimit, "copy-rate-limit", 0, "bytes per second at which a Tidemark joiner copies values (default: no limit)")
 	flags.StringVar(&o.fleet.PreloadDirectory, "preload-dir", "", "parent of the voters' stores in join-large (default: --dir)")

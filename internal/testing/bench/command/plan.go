@@ -50,7 +50,7 @@ func (p *plan) executeRuns(ctx context.Context, output io.Writer) error {
 func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario bench.Scenario, system bench.System, seed uint64) error {
 	for _, rate := range scenario.Rates {
 		settings := bench.Settings{
-			FleetOptions: p.fleet, WatcherCount: p.watcherCount,
+			FleetOptions: p.fleet, WatcherCount: p.watcherCount, CaseNames: p.caseNames, Scale: p.scale,
 			Dataset: scenario.Dataset, Rate: rate, Duration: scenario.Duration,
 			JoinInterval: p.joinInterval, SettleTimeout: p.settleTimeout, Topology: p.topology, Directory: p.directory,
 		}

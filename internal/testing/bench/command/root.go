@@ -37,6 +37,6 @@ func NewRoot() *cobra.Command {
 		},
 	}
 	options.addFlags(root.Flags())
-	root.AddCommand(append(newResultCommands(), newHardwareCommand())...)
+	root.AddCommand(append(newResultCommands(), newHardwareCommand(), newHeavyClientCommand())...)
 	return root
 }
