@@ -70,11 +70,11 @@ func LoadManifest(directory string) (Manifest, error) {
 }
 
 // FindManifest returns the manifest of the running local cluster: the one in
-// DefaultDirectory, or else the last one that called MakeDefault.
+// DefaultDirectory or, if that directory is absent, the last one that called MakeDefault.
 func FindManifest() (Manifest, error) {
 	manifest, err := LoadManifest(DefaultDirectory)
-	if err == nil {
-		return manifest, nil
+	if _, statError := os.Stat(DefaultDirectory); !errors.Is(statError, fs.ErrNotExist) {
+		return manifest, err
 	}
 	var directory string
 	if path, pathError := getPointerPath(); pathError != nil || readJSON(path, &directory) != nil {
