@@ -1,14 +1,22 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
@@ -18,31 +26,94 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
+// statusTimeout bounds the call that ranks an endpoint as the source of a backup.
+const statusTimeout = 2 * time.Second
+
+func addAllowStaleFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("allow-stale", false, "accept a node that cannot prove that it holds every saved write")
+}
+
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy the state at one cursor to a file, while the cluster runs",
-		Long:  "Copy every record, with its version, at one cursor to FILE. FILE is replaced only once the backup is whole and durable.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Copy every record, with its version, at one cursor to FILE. Without --allow-stale the backup includes every
+write that was saved before the command began. FILE is replaced only once the backup is whole and durable.`,
+		Args: cobra.ExactArgs(1),
 	}
-	flags := addClientFlags(command)
+	flags, allowsStale := addClientFlags(command), addAllowStaleFlag(command)
+	flags.addClusterFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var summary backup.Summary
 		progress := newProgressLine(command.ErrOrStderr(), "copying", 0)
-		err := flags.callAnyEndpoint(func(connection *grpc.ClientConn) error {
-			source := backup.Source{Node: api.NewTidemarkClient(connection), Timeout: flags.timeout, Progress: progress.showCount}
+		err := flags.callFreshestEndpoint(command.Context(), func(connection *grpc.ClientConn) error {
+			source := backup.Source{
+				Node: api.NewTidemarkClient(connection), ClusterID: flags.clusterID, AllowsStale: *allowsStale,
+				Timeout: flags.timeout, Progress: progress.showCount,
+			}
 			return replaceFile(arguments[0], func(output io.Writer) (err error) {
 				summary, err = source.Write(command.Context(), output)
 				return err
 			})
 		})
 		progress.eraseText()
-		if err != nil {
+		switch {
+		case isUnavailable(err) && !*allowsStale:
+			return fmt.Errorf("no endpoint supplied a current backup; --allow-stale accepts an older one: %s", transport.DescribeError(err))
+		case err != nil:
 			return errors.New(transport.DescribeError(err))
 		}
 		return printFields(command.OutOrStdout(), flags.isJSON(), listBackupFields(summary))
 	}
 	return command
+}
+
+func isUnavailable(err error) bool {
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
+}
+
+// callFreshestEndpoint calls call with each endpoint in turn, until one is available:
+// first the live ones in the given order, then the others from the greatest cursor down.
+func (f *clientFlags) callFreshestEndpoint(ctx context.Context, call func(*grpc.ClientConn) error) error {
+	network, err := f.loadNetwork()
+	if err != nil {
+		return err
+	}
+	endpoints, err := f.resolveEndpoints()
+	if err != nil {
+		return err
+	}
+	pool := transport.NewPool(network)
+	defer pool.Close()
+	for _, endpoint := range sortByFreshness(ctx, pool, endpoints) {
+		if err = pool.UseConnection(endpoint, call); !isUnavailable(err) {
+			break
+		}
+	}
+	return err
+}
+
+func sortByFreshness(ctx context.Context, pool *transport.Pool, endpoints []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	ranks := make([]uint64, len(endpoints))
+	var calls sync.WaitGroup
+	for index, endpoint := range endpoints {
+		calls.Go(func() {
+			// An endpoint that fails keeps rank 0.
+			_ = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error {
+				nodeStatus, err := api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})
+				if ranks[index] = nodeStatus.GetCursor(); nodeStatus.GetState() == "live" {
+					ranks[index] = math.MaxUint64
+				}
+				return err
+			})
+		})
+	}
+	calls.Wait()
+	return slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int {
+		return cmp.Compare(ranks[slices.Index(endpoints, b)], ranks[slices.Index(endpoints, a)])
+	})
 }
 
 func listBackupFields(summary backup.Summary) []field {
@@ -82,6 +153,7 @@ same BACKUP on every voter. The cluster gets a new identity, so old replicas, cl
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
+	startCursor := command.Flags().Uint64("start-cursor", 0, "a `cursor` above every one that the old cluster or an earlier restore assigned (default: the microseconds since 1970)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := config.LoadVoter(*configPath)
 		if err != nil {
@@ -97,11 +169,15 @@ same BACKUP on every voter. The cluster gets a new identity, so old replicas, cl
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		if err := node.RestoreVoter(settings, source); err != nil {
+		cursor, err := source.ChooseStartCursor(*startCursor, time.Now())
+		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s from cursor %d of cluster %s into %s; the new cluster starts at cursor %d\n",
-			formatRecordCount(source.RecordCount), source.Header.GetCursor(), source.Header.GetClusterId(), settings.DataDirectory, source.GetRestoreCursor())
+		if err := node.RestoreVoter(settings, source, cursor); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s from cursor %d of cluster %s into %s; the new cluster starts at cursor %d or above\n",
+			formatRecordCount(source.RecordCount), source.Header.GetCursor(), source.Header.GetClusterId(), settings.DataDirectory, cursor)
 		return err
 	}
 	return command

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -10,9 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"github.com/spf13/pflag"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/node/config"
@@ -24,6 +23,8 @@ import (
 const (
 	outputText = "text"
 	outputJSON = "json"
+
+	endpointVariable = "TIDEMARK_ENDPOINT"
 )
 
 // clientFlags are the flags of every command that connects to a node.
@@ -34,20 +35,20 @@ type clientFlags struct {
 	timeout      time.Duration
 	output       string
 	tls          config.TLS
+	flagSet      *pflag.FlagSet
 }
 
 // addClientFlags registers the flags, and validates them before the command runs.
 func addClientFlags(command *cobra.Command) *clientFlags {
-	f := &clientFlags{}
 	flags := command.Flags()
-	flags.StringVar(&f.endpointList, "endpoint", os.Getenv("TIDEMARK_ENDPOINT"), "comma-separated node `addresses` ($TIDEMARK_ENDPOINT; default: the running local cluster)")
+	f := &clientFlags{flagSet: flags}
+	flags.StringVar(&f.endpointList, "endpoint", os.Getenv(endpointVariable), "comma-separated node `addresses` ($TIDEMARK_ENDPOINT; default: the running local cluster)")
 	flags.StringVar(&f.region, "region", "", "use the local cluster's nodes in this `region`")
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "time limit of each request")
 	flags.StringVarP(&f.output, "output", "o", outputText, "output `format`: text or json")
 	flags.StringVar(&f.tls.CAFile, "tls-ca", os.Getenv("TIDEMARK_TLS_CA"), "CA certificate `file` ($TIDEMARK_TLS_CA)")
 	flags.StringVar(&f.tls.CertificateFile, "tls-cert", os.Getenv("TIDEMARK_TLS_CERT"), "certificate `file` ($TIDEMARK_TLS_CERT)")
 	flags.StringVar(&f.tls.KeyFile, "tls-key", os.Getenv("TIDEMARK_TLS_KEY"), "private key `file` ($TIDEMARK_TLS_KEY)")
-	command.MarkFlagsMutuallyExclusive("endpoint", "region")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("output",
 		cobra.FixedCompletions([]string{outputText, outputJSON}, cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(*cobra.Command, []string) error { return f.validateValues() }
@@ -67,7 +68,32 @@ func (f *clientFlags) validateValues() error {
 	if f.timeout <= 0 {
 		return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
 	}
-	return f.tls.Validate()
+	return cmp.Or(f.validateTarget(), f.tls.Validate())
+}
+
+// validateTarget refuses a command line that could reach another cluster than
+// the intended one. An unset shell variable expands to an empty value, which
+// must neither select the local cluster nor turn a guard off.
+func (f *clientFlags) validateTarget() error {
+	for _, name := range []string{"region", "cluster-id", "request-id"} {
+		if f.flagSet.Changed(name) && f.flagSet.Lookup(name).Value.String() == "" {
+			return newUsageError("--%s is empty", name)
+		}
+	}
+	_, hasVariable := os.LookupEnv(endpointVariable)
+	switch hasAddress := len(f.splitEndpoints()) > 0; {
+	case f.flagSet.Changed("endpoint") && !hasAddress:
+		return newUsageError("--endpoint is %q, expected at least one address", f.endpointList)
+	case f.region != "" && hasAddress:
+		return newUsageError("--region selects nodes of the local cluster, but --endpoint or %s names %s: use only one of them", endpointVariable, f.endpointList)
+	case f.region == "" && hasVariable && !hasAddress:
+		return newUsageError("%s is set but holds no address: unset it to use the local cluster", endpointVariable)
+	}
+	return nil
+}
+
+func (f *clientFlags) splitEndpoints() []string {
+	return strings.Fields(strings.ReplaceAll(f.endpointList, ",", " "))
 }
 
 func (f *clientFlags) isJSON() bool { return f.output == outputJSON }
@@ -90,10 +116,10 @@ func (f *clientFlags) resolveEndpoints() ([]string, error) {
 // resolveNodes returns at least one node. Those of --endpoint are named by their address.
 func (f *clientFlags) resolveNodes() ([]devcluster.Node, error) {
 	var nodes []devcluster.Node
-	for address := range strings.FieldsSeq(strings.ReplaceAll(f.endpointList, ",", " ")) {
+	for _, address := range f.splitEndpoints() {
 		nodes = append(nodes, devcluster.Node{Name: address, Address: address})
 	}
-	if len(nodes) > 0 && f.region == "" {
+	if len(nodes) > 0 {
 		return nodes, nil
 	}
 	manifest, err := devcluster.FindManifest()
@@ -117,27 +143,6 @@ func (f *clientFlags) loadNetwork() (transport.Network, error) {
 		return transport.Network{}, err
 	}
 	return transport.Network{Dialer: &net.Dialer{}, TLS: credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)}, nil
-}
-
-// callAnyEndpoint calls call with a connection to each endpoint in turn, until one is available.
-func (f *clientFlags) callAnyEndpoint(call func(*grpc.ClientConn) error) error {
-	network, err := f.loadNetwork()
-	if err != nil {
-		return err
-	}
-	endpoints, err := f.resolveEndpoints()
-	for _, endpoint := range endpoints {
-		var connection *grpc.ClientConn
-		if connection, err = network.Connect(endpoint); err != nil {
-			break
-		}
-		err = call(connection)
-		connection.Close()
-		if status.Code(err) != codes.Unavailable {
-			break
-		}
-	}
-	return err
 }
 
 // runWithClient calls run with a client of the selected endpoints.

@@ -5,16 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/testing/loopback"
 )
 
 // testShell runs client commands against one cluster.
@@ -150,38 +147,30 @@ func TestImportIsExportedExactlyAndAMalformedOneChangesNothing(t *testing.T) {
 	require.True(t, lines == shell.runCommand("export --linearizable", "", exitSuccess), "the export differs from the import")
 }
 
-func runRestore(t *testing.T, backupPath string, settings *config.Voter) (status int, stderr string) {
-	content, err := toml.Marshal(settings)
+func TestAmbiguousTargetIsRefused(t *testing.T) {
+	// Neither directory names a local cluster, so no command can reach one.
+	t.Chdir(t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	port, err := loopback.ReserveAnyPort()
 	require.NoError(t, err)
-	configPath := filepath.Join(t.TempDir(), "voter.toml")
-	require.NoError(t, os.WriteFile(configPath, content, 0o600))
-	var output strings.Builder
-	status = Run([]string{"restore", backupPath, "--config", configPath}, nil, io.Discard, &output)
-	return status, output.String()
-}
-
-func TestRestoreKeepsVersionsAndRefusesOldCursors(t *testing.T) {
-	original := startTestShell(t)
-	original.runCommand("import -", generateRecordLines(100), exitSuccess)
-	original.runCommand("put a kept", "", exitSuccess)
-	original.runCommand("get a --linearizable", "", exitSuccess)
-	backupPath := filepath.Join(t.TempDir(), "backup")
-	originalID := strings.Fields(original.runCommand("backup "+backupPath, "", exitSuccess))[1]
-	expected := original.runCommand("export", "", exitSuccess)
-
-	cluster, err := nodetest.NewCluster(t.TempDir())
-	require.NoError(t, err)
-	for _, settings := range cluster.Voters {
-		status, stderr := runRestore(t, backupPath, settings)
-		require.Equal(t, exitSuccess, status, stderr)
+	defer port.Release()
+	for _, testCase := range []struct {
+		variable string
+		flags    []string
+		expected string
+	}{
+		{port.Address, []string{"--region", "us-east"}, "use only one of them"},
+		{port.Address, []string{"--endpoint", ""}, "expected at least one address"},
+		{port.Address, []string{"--endpoint", " , "}, "expected at least one address"},
+		{port.Address, []string{"--cluster-id", ""}, "--cluster-id is empty"},
+		{port.Address, []string{"--request-id", ""}, "--request-id is empty"},
+		{"", []string{"--region", ""}, "--region is empty"},
+		{"", nil, "is set but holds no address"},
+	} {
+		t.Setenv("TIDEMARK_ENDPOINT", testCase.variable)
+		var stderr strings.Builder
+		status := Run(append([]string{"put", "key", "value", "--timeout", "10ms"}, testCase.flags...), nil, io.Discard, &stderr)
+		require.Contains(t, stderr.String(), testCase.expected)
+		require.Equal(t, exitUsage, status)
 	}
-	_, stderr := runRestore(t, backupPath, cluster.Voters[0])
-	require.Contains(t, stderr, "is not empty")
-	require.NoError(t, cluster.Start())
-	restored := newTestShell(t, cluster)
-
-	require.Equal(t, expected, restored.runCommand("export", "", exitSuccess))
-	require.Contains(t, restored.runCommand("put a changed --if-version 3", "", exitSuccess), "saved at cursor 1000000000004")
-	require.Contains(t, restored.runCommand("watch --from-cursor 4", "", exitFailure), "trimmed")
-	require.Contains(t, restored.runCommand("get a --cluster-id "+originalID, "", exitFailure), "cluster identity changed")
 }

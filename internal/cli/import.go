@@ -107,13 +107,18 @@ func writePlan(command *cobra.Command, flags *clientFlags, c *client.Client, pla
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "export [PREFIX]",
-		Short:   "Print the records under a prefix as JSON Lines, at one cursor",
+		Use:   "export [PREFIX]",
+		Short: "Print the records under a prefix as JSON Lines, at one cursor",
+		Long: `Print the records under PREFIX as JSON Lines. They include every write that was saved before the
+command began, unless --allow-stale, --max-staleness or --at-cursor asks for less.`,
 		Example: "  tidemark export policy/ > policies.jsonl",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	flags := addReadFlags(command)
+	flags, allowsStale := addReadFlags(command), addAllowStaleFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*allowsStale && flags.atCursor == 0 && !flags.flagSet.Changed("max-staleness") {
+			flags.linearizable = true
+		}
 		return flags.runWithClient(func(c *client.Client) error {
 			return exportRecords(command, flags, c, getPrefixArgument(arguments))
 		})

@@ -21,12 +21,11 @@ type readFlags struct {
 	atCursor     uint64
 	linearizable bool
 	maxStaleness time.Duration
-	hasFlag      func(name string) bool
 }
 
 func addReadFlags(command *cobra.Command) *readFlags {
 	flags := command.Flags()
-	f := &readFlags{clientFlags: addClientFlags(command), hasFlag: flags.Changed}
+	f := &readFlags{clientFlags: addClientFlags(command)}
 	f.addClusterFlag(command)
 	flags.Uint64Var(&f.minCursor, "min-cursor", 0, "wait until the node has reached this `cursor`")
 	flags.Uint64Var(&f.atCursor, "at-cursor", 0, "read the state at this past `cursor`")
@@ -42,7 +41,7 @@ func addReadFlags(command *cobra.Command) *readFlags {
 
 func (f *readFlags) validateReadValues() error {
 	switch {
-	case f.hasFlag("at-cursor") && f.atCursor == 0:
+	case f.flagSet.Changed("at-cursor") && f.atCursor == 0:
 		return newUsageError("--at-cursor is 0, expected at least 1, the cursor of an empty store")
 	case f.maxStaleness < 0:
 		return newUsageError("--max-staleness is %v, expected a duration that is not negative", f.maxStaleness)
@@ -58,7 +57,7 @@ func (f *readFlags) getReadOptions() []client.ReadOption {
 	if f.linearizable {
 		options = append(options, client.WithLinearizability())
 	}
-	if f.hasFlag("max-staleness") {
+	if f.flagSet.Changed("max-staleness") {
 		options = append(options, client.WithMaxStaleness(f.maxStaleness))
 	}
 	return options

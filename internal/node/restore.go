@@ -15,8 +15,9 @@ import (
 )
 
 // RestoreVoter is FormatVoter for a new cluster that starts with the records of
-// source. Formatting comes last, so an interrupted restore cannot start a cluster.
-func RestoreVoter(settings *config.Voter, source *backup.Backup) error {
+// source. The first election picks the greatest startCursor among the voters, and the
+// others adopt it. Formatting comes last, so an interrupted restore cannot start a cluster.
+func RestoreVoter(settings *config.Voter, source *backup.Backup, startCursor uint64) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
@@ -32,7 +33,7 @@ func RestoreVoter(settings *config.Voter, source *backup.Backup) error {
 		}
 	}
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}
-	if err := store.Restore(options, source.GetRestoreCursor(), nil, source.ReadRecords); err != nil {
+	if err := store.Restore(options, startCursor, nil, source.ReadRecords); err != nil {
 		return errors.Join(err, os.RemoveAll(storeDirectory))
 	}
 	return voter.Format(vfs.OS{}, settings)

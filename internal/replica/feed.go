@@ -52,6 +52,10 @@ type subscription struct {
 // from that node's journal, it first installs that node's index.
 func (f *feed) switchSource(ctx context.Context, source *peerpb.NodeStatus) error {
 	n := f.node
+	// Restored voters differ in their cursor until the first writer's prevails.
+	if source.Head.GetIndex() == 0 && !n.options.IsVoter {
+		return fmt.Errorf("%s holds no batch yet", source.Peer.Name)
+	}
 	if !n.describeSeeker().NeedsSnapshot(source) {
 		f.replaceSubscription(ctx, source.Peer)
 		return nil
@@ -200,7 +204,7 @@ func (n *Node) applyBatch(ctx context.Context, received batch.Batch) error {
 
 func (n *Node) describeSeeker() fanout.Seeker {
 	head := n.options.Store.GetHead()
-	return fanout.Seeker{Peer: n.self, AppliedIndex: head.Index, IsEmpty: head.Position == batch.Genesis}
+	return fanout.Seeker{Peer: n.self, AppliedIndex: head.Index, IsEmpty: head.Index == 0}
 }
 
 func (n *Node) getConnectionCount(peer *peerpb.Peer) int {

@@ -22,6 +22,10 @@ type Summary struct {
 // Source is the node that a backup is read from.
 type Source struct {
 	Node api.TidemarkClient
+	// ClusterID, if set, must be the node's.
+	ClusterID string
+	// AllowsStale omits the proof that the node holds every write that was saved before the backup began.
+	AllowsStale bool
 	// Timeout bounds the reading of each page.
 	Timeout time.Duration
 	// Progress receives the number of records in the base section so far.
@@ -49,7 +53,7 @@ func (s Source) listPage(ctx context.Context, request *api.ListRequest) (*api.Li
 
 // writeBaseSection returns the header of the first page.
 func (s Source) writeBaseSection(ctx context.Context, frames *frameWriter) (base *api.Header, err error) {
-	request := &api.ListRequest{}
+	request := &api.ListRequest{Options: &api.ReadOptions{ClusterId: s.ClusterID, Linearizable: !s.AllowsStale}}
 	for recordCount := 0; ; {
 		page, err := s.listPage(ctx, request)
 		if err != nil {
