@@ -116,3 +116,15 @@ func listVoters(membership *batch.Membership) []*peerpb.Peer {
 	}
 	return voters
 }
+
+// GetParents returns the nodes that feed this one, the primary first. A relay's primary is a voter.
+func (n *Node) GetParents() (parents []*peerpb.Peer, isRelay bool) {
+	upstream := n.upstream.getStatus()
+	if upstream == nil {
+		return nil, false
+	}
+	return []*peerpb.Peer{upstream.Peer}, upstream.IsVoter
+}
+
+// GetChildren returns the replicas whose primary parent is this node, or on a voter the relays of all regions.
+func (n *Node) GetChildren() []*peerpb.Peer { return n.children.GetPeers() }
