@@ -839,7 +839,8 @@ type WriteOptions struct {
 	FirstAttempt bool `protobuf:"varint,3,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// A cursor that the client saw before its first attempt, or 0 if it has none.
 	// If the cluster has forgotten request IDs saved after this cursor, it does
-	// not apply the write and reports WRITE_CODE_REQUEST_ID_EXPIRED.
+	// not apply the write and reports WRITE_CODE_REQUEST_ID_EXPIRED. Every attempt
+	// gives the same cursor. With 0, the cluster keeps the ID for 24 hours.
 	RetryAfterCursor uint64 `protobuf:"varint,4,opt,name=retry_after_cursor,json=retryAfterCursor,proto3" json:"retry_after_cursor,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

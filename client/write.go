@@ -17,9 +17,9 @@ type Transaction struct {
 	// RequestID identifies the write across attempts and processes: a repeated
 	// write returns the first outcome. By default the Client generates one.
 	RequestID string
-	// RetryAfterCursor is a cursor that was seen before RequestID was first
-	// sent. It lets the cluster detect an ID that it has since forgotten. The
-	// default is the Client's cursor when it first sends the write.
+	// RetryAfterCursor is a cursor that was seen before RequestID was first sent, the
+	// same in every attempt. It lets the cluster detect an ID that it has since forgotten.
+	// Without it the cluster keeps RequestID for 24 hours, within a quota for each client.
 	RetryAfterCursor uint64
 }
 

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
@@ -162,8 +163,10 @@ func (q *writeQueue) takeBatch() *api.WriteBatch {
 
 		options := write.request.Options
 		options.FirstAttempt, write.neverSent = write.neverSent, false
-		if options.RetryAfterCursor == 0 {
+		// Another process may have used the caller's own ID before this client saw any cursor.
+		if options.FirstAttempt {
 			options.RetryAfterCursor = q.client.GetCursor()
+			options.RequestId = kv.AppendRetryCursor(options.RequestId, options.RetryAfterCursor)
 		}
 		q.unanswered[q.nextSequence] = write
 		q.nextSequence++

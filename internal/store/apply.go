@@ -88,13 +88,13 @@ func (s *Store) applyBatch(b batch.Batch, location index.Location) {
 		s.applyChanges(group, location)
 		changeCount += len(group)
 	})
-	compactCursor, dictionaries, results := collectEntries(b, s.scratch.requests[:0])
-	s.scratch.requests = results
-	runGroups(s.mutex, results, func(_ int, group []requests.Entry) { s.requests.AddGroup(group) })
+	compactCursor, dictionaries := collectEntries(b)
 	cluster, membership, now := s.GetHead().ApplyBatch(b), b.GetMembership(), s.options.Clock.GetElapsed()
+	s.applyRequests(b, cluster.Uptime)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.retainedRequests.RemoveExpired(cluster.Uptime)
 	previous := s.journal.getNewest()
 	s.journal.records.Append(batchRecord{
 		position:      b.GetPosition(),
@@ -107,6 +107,7 @@ func (s *Store) applyBatch(b batch.Batch, location index.Location) {
 		appliedAt:     now,
 		historyEnd:    s.index.GetHistoryEnd(),
 		requestsEnd:   s.requests.GetEnd(),
+		retainedEnd:   s.retainedRequests.GetEnd(),
 		totalBytes:    previous.totalBytes + int64(b.GetSize()),
 		totalChanges:  previous.totalChanges + int64(changeCount),
 	})
@@ -146,18 +147,15 @@ func addDictionaries(current *compression.Dictionaries, added [][]byte) *compres
 	return current
 }
 
-// collectEntries returns the highest compact cursor in b and its dictionaries, and appends its request IDs to results.
-func collectEntries(b batch.Batch, results []requests.Entry) (compactCursor uint64, dictionaries [][]byte, _ []requests.Entry) {
+// collectEntries returns the highest compact cursor in b and its dictionaries.
+func collectEntries(b batch.Batch) (compactCursor uint64, dictionaries [][]byte) {
 	for entry := range b.GetEntries() {
 		compactCursor = max(compactCursor, entry.CompactCursor)
 		if len(entry.Dictionary) > 0 {
 			dictionaries = append(dictionaries, entry.Dictionary)
 		}
-		if !entry.RequestID.IsZero() {
-			results = append(results, requests.Entry{ID: entry.RequestID, RequestResult: entry.RequestResult})
-		}
 	}
-	return compactCursor, dictionaries, results
+	return compactCursor, dictionaries
 }
 
 // applyScratch is memory that Apply reuses.

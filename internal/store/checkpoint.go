@@ -50,7 +50,7 @@ func (s *Store) isCheckpointDue(trimmed []trimmedSegment) bool {
 	}
 	defer s.mutex.RLock().Unlock()
 	base := s.journal.getBase()
-	estimatedSize := estimatedItemSize * (base.live.Count + int64(s.requests.GetLength()))
+	estimatedSize := estimatedItemSize * (base.live.Count + int64(s.requests.GetLength()+s.retainedRequests.GetUsage(nil).TotalCount))
 	minBytes := max(s.options.CheckpointInterval, journalBytesPerCheckpointByte*estimatedSize)
 	previous := &s.maintenance.checkpointCut
 	isReached := func(amount, threshold int64) bool {

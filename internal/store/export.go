@@ -6,6 +6,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
+	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
 // chunkSize is the size at which a chunk is sealed. Small chunks let the
@@ -59,6 +60,7 @@ type cutEncoder struct {
 	output        *chunk.Encoder
 	remainingKeys index.Interval
 	nextRequest   uint64
+	nextRetained  uint64
 	keysDone      bool
 	done          bool
 }
@@ -105,14 +107,18 @@ func (e *cutEncoder) encodeKey(key []byte, revision *index.Revision) {
 // encodeRequests skips the requests that were evicted after the cut. The evicted
 // cursor, which it reads last, covers them.
 func (e *cutEncoder) encodeRequests() {
-	table, evictedCursor := e.reader.requests, e.cut.position.Cursor
+	recent, retained := e.reader.requests, e.reader.retainedRequests
+	evictedCursor, incompleteUntil := e.cut.position.Cursor, e.cut.cluster.Uptime+requests.RetentionDuration
 	if e.withRequests {
-		e.nextRequest = table.VisitEntries(e.nextRequest, e.cut.requestsEnd, 4*lockStepLength, e.output.AppendRequest)
-		if e.nextRequest < e.cut.requestsEnd {
+		e.nextRequest = recent.VisitEntries(e.nextRequest, e.cut.requestsEnd, 2*lockStepLength, func(entry *requests.Entry) {
+			e.output.AppendRequest(entry, requests.Retention{})
+		})
+		e.nextRetained = retained.VisitEntries(e.nextRetained, e.cut.retainedEnd, 2*lockStepLength, e.output.AppendRequest)
+		if e.nextRequest < e.cut.requestsEnd || e.nextRetained < e.cut.retainedEnd {
 			return
 		}
-		evictedCursor = min(evictedCursor, table.GetEvictedCursor())
+		evictedCursor, incompleteUntil = min(evictedCursor, recent.GetEvictedCursor()), retained.IncompleteUntil
 	}
-	e.output.AppendEnd(evictedCursor)
+	e.output.AppendEnd(evictedCursor, incompleteUntil)
 	e.done = true
 }

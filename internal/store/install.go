@@ -97,7 +97,7 @@ func (s *Store) copyLocations(target *index.Index) {
 // resetState replaces the state with snapshot. The batches after it will be in
 // segments from firstLogID on. The caller holds the mutex.
 func (s *Store) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
-	s.index, s.requests, s.journal = snapshot.Index, snapshot.Requests, journal{}
+	s.index, s.requests, s.retainedRequests, s.journal = snapshot.Index, snapshot.Requests, snapshot.RetainedRequests, journal{}
 	s.journal.records.Append(batchRecord{
 		position:      snapshot.Position,
 		cluster:       snapshot.Cluster,
@@ -108,6 +108,7 @@ func (s *Store) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 		location:      index.Location{Segment: firstLogID},
 		historyEnd:    s.index.GetHistoryEnd(),
 		requestsEnd:   s.requests.GetEnd(),
+		retainedEnd:   s.retainedRequests.GetEnd(),
 	})
 	clear(s.pins)
 	s.publishHead(snapshot.ClusterID)

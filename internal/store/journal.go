@@ -26,9 +26,10 @@ type batchRecord struct {
 	// No later batch is in a segment with a lower ID than location.Segment.
 	location  index.Location
 	appliedAt time.Duration
-	// historyEnd and requestsEnd are the ends of the index's history and of the request table.
+	// These are the ends of the index's history and of the request tables.
 	historyEnd  uint64
 	requestsEnd uint64
+	retainedEnd uint64
 	// totalBytes and totalChanges are running sums over the batches, this one included.
 	totalBytes   int64
 	totalChanges int64

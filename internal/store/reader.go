@@ -27,12 +27,13 @@ type Reader struct {
 
 	// mutex guards the fields below. It is never held across I/O, a page fault in
 	// a segment, or a caller's function.
-	mutex    *rwlock.Mutex
-	index    *index.Index
-	requests *requests.Table
-	journal  journal
-	segments map[uint32]*segment.Segment // has every segment that index or journal refers to
-	pins     map[*Export]struct{}
+	mutex            *rwlock.Mutex
+	index            *index.Index
+	requests         *requests.Table
+	retainedRequests *requests.Retained
+	journal          journal
+	segments         map[uint32]*segment.Segment // has every segment that index or journal refers to
+	pins             map[*Export]struct{}
 	// corruptIndex is the newest batch that was found corrupt. Trimming passes it at once.
 	corruptIndex   uint64
 	checkpointSize int64
@@ -88,24 +89,4 @@ func (r *Reader) PrefetchLookups(keys [][]byte, ids []batch.RequestID) {
 	defer r.mutex.RLock().Unlock()
 	r.index.PrefetchKeys(len(keys), func(i int) []byte { return keys[i] })
 	r.requests.Prefetch(ids)
-}
-
-// LookupRequest returns the result of a request ID. It needs Options.TrackRequests.
-func (r *Reader) LookupRequest(id batch.RequestID) (batch.RequestResult, bool) {
-	defer r.mutex.RLock().Unlock()
-	return r.requests.Lookup(id)
-}
-
-// GetEvictedRequestCursor returns a cursor above which LookupRequest finds every
-// result, or 0 if it finds all. To interpret a failed lookup, call it afterwards.
-func (r *Reader) GetEvictedRequestCursor() uint64 {
-	defer r.mutex.RLock().Unlock()
-	return r.requests.GetEvictedCursor()
-}
-
-// CountRequestsAtHead returns how many results in the request table have the
-// head's cursor, and the table's capacity.
-func (r *Reader) CountRequestsAtHead() (count, capacity int) {
-	defer r.mutex.RLock().Unlock()
-	return r.requests.CountAtCursor(r.GetHead().Cursor)
 }

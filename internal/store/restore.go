@@ -61,5 +61,8 @@ func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records
 }
 
 func (s *Store) newEmptySnapshot() chunk.Snapshot {
-	return chunk.Snapshot{Header: chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}, Index: index.New(), Requests: requests.NewTable(s.options.RequestWindow)}
+	return chunk.Snapshot{
+		Header: chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}},
+		Index:  index.New(), Requests: requests.NewTable(s.options.RequestWindow), RetainedRequests: requests.NewRetained(),
+	}
 }

@@ -130,6 +130,9 @@ func appendEntryHeader(buffer []byte, entry *Entry) []byte {
 		buffer = append(buffer, entry.RequestID[:]...)
 		buffer = binary.LittleEndian.AppendUint32(buffer, entry.Fingerprint)
 	}
+	if entry.IsRetained {
+		buffer[flagsOffset] |= flagRetained
+	}
 	if entry.CompactCursor != 0 {
 		buffer[flagsOffset] |= flagCompact
 		buffer = binary.AppendUvarint(buffer, entry.CompactCursor)

@@ -39,6 +39,7 @@ const (
 	flagDictionary
 	flagAuthor
 	flagReason
+	flagRetained
 )
 
 // entryFormats says which flags and outcomes each format version has.
@@ -47,7 +48,7 @@ var entryFormats = [LatestFormatVersion + 1]struct {
 	outcomeCount Outcome
 }{
 	FormatVersion1: {flagRequestID | flagCompact | flagDictionary, OutcomeInvalid},
-	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason, outcomeCount},
+	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained, outcomeCount},
 }
 
 // Origin identifies a forwarded request, so that its forwarder finds it in the journal.
@@ -65,11 +66,13 @@ type Entry struct {
 	RequestResult
 	// RequestID is set only on the one entry that adds the ID to the request table.
 	RequestID RequestID
+	// IsRetained is true if the ID came without a cursor, and so must be kept for a fixed time.
+	IsRetained bool
 	// CompactCursor, if not 0, is the new trim point of the whole cluster.
 	CompactCursor uint64
 	// Dictionary, if not empty, is the next of the journal's compression.Dictionaries.
 	Dictionary []byte
-	// Author names the client of an entry with mutations. Reason, if not empty, explains a
+	// Author names the client of an entry with mutations or a retained ID. Reason, if not empty, explains a
 	// refusal; it must not quote the refused keys or values (P2). FormatVersion1 omits both.
 	Author, Reason []byte
 
@@ -116,7 +119,7 @@ func (b Batch) GetEntries() iter.Seq[Entry] {
 func (b Batch) readEntry(decoder *wire.Decoder) (entry Entry) {
 	entry.Outcome = Outcome(decoder.ReadUint8())
 	flags := decoder.ReadUint8()
-	entry.flags = flags
+	entry.flags, entry.IsRetained = flags, flags&flagRetained != 0
 	entry.Session = decoder.ReadUint64()
 	entry.Sequence = decoder.ReadUvarint()
 	entry.Cursor = decoder.ReadUvarint()

@@ -23,16 +23,23 @@ const (
 	OutcomeUnreadable
 	// OutcomeAlreadyCompacted means that a compaction named a cursor at or below the previous one.
 	OutcomeAlreadyCompacted
-	// OutcomeFutureCursor means that a compaction named a cursor that the journal has not reached.
+	// OutcomeFutureCursor means that a compaction or a retry named a cursor that the journal has not reached.
 	OutcomeFutureCursor
 	// OutcomeForbidden means that the forwarding replica may not write the keys.
 	OutcomeForbidden
 
 	// OutcomeInvalid means that the writer did not understand the request. It is the first outcome of FormatVersion2.
 	OutcomeInvalid
+	// OutcomeTooManyIDs means that the client has used up its quota of retained request IDs. Otherwise it is like OutcomeExpired.
+	OutcomeTooManyIDs
 
 	outcomeCount
 )
+
+// DecidesRequestID reports whether the outcome also holds for other attempts with the same request ID.
+func (o Outcome) DecidesRequestID() bool {
+	return o != OutcomeExpired && o != OutcomeTooManyIDs && o != OutcomeFutureCursor && o != OutcomeInvalid
+}
 
 // RequestID is the hash of a client's request ID. The zero value means none.
 type RequestID [16]byte

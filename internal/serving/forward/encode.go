@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -24,7 +25,9 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	if request.ID != "" {
 		id := hashRequestID(request.ID)
 		write.RequestId, write.Fingerprint = id[:], txn.ComputeFingerprint(request.Transaction)
-		write.RetryAfterCursor = request.RetryAfterCursor
+		if write.RetryAfterCursor = request.RetryAfterCursor; write.RetryAfterCursor == 0 {
+			write.RetryAfterCursor = kv.ParseRetryCursor(request.ID)
+		}
 	}
 	return &pendingRequest{Request: request, write: write, callback: callback, size: write.SizeVT()}
 }

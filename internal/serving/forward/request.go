@@ -33,8 +33,8 @@ type Request struct {
 	// IsFirstAttempt promises that no node has seen ID before.
 	IsFirstAttempt bool
 	// RetryAfterCursor is a cursor that the client saw before its first attempt,
-	// or 0. It lets the writer detect an attempt past the window of request IDs,
-	// which may be a first attempt that was delayed for longer than its retry.
+	// or 0. It lets the writer detect an attempt past the window of request IDs, which may be
+	// a first attempt that was delayed for longer than its retry. Without it, the ID is kept for a day.
 	RetryAfterCursor uint64
 }
 
@@ -74,17 +74,18 @@ type Result struct {
 
 // Causes that the writer records in the journal.
 var (
-	ErrConditionFailed  = errors.New("a condition does not hold")
-	ErrRequestClosed    = errors.New("the request ID was closed after its writer failed; use a new ID to write again")
-	ErrRequestExpired   = errors.New("the request ID is older than the window of remembered results")
-	ErrRequestIDReused  = errors.New("the request ID was already used for a different transaction")
-	ErrTooLarge         = fmt.Errorf("the transaction's ranges cover more than %d keys or %d bytes of keys; use narrower ones", kv.MaxScannedKeyCount, kv.MaxEffectSize)
-	ErrKeyNotFound      = errors.New("the key whose value should be kept is absent")
-	ErrUnreadable       = errors.New("the writer could not read a value that the transaction needs")
-	ErrAlreadyCompacted = errors.New("the cursor is already compacted")
-	ErrFutureCursor     = errors.New("the journal has not reached the cursor")
-	ErrForbidden        = errors.New("the voters' permissions do not let this replica forward writes to these keys")
-	ErrInvalid          = errors.New("the writer does not accept the request")
+	ErrConditionFailed   = errors.New("a condition does not hold")
+	ErrRequestClosed     = errors.New("the request ID was closed after its writer failed; use a new ID to write again")
+	ErrRequestExpired    = errors.New("the request ID is older than the window of remembered results")
+	ErrTooManyRequestIDs = errors.New("this client has sent too many request IDs without retry_after_cursor in the last 24 hours; send that cursor too")
+	ErrRequestIDReused   = errors.New("the request ID was already used for a different transaction")
+	ErrTooLarge          = fmt.Errorf("the transaction's ranges cover more than %d keys or %d bytes of keys; use narrower ones", kv.MaxScannedKeyCount, kv.MaxEffectSize)
+	ErrKeyNotFound       = errors.New("the key whose value should be kept is absent")
+	ErrUnreadable        = errors.New("the writer could not read a value that the transaction needs")
+	ErrAlreadyCompacted  = errors.New("the cursor is already compacted")
+	ErrFutureCursor      = errors.New("the journal has not reached the cursor")
+	ErrForbidden         = errors.New("the voters' permissions do not let this replica forward writes to these keys")
+	ErrInvalid           = errors.New("the writer does not accept the request")
 )
 
 // Causes that the forwarding node determines.
@@ -109,6 +110,7 @@ var errorsByOutcome = [...]error{
 	batch.OutcomeFutureCursor:     ErrFutureCursor,
 	batch.OutcomeForbidden:        ErrForbidden,
 	batch.OutcomeInvalid:          ErrInvalid,
+	batch.OutcomeTooManyIDs:       ErrTooManyRequestIDs,
 }
 
 // newRecordedResult returns the result that entry gives request.
@@ -120,7 +122,7 @@ func newRecordedResult(request *Request, entry *batch.Entry) Result {
 	switch {
 	case entry.Outcome == batch.OutcomeApplied:
 		result.Outcome = Saved
-	case entry.Outcome == batch.OutcomeExpired && !request.isOnlyAttempt():
+	case !entry.Outcome.DecidesRequestID() && !request.isOnlyAttempt():
 		result.Outcome = Unknown
 	}
 	return result

@@ -18,14 +18,17 @@
 //	         of the key, v version, v version minus create version, v put count,
 //	         8 value hash, v value size, v bytes saved by compression, v segment,
 //	         and v offset unless segment is 0
-//	request  16 ID, v cursor, 4 fingerprint, 1 outcome
-//	end      v cursor of the newest request that is left out
+//	request  16 ID, v cursor, 4 fingerprint, 1 outcome; from version 2 on,
+//	         v expiry, which is 0 unless the ID is retained, and then 4 author hash
+//	end      v cursor of the newest request that is left out; from version 2 on,
+//	         v uptime until which retained IDs may be left out
 package chunk
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -76,9 +79,10 @@ func Split(data []byte) (chunk, rest []byte, err error) {
 
 // Encoder builds the chunks of one snapshot.
 type Encoder struct {
-	buffer      []byte // the open chunk
-	chunkNumber uint32
-	previousKey []byte
+	buffer        []byte // the open chunk
+	formatVersion uint32
+	chunkNumber   uint32
+	previousKey   []byte
 }
 
 // NewEncoder returns an encoder whose first chunk starts with header.
@@ -100,7 +104,7 @@ func NewEncoder(header Header) *Encoder {
 		}
 		buffer = wire.AppendSized(binary.AppendUvarint(buffer, uint64(header.Cluster.Uptime)), rows)
 	}
-	return &Encoder{buffer: buffer}
+	return &Encoder{buffer: buffer, formatVersion: header.Cluster.FormatVersion}
 }
 
 // GetSize returns the size of the open chunk.
@@ -129,17 +133,26 @@ func (e *Encoder) AppendKey(key []byte, revision index.Revision) {
 	e.buffer = buffer
 }
 
-// AppendRequest adds an entry of the request table.
-func (e *Encoder) AppendRequest(entry *requests.Entry) {
+// AppendRequest adds an entry of a request table. retention is zero unless the ID is retained.
+func (e *Encoder) AppendRequest(entry *requests.Entry, retention requests.Retention) {
 	e.buffer = append(append(e.buffer, tagRequest), entry.ID[:]...)
 	e.buffer = binary.AppendUvarint(e.buffer, entry.Cursor)
 	e.buffer = binary.LittleEndian.AppendUint32(e.buffer, entry.Fingerprint)
 	e.buffer = append(e.buffer, byte(entry.Outcome))
+	if e.formatVersion < batch.FormatVersion2 {
+		return
+	}
+	if e.buffer = binary.AppendUvarint(e.buffer, uint64(retention.Expiry)); retention.Expiry != 0 {
+		e.buffer = binary.LittleEndian.AppendUint32(e.buffer, retention.AuthorHash)
+	}
 }
 
 // AppendEnd adds the last item.
-func (e *Encoder) AppendEnd(evictedRequestCursor uint64) {
+func (e *Encoder) AppendEnd(evictedRequestCursor uint64, incompleteUntil time.Duration) {
 	e.buffer = binary.AppendUvarint(append(e.buffer, tagEnd), evictedRequestCursor)
+	if e.formatVersion >= batch.FormatVersion2 {
+		e.buffer = binary.AppendUvarint(e.buffer, uint64(incompleteUntil))
+	}
 }
 
 // SealChunk returns the open chunk, which the caller then owns, and opens the next.

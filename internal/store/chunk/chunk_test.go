@@ -36,8 +36,8 @@ func encodeSample(keys, digestKeys []string) []byte {
 	for _, key := range keys {
 		encoder.AppendKey([]byte(key), sampleRevision)
 	}
-	encoder.AppendRequest(&sampleRequest)
-	encoder.AppendEnd(4)
+	encoder.AppendRequest(&sampleRequest, requests.Retention{})
+	encoder.AppendEnd(4, 0)
 	return encoder.SealChunk()
 }
 

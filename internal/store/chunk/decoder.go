@@ -22,8 +22,9 @@ import (
 // Snapshot is the decoded state at a cut.
 type Snapshot struct {
 	Header
-	Index    *index.Index
-	Requests *requests.Table
+	Index            *index.Index
+	Requests         *requests.Table
+	RetainedRequests *requests.Retained
 }
 
 // Decoder builds a Snapshot from untrusted chunks. Its first error is permanent.
@@ -42,7 +43,8 @@ type Decoder struct {
 // NewDecoder returns a decoder that keeps the newest requestCapacity requests.
 // It marks a value missing unless hasSegment accepts the segment that holds it.
 func NewDecoder(requestCapacity int, hasSegment func(id uint32) bool) *Decoder {
-	return &Decoder{snapshot: Snapshot{Requests: requests.NewTable(requestCapacity)}, keys: index.NewLoader(), hasSegment: hasSegment}
+	snapshot := Snapshot{Requests: requests.NewTable(requestCapacity), RetainedRequests: requests.NewRetained()}
+	return &Decoder{snapshot: snapshot, keys: index.NewLoader(), hasSegment: hasSegment}
 }
 
 // AddChunk decodes the next chunk. It does not retain chunk.
@@ -104,6 +106,9 @@ func (d *Decoder) decodeItem(input *wire.Decoder) error {
 	case tagEnd:
 		d.addPendingRequests()
 		d.snapshot.Requests.MarkEvicted(input.ReadUvarint())
+		if d.snapshot.Cluster.FormatVersion >= batch.FormatVersion2 {
+			d.snapshot.RetainedRequests.IncompleteUntil = time.Duration(input.ReadUvarint())
+		}
 	default:
 		return fmt.Errorf("item has unknown tag %d", d.lastTag)
 	}
@@ -176,6 +181,12 @@ func (d *Decoder) decodeRequest(input *wire.Decoder) {
 	entry.Cursor = input.ReadUvarint()
 	entry.Fingerprint = input.ReadUint32()
 	entry.Outcome = batch.Outcome(input.ReadUint8())
+	if d.snapshot.Cluster.FormatVersion >= batch.FormatVersion2 {
+		if expiry := time.Duration(input.ReadUvarint()); expiry != 0 {
+			d.snapshot.RetainedRequests.Add(entry, requests.Retention{Expiry: expiry, AuthorHash: input.ReadUint32()})
+			return
+		}
+	}
 	if d.pendingRequests = append(d.pendingRequests, entry); len(d.pendingRequests) == index.GroupLength {
 		d.addPendingRequests()
 	}

@@ -43,13 +43,17 @@ func (t *Table) addEntry(entry Entry) {
 		return
 	}
 	if t.entries.GetLength() == t.capacity {
-		sequence := t.entries.GetStart()
-		oldest := t.entries.Get(sequence)
-		t.MarkEvicted(oldest.Cursor)
-		t.refs.Remove(t.hashID(oldest.ID), newRef(sequence))
-		t.entries.RemoveFirst()
+		t.removeOldest()
 	}
 	t.refs.Insert(t.hashID(entry.ID), newRef(t.entries.Append(entry)))
+}
+
+func (t *Table) removeOldest() {
+	sequence := t.entries.GetStart()
+	oldest := t.entries.Get(sequence)
+	t.MarkEvicted(oldest.Cursor)
+	t.refs.Remove(t.hashID(oldest.ID), newRef(sequence))
+	t.entries.RemoveFirst()
 }
 
 // AddGroup adds entries in order, and evicts the oldest ones beyond the capacity.

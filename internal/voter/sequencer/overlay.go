@@ -11,6 +11,9 @@ type overlay struct {
 	records    []kv.Record
 	indexByKey map[string]int
 	requests   map[batch.RequestID]batch.RequestResult
+	// These count the requests whose IDs are retained.
+	retainedCount         int
+	retainedCountByAuthor map[string]int
 	// valuesSize sums the values that were set, replaced ones included.
 	valuesSize int
 	// lastIndex is that of the last batch with an entry.
@@ -23,6 +26,8 @@ func newOverlay(previous *overlay) overlay {
 		records:    make([]kv.Record, 0, len(previous.records)),
 		indexByKey: make(map[string]int, len(previous.records)),
 		requests:   make(map[batch.RequestID]batch.RequestResult, len(previous.requests)),
+
+		retainedCountByAuthor: map[string]int{},
 	}
 }
 

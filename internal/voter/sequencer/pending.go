@@ -43,8 +43,12 @@ func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes [
 		p.currentRequestCount = 0
 	}
 	if !entry.RequestID.IsZero() {
-		p.currentRequestCount++
-		p.newer.requests[entry.RequestID] = entry.RequestResult
+		if p.newer.requests[entry.RequestID] = entry.RequestResult; entry.IsRetained {
+			p.newer.retainedCount++
+			p.newer.retainedCountByAuthor[string(entry.Author)]++
+		} else {
+			p.currentRequestCount++
+		}
 	}
 	p.compactCursor = cmp.Or(entry.CompactCursor, p.compactCursor)
 }

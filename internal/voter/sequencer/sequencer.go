@@ -120,7 +120,7 @@ func (s *Sequencer) getOpenIndex() uint64 { return s.builder.GetPrevious().Index
 func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, client *peerpb.Client) {
 	var changes []batch.Change
 	switch {
-	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write):
+	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write, client):
 		// A retry: entry has its answer.
 	case write.Forbidden:
 		entry.Outcome = batch.OutcomeForbidden
@@ -139,30 +139,11 @@ func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, 
 	}
 	// Evicting a result at the current cursor would expire every request that
 	// names that cursor, and so block the writes that could advance it.
-	if !entry.RequestID.IsZero() && len(changes) == 0 && s.state.isFullAtCursor() {
+	if !entry.RequestID.IsZero() && !entry.IsRetained && len(changes) == 0 && s.state.isFullAtCursor() {
 		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
 	}
 	s.builder.AppendEntry(entry, changes)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes)
-}
-
-// claimRequestID reports whether write is the first attempt to be ordered, and
-// makes entry record its ID. Otherwise it gives entry the answer to the retry.
-func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWrite) bool {
-	id := batch.RequestID(write.RequestId)
-	first, isKnown, evictedCursor := s.state.lookupRequest(id)
-	switch {
-	case isKnown && first.Fingerprint == write.Fingerprint:
-		entry.Outcome, entry.Cursor = first.Outcome, first.Cursor
-	case isKnown:
-		entry.Outcome = batch.OutcomeIDReused
-	case write.RetryAfterCursor != 0 && write.RetryAfterCursor <= evictedCursor:
-		entry.Outcome = batch.OutcomeExpired
-	default:
-		entry.RequestID, entry.Fingerprint = id, write.Fingerprint
-		return true
-	}
-	return false
 }
 
 func (s *Sequencer) orderCompaction(entry *batch.Entry, cursor uint64) {
