@@ -14,7 +14,7 @@ client's source and three kernel functions (`ext4_sync_file`, `ext4_dio_alignmen
 | Only voters need `O_DIRECT` | Every store writes with it | The manual says so |
 | The connection window bounds memory | grpc-go refills it on receipt (`handleData`), so each stream can buffer its whole window: 32 unread streams with 16 MiB windows took 1.1 GB | Replicas use 1 MiB windows, and every node bounds the sum; see `overload.md` |
 | `max_connections` concerns clients | Voters and replicas waited in the same accept queue | A connection beyond the limit has 5 s to make a call between nodes. A second port would have doubled every address in the configuration; `TestClientsCannotLockOutNodes` |
-| A damaged disk returns wrong bytes | It more often returns `EIO`, which stopped a start | Recovery treats it as damage. An unreadable block of the log may hide the newest header, and may become readable later, so the log marks the loss and then erases the block; `TestRecoveryFromUnreadableBlock` |
+| A damaged disk returns wrong bytes | It more often returns an error, which stopped a start. The first fix handled only `EIO`, but a direct read passes on the block layer's errno, such as `ENODATA` for a medium error | Recovery treats it as damage. An unreadable block of the log may hide the newest header, and may become readable later, so the log marks the loss and then erases the block; `TestRecoveryFromUnreadableBlock` |
 | grpc-go sets `TCP_USER_TIMEOUT` on a server's sockets | Only on a `*net.TCPConn`, and the connection limit wrapped each one | The listeners set it, and accepted sockets inherit it |
 | `net/http` has a small limit on headers | 1 MiB for each connection, before any certificate is checked | 64 KiB |
 | The monotonic clock measures a read's staleness | `CLOCK_MONOTONIC` stops during a suspend, so after one a read could miss its maximum staleness | The age of a barrier is the greater of its monotonic and wall ages, so a step of the wall clock costs one barrier; `TestMaxStalenessCountsTimeInSuspend` |

@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
 
 const markerValue = "the value to corrupt"
@@ -105,6 +106,15 @@ func TestCorruptBatchIsTrimmed(t *testing.T) {
 	require.Equal(t, uint64(2), f.GetHead().Index)
 }
 
+func TestUnreadableBatchIsTrimmed(t *testing.T) {
+	for _, errno := range faultfs.ReadErrnos {
+		f := newFixtureWithMarker(t)
+		f.disk.SetUnreadable(f.listFiles(".log")[0], 0, errno)
+		_, err := f.ReadBatches(0, math.MaxInt)
+		require.Equal(t, &store.TrimmedError{TrimCursor: 2}, err)
+	}
+}
+
 func TestTruncatedFileDoesNotCrashMappedRead(t *testing.T) {
 	directory := t.TempDir()
 	f := newFixtureWithMarker(t, func(options *store.Options) { options.FS, options.Directory = vfs.OS{}, directory })
@@ -133,7 +143,7 @@ func TestRecoveryFromDamagedFile(t *testing.T) {
 		case "bit flip":
 			require.NoError(t, f.disk.FlipBit(path, m.random.Uint64()))
 		default:
-			f.disk.SetUnreadable(path, 0)
+			f.disk.SetUnreadable(path, 0, rapid.SampledFrom(faultfs.ReadErrnos).Draw(t, "errno"))
 		}
 
 		f.reopenStore()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store/deque"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -119,7 +120,7 @@ func (r *Reader) handleUnreadableBatch(batchIndex uint64, cause error) error {
 	if head := r.GetHead(); batchIndex <= head.TrimIndex {
 		return head.newTrimmedError() // Its segment was removed during the read.
 	}
-	if !errors.Is(cause, batch.ErrCorrupt) {
+	if !errors.Is(cause, batch.ErrCorrupt) && !vfs.IsUnreadable(cause) {
 		return fmt.Errorf("read batch %d: %w", batchIndex, cause)
 	}
 	r.corruptIndex = max(r.corruptIndex, batchIndex)

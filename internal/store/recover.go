@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -54,7 +54,7 @@ func (s *Store) recoverState(names []segment.Name) error {
 
 // ignoreCorruption logs err and returns nil if err means that the file is damaged or unreadable.
 func (s *Store) ignoreCorruption(name segment.Name, err error) error {
-	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, batch.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, batch.ErrCorrupt) || vfs.IsUnreadable(err) {
 		s.options.Logger.Warn("recovery skips corrupt data", "file", name.String(), "error", err)
 		return nil
 	}

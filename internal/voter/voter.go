@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,7 +101,7 @@ func New(options Options) (*Voter, error) {
 		haltErrors:      make(chan error, 1),
 	}
 	err := v.startIncarnation()
-	if isDeviceError(err) {
+	if vfs.IsDeviceError(err) {
 		// It follows the journal in memory until the disk works, as if it had failed while running.
 		v.replaceCore(nil, consensus.Recovered{Base: options.Store.GetHead().Position})
 		v.core.Fail(err)
@@ -110,12 +109,6 @@ func New(options Options) (*Voter, error) {
 		return nil, err
 	}
 	return v, nil
-}
-
-// isDeviceError reports an error that can end without a change of configuration.
-func isDeviceError(err error) bool {
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EIO
 }
 
 // startIncarnation opens the disk and replaces the core. The previous Disk must be closed.

@@ -3,6 +3,7 @@ package voter_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,8 +113,9 @@ func TestVoterWithFullDiskRejoinsWhenSpaceReturns(t *testing.T) {
 
 func TestVoterRepairsItsDiskFromPeers(t *testing.T) {
 	for name, damage := range map[string]func(n *testNode, backup *faultfs.Memory){
-		"empty": func(n *testNode, _ *faultfs.Memory) { n.fs = faultfs.NewMemory(0) },
-		"old":   func(n *testNode, backup *faultfs.Memory) { n.fs = backup },
+		"empty":      func(n *testNode, _ *faultfs.Memory) { n.fs = faultfs.NewMemory(0) },
+		"old":        func(n *testNode, backup *faultfs.Memory) { n.fs = backup },
+		"bad sector": func(n *testNode, _ *faultfs.Memory) { n.fs.SetUnreadable("/data/wal/00000000.wal", 0, syscall.ENODATA) },
 		"corrupt": func(n *testNode, _ *faultfs.Memory) {
 			for _, path := range n.fs.ListFiles() {
 				for offset := uint64(1100); offset < 1<<16; offset += 4096 {

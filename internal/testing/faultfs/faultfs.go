@@ -78,12 +78,13 @@ type syncFault struct {
 	filter  WriteFilter
 }
 
-type blockAddress struct {
+type unreadableBlock struct {
 	path   string
 	offset int64
+	errno  syscall.Errno
 }
 
-func (b *blockAddress) isInRange(path string, offset int64, size int) bool {
+func (b *unreadableBlock) isInRange(path string, offset int64, size int) bool {
 	return b != nil && b.path == path && offset < b.offset+vfs.BlockSize && b.offset < offset+int64(size)
 }
 
@@ -96,7 +97,7 @@ type FS struct {
 	failsDirectorySync atomic.Bool
 	isFull             atomic.Bool
 	delay              atomic.Int64
-	unreadableBlock    atomic.Pointer[blockAddress]
+	unreadableBlock    atomic.Pointer[unreadableBlock]
 
 	randomMutex sync.Mutex
 	random      *rand.Rand
@@ -122,10 +123,13 @@ func (f *FS) SetFull(isFull bool) { f.isFull.Store(isFull) }
 // SetDelay makes every write and sync sleep for delay first.
 func (f *FS) SetDelay(delay time.Duration) { f.delay.Store(int64(delay)) }
 
-// SetUnreadable makes ReadAt fail with EIO on the block at offset. A write to the
+// ReadErrnos are the errors with which Linux reports damage to a direct read.
+var ReadErrnos = []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EREMOTEIO, syscall.EBADMSG, syscall.EUCLEAN}
+
+// SetUnreadable makes ReadAt fail with errno on the block at offset. A write to the
 // block ends that, as when a device remaps a sector.
-func (f *FS) SetUnreadable(path string, offset int64) {
-	f.unreadableBlock.Store(&blockAddress{path, offset})
+func (f *FS) SetUnreadable(path string, offset int64, errno syscall.Errno) {
+	f.unreadableBlock.Store(&unreadableBlock{path, offset, errno})
 }
 
 func (f *FS) replaceBlocks(path string, offset int64, size int) {
@@ -262,8 +266,8 @@ type file struct {
 }
 
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	if f.fs.unreadableBlock.Load().isInRange(f.path, offset, len(data)) {
-		return 0, newPathError("read", f.path, syscall.EIO)
+	if block := f.fs.unreadableBlock.Load(); block.isInRange(f.path, offset, len(data)) {
+		return 0, newPathError("read", f.path, block.errno)
 	}
 	return f.diskFile.ReadAt(data, offset)
 }

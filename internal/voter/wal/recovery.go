@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -69,7 +68,7 @@ func Open(options Options) (*Log, Recovered, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		l.loss = lossBlank
 		err = l.createFiles(options)
-	case errors.Is(err, errCorruptIdentity), errors.Is(err, syscall.EIO):
+	case errors.Is(err, errCorruptIdentity), vfs.IsUnreadable(err):
 		l.loss = lossDamaged
 		err = l.createFiles(options)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
@@ -24,17 +23,17 @@ type segment struct {
 	size   int64
 	// lastIndex is at least the index of every batch that the log needs from this segment.
 	lastIndex uint64
-	// unreadableOffsets holds the blocks on which recovery got EIO.
+	// unreadableOffsets holds the blocks that recovery could not read.
 	unreadableOffsets []int64
 }
 
 // readBlocks fills data from offset, with zeros in place of unreadable blocks.
 func (s *segment) readBlocks(data []byte, offset int64) error {
-	if _, err := s.file.ReadAt(data, offset); !errors.Is(err, syscall.EIO) {
+	if _, err := s.file.ReadAt(data, offset); !vfs.IsUnreadable(err) {
 		return err
 	}
 	for block := range slices.Chunk(data, vfs.BlockSize) {
-		if _, err := s.file.ReadAt(block, offset); errors.Is(err, syscall.EIO) {
+		if _, err := s.file.ReadAt(block, offset); vfs.IsUnreadable(err) {
 			clear(block)
 			s.unreadableOffsets = append(s.unreadableOffsets, offset)
 		} else if err != nil {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"crypto/rand"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,12 @@ import (
 // An unreadable block may hide the newest header, so the log reports damage
 // whichever block it is. The block must not come back, also if the error passes.
 func TestRecoveryFromUnreadableBlock(t *testing.T) {
+	for _, errno := range faultfs.ReadErrnos {
+		t.Run(errno.Error(), func(t *testing.T) { checkRecoveryFromUnreadableBlock(t, errno) })
+	}
+}
+
+func checkRecoveryFromUnreadableBlock(t *testing.T, errno syscall.Errno) {
 	createDisk := func() (*faultfs.Memory, []batch.Batch) {
 		disk, l := createLog(t, 1)
 		value := make([]byte, vfs.BlockSize)
@@ -33,7 +40,7 @@ func TestRecoveryFromUnreadableBlock(t *testing.T) {
 		require.NoError(t, err)
 		for offset := int64(0); offset < int64(len(content)); offset += vfs.BlockSize {
 			disk, batches := createDisk()
-			disk.SetUnreadable(path, offset)
+			disk.SetUnreadable(path, offset, errno)
 			l, recovered := openLog(t, disk)
 			require.True(t, recovered.Damaged, "%s at offset %d", path, offset)
 			if len(recovered.Batches) > 0 {
