@@ -15,7 +15,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 
-	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
 
@@ -36,11 +35,7 @@ func main() {
 	if len(values) <= trainingCount {
 		log.Fatalf("there are %d values, expected more than %d", len(values), trainingCount)
 	}
-	var trainer compression.Trainer
-	for index, value := range values[:trainingCount] {
-		trainer.ObserveValue(fmt.Append(nil, index), value)
-	}
-	dictionary, values := trainer.ProposeDictionary(nil), values[trainingCount:]
+	dictionary, values := buildDictionary(values[:trainingCount]), values[trainingCount:]
 	var batches [][]byte
 	for group := range slices.Chunk(values, batchLength) {
 		batches = append(batches, bytes.Join(group, nil))

@@ -25,6 +25,6 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 	}
 	mux.HandleFunc("GET /livez", monitoring.ServeLiveness)
 	mux.Handle("GET /readyz", monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete))
-	mux.Handle("GET /metrics", n.requireRole(n.monitor.NewMetricsHandler(sources), auth.Roles))
+	mux.Handle("GET /metrics", n.requireRole(n.monitor.NewMetricsHandler(sources, n.service.MaySeeSizes), auth.Roles))
 	mux.Handle("GET /{$}", n.requireRole(statuspage.NewHandler(n.identity.Name, n.replica.WalkFleet), []auth.Role{auth.RoleAdministrator}))
 }

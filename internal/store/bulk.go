@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
@@ -20,18 +21,30 @@ type valueRead struct {
 	result *[]byte
 }
 
-// ReadValues returns the stored form of each of refs, or nil where the store does not
-// hold it. It ignores ValueRef.Size. Values that are close on disk share a read.
+// ReadValues returns a stored form of each of refs for a peer, or nil where the store
+// does not hold it. It ignores ValueRef.Size.
 func (r *Reader) ReadValues(refs []ValueRef) [][]byte {
-	values, reads := make([][]byte, len(refs)), make([]valueRead, 0, len(refs))
+	head, values := r.GetHead(), make([][]byte, len(refs))
+	for i, value := range r.readStoredValues(refs) {
+		if value.Data != nil {
+			values[i] = head.convertValue(value)
+		}
+	}
+	return values
+}
+
+// readStoredValues leaves Data nil where the store does not hold the value. Values that are close on disk share a read.
+func (r *Reader) readStoredValues(refs []ValueRef) []compression.StoredValue {
+	values, reads := make([]compression.StoredValue, len(refs)), make([]valueRead, 0, len(refs))
 	runGroups(r.mutex.GetReader(), refs, func(start int, group []ValueRef) {
 		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
 		for i, ref := range group {
 			value, found := r.index.GetValue(r.index.FindValue(ref.Key, ref.Version))
+			values[start+i].Size = int(value.ValueSize)
 			if found && value.ValueSize == 0 {
-				values[start+i] = []byte{}
+				values[start+i].Data = []byte{}
 			} else if found && value.Location.Segment != 0 {
-				reads = append(reads, valueRead{key: ref.Key, source: r.newSource(value.Revision), result: &values[start+i]})
+				reads = append(reads, valueRead{key: ref.Key, source: r.newSource(value.Revision), result: &values[start+i].Data})
 			}
 		}
 	})

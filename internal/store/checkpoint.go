@@ -37,6 +37,8 @@ type checkpoint struct {
 	// obsolete is the segments that nothing referred to at the start. Nothing can
 	// come to refer to them, so only older checkpoints need them.
 	obsolete []*segment.Segment
+	// obsoletePrefix is such a part of a segment, or empty.
+	obsoletePrefix segment.Range
 }
 
 // isCheckpointDue weighs the cost of a checkpoint against the replay that it
@@ -48,10 +50,9 @@ func (s *Store) isCheckpointDue(trimmed []trimmedSegment) bool {
 			obsoleteBytes += candidate.cost
 		}
 	}
+	minBytes := max(s.options.CheckpointInterval, journalBytesPerCheckpointByte*s.estimateCheckpointSize())
 	defer s.mutex.RLock().Unlock()
 	base := s.journal.getBase()
-	estimatedSize := estimatedItemSize * (base.live.Count + int64(s.requests.GetLength()+s.retainedRequests.GetUsage(nil).TotalCount))
-	minBytes := max(s.options.CheckpointInterval, journalBytesPerCheckpointByte*estimatedSize)
 	previous := &s.maintenance.checkpointCut
 	isReached := func(amount, threshold int64) bool {
 		return amount >= threshold-s.drawJitter(threshold/4, uint64(previous.totalBytes))
@@ -61,6 +62,11 @@ func (s *Store) isCheckpointDue(trimmed []trimmedSegment) bool {
 		isReached(base.totalChanges-previous.totalChanges, max(1, s.options.CheckpointInterval/minChangeSize, base.live.Count/keysPerReplayedChange))
 }
 
+func (s *Store) estimateCheckpointSize() int64 {
+	defer s.mutex.RLock().Unlock()
+	return estimatedItemSize * (s.journal.getBase().live.Count + int64(s.requests.GetLength()+s.retainedRequests.GetUsage(nil).TotalCount))
+}
+
 func (s *Store) startCheckpoint() (task, error) {
 	c := &checkpoint{store: s}
 	for _, candidate := range s.listTrimmedSegments() {
@@ -68,7 +74,11 @@ func (s *Store) startCheckpoint() (task, error) {
 			c.obsolete = append(c.obsolete, candidate.Segment)
 		}
 	}
+	prefix := s.findTrimmedPrefix()
 	s.mutex.Lock()
+	if prefix.Segment != nil && s.index.GetSegmentUsage(prefix.Segment.ID).Count == 0 {
+		c.obsoletePrefix = prefix
+	}
 	// Values that are filled from now on go to segments with higher IDs than the
 	// checkpoint's, which recovery replays.
 	s.sealSegment(&s.buffers.values)
@@ -116,7 +126,7 @@ func (c *checkpoint) commitFile() error {
 	}
 	m := &s.maintenance
 	m.checkpoints = append(m.checkpoints, c.name)
-	m.checkpointRequired, m.checkpointCut = false, c.encoder.cut
+	m.checkpointRequired, m.checkpointRequested, m.checkpointCut = false, false, c.encoder.cut
 	s.mutex.Lock()
 	s.checkpointSize = writer.GetSize()
 	s.counters.CheckpointCount++
@@ -132,6 +142,9 @@ func (c *checkpoint) commitFile() error {
 	}
 	for _, obsolete := range c.obsolete {
 		err = errors.Join(err, s.directory.Remove(obsolete.Name))
+	}
+	if prefix := c.obsoletePrefix; prefix.Segment != nil {
+		err = errors.Join(err, s.ignoreCorruption(prefix.Segment.Name, prefix.Segment.ErasePrefix(prefix.Size)))
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type trimmedSegment struct {
 	cost int64
 	// hasUnreadable is set if a value cannot be copied. Compacting would then free nothing.
 	hasUnreadable bool
+	// hasDeadData is set if it may hold a key or value that the index does not refer to.
+	hasDeadData bool
 }
 
 func (t trimmedSegment) getGarbageBytes() int64 { return max(0, t.cost-t.liveBytes) }
@@ -34,7 +36,7 @@ func (t trimmedSegment) getGarbageBytes() int64 { return max(0, t.cost-t.liveByt
 // listTrimmedSegments returns the trimmed segments in order of ID.
 func (s *Store) listTrimmedSegments() []trimmedSegment {
 	readLock := s.mutex.RLock()
-	all, firstLogID := slices.Collect(maps.Values(s.segments)), s.journal.getBase().location.Segment
+	all, firstLogID := slices.Collect(maps.Values(s.segments)), s.journal.getHistoryStart().Segment
 	readLock.Unlock()
 	slices.SortFunc(all, func(a, b *segment.Segment) int { return cmp.Compare(a.ID, b.ID) })
 
@@ -50,6 +52,7 @@ func (s *Store) listTrimmedSegments() []trimmedSegment {
 			usage := s.index.GetSegmentUsage(group[i].ID)
 			group[i].liveBytes = usage.Bytes + usage.Count*segment.ValueEntryOverhead
 			group[i].hasUnreadable = usage.UnreadableCount > 0
+			group[i].hasDeadData = group[i].HasDeadData(usage.Count)
 		}
 	})
 	return trimmed
@@ -133,10 +136,10 @@ func (c *compaction) copyValues(victim uint32) error {
 	ids, refs := s.resolveValueIDs(s.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
 	var copiedBytes int64
 	moves := make([]valueMove, 0, len(ids))
-	for i, value := range s.ReadValues(refs) {
-		if value != nil {
+	for i, value := range s.readStoredValues(refs) {
+		if value.Data != nil {
 			moves = append(moves, valueMove{id: ids[i], value: value})
-			copiedBytes += int64(len(value))
+			copiedBytes += int64(len(value.Data))
 		}
 	}
 	sealed, err := s.moveValues(s.index, moves)

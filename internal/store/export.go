@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
@@ -32,7 +34,11 @@ func (r *Reader) ExportSnapshot(withRequests bool) (*Export, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	export := &Export{Head: r.GetHead(), encoder: r.newCutEncoder(r.journal.getNewest())}
+	cut := *r.journal.getNewest()
+	if cut.cluster.FormatVersion >= batch.FormatVersion2 {
+		cut.dictionaries = new(compression.Dictionaries) // They are retired.
+	}
+	export := &Export{Head: r.GetHead(), encoder: r.newCutEncoder(&cut)}
 	export.encoder.withRequests = withRequests
 	r.pins[export] = struct{}{}
 	return export, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -77,7 +78,7 @@ func (r *Reader) resolveValueIDs(source *index.Index, ids []index.ValueID, isSel
 // valueMove is a verified value that is to get a new location.
 type valueMove struct {
 	id    index.ValueID
-	value []byte
+	value compression.StoredValue
 }
 
 // FillValues supplies missing values, by the Key, Version and stored form of each
@@ -118,7 +119,7 @@ func (s *Store) verifyFill(target *index.Index, records []kv.Record) ([]valueMov
 			if err := s.verifyStored(record.Value, expected); err != nil {
 				return nil, fmt.Errorf("key %q: %w", record.Key, err)
 			}
-			moves = append(moves, valueMove{id: ids[i], value: record.Value})
+			moves = append(moves, valueMove{id: ids[i], value: compression.StoredValue{Data: record.Value, Size: int(expected.ValueSize)}})
 		}
 	}
 	return moves, nil
@@ -133,12 +134,16 @@ func (s *Store) moveValues(target *index.Index, moves []valueMove) (sealed []*se
 	if s.closed.Load() {
 		return nil, ErrClosed
 	}
+	head := s.GetHead()
+	for i := range moves {
+		moves[i].value.Data = head.convertValue(moves[i].value)
+	}
 	runGroups(s.mutex, moves, func(_ int, group []valueMove) {
 		target.PrefetchValues(len(group), func(i int) index.ValueID { return group[i].id })
 		for _, move := range group {
-			if value, found := target.GetValue(move.id); found {
-				location := s.bufferValue(value.Key, value.Version, move.value)
-				target.SetLocation(move.id, location)
+			if value, found := target.GetValue(move.id); found && move.value.Data != nil {
+				location := s.bufferValue(value.Key, value.Version, move.value.Data)
+				target.SetLocation(move.id, location, uint32(len(move.value.Data)))
 				if s.buffers.values.segment == nil {
 					sealed = append(sealed, s.segments[location.Segment])
 				}

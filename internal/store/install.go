@@ -46,6 +46,9 @@ func (s *Store) installSnapshot(snapshot chunk.Snapshot) error {
 	}
 	s.abortTask()
 	s.copyLocations(snapshot.Index)
+	if len(snapshot.Dictionaries) == 0 {
+		snapshot.Dictionaries = s.GetHead().Dictionaries // The values that are kept may need retired ones.
+	}
 
 	s.mutex.Lock()
 	s.sealSegment(&s.buffers.log)
@@ -87,8 +90,8 @@ func (s *Store) copyLocations(target *index.Index) {
 		return s.index.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
 			value, _ := s.index.GetValue(id)
 			targetID := target.FindValue(value.Key, id.Version)
-			if expected, found := target.GetValue(targetID); found && expected.Metadata == held.Metadata && expected.CompressedSize == held.CompressedSize {
-				target.SetLocation(targetID, held.Location)
+			if expected, found := target.GetValue(targetID); found && expected.Metadata == held.Metadata {
+				target.SetLocation(targetID, held.Location, held.GetStoredSize())
 			}
 		})
 	})

@@ -46,6 +46,11 @@ func (j *journal) getBase() *batchRecord { return j.records.Get(j.records.GetSta
 
 func (j *journal) getNewest() *batchRecord { return j.records.Get(j.records.GetEnd() - 1) }
 
+// getHistoryStart returns a location before which the log holds no retained batch.
+func (j *journal) getHistoryStart() index.Location {
+	return j.records.Get(min(j.records.GetStart()+1, j.records.GetEnd()-1)).location
+}
+
 // getRecord returns the record for an index from the base's to the newest.
 func (j *journal) getRecord(batchIndex uint64) *batchRecord {
 	return j.records.Get(j.records.GetStart() + batchIndex - j.getBase().position.Index)

@@ -29,6 +29,11 @@ type maintenance struct {
 	task task
 	// checkpointRequired is set while recovery from the newest checkpoint would not reach the head.
 	checkpointRequired bool
+	// checkpointRequested is set while dead data waits for a checkpoint.
+	checkpointRequested bool
+	purgeAt             time.Duration
+	// unconvertedIDs is the segments whose values may need a retired dictionary.
+	unconvertedIDs []uint32
 	// checkpoints is the checkpoint files, oldest first. There are several only after a crash.
 	checkpoints []segment.Name
 	// checkpointCut is the cut of the newest checkpoint that this process wrote.
@@ -128,22 +133,36 @@ func (s *Store) abortTask() {
 
 // planTask returns the task that is due, or nil.
 func (s *Store) planTask() (task, error) {
-	if s.maintenance.checkpointRequired {
+	m := &s.maintenance
+	if m.checkpointRequired || m.checkpointRequested {
 		return s.startCheckpoint()
 	}
 	readLock := s.mutex.RLock()
 	key := planningKey{lastID: s.buffers.lastID, baseID: s.journal.getBase().location.Segment}
 	readLock.Unlock()
-	if key == s.maintenance.plannedAt {
+	isPurgeDue := s.options.Clock.GetElapsed() >= m.purgeAt
+	if key == m.plannedAt && !isPurgeDue {
 		return nil, nil
 	}
 	trimmed := s.listTrimmedSegments()
 	if s.isCheckpointDue(trimmed) {
 		return s.startCheckpoint()
 	}
-	if victims := s.selectVictims(trimmed); len(victims) > 0 {
-		return newCompaction(s, victims), nil
+	victims := s.planRetirement()
+	if len(victims) == 0 && isPurgeDue {
+		s.schedulePurge()
+		victims = s.planPurge(trimmed)
 	}
-	s.maintenance.plannedAt = key
+	if len(victims) == 0 {
+		victims = s.selectVictims(trimmed)
+	}
+	switch {
+	case len(victims) > 0:
+		m.plannedAt = planningKey{}
+		return newCompaction(s, victims), nil
+	case m.checkpointRequested:
+		return s.startCheckpoint()
+	}
+	m.plannedAt = key
 	return nil, nil
 }

@@ -40,7 +40,7 @@ type modelRequest struct {
 func newModel(seed uint64) *model {
 	return &model{
 		random:  rand.New(rand.NewPCG(seed, 0)),
-		journal: batchtest.NewJournal(),
+		journal: batchtest.NewVersion1Journal(),
 		states:  map[uint64]map[string]kv.Record{batch.Genesis.Cursor: {}},
 	}
 }
@@ -69,7 +69,7 @@ func (m *model) appendCompact(cursor uint64) {
 	m.appendBatch()
 }
 
-// appendRandomBatches adds heartbeats, epoch starts, compactions, dictionaries, and
+// appendRandomBatches adds heartbeats, epoch starts, compactions, dictionaries, the upgrade, and
 // transactions that put, delete and re-create keys with skewed frequencies.
 func (m *model) appendRandomBatches(count int) {
 	for range count {
@@ -79,9 +79,13 @@ func (m *model) appendRandomBatches(count int) {
 			m.batches = append(m.batches, m.journal.StartEpoch(membership))
 		case 1:
 			m.appendCompact(1 + m.random.Uint64N(m.journal.GetCursor()))
-		case 2:
-			m.dictionary = m.drawBytes(300)
-			m.journal.AddDictionary(m.dictionary)
+		case 2, 3:
+			if m.journal.GetCluster().FormatVersion > batch.FormatVersion1 || m.dictionary != nil && m.random.IntN(2) == 0 {
+				m.journal.Upgrade(batch.FormatVersion2)
+			} else {
+				m.dictionary = bytes.Repeat(m.drawBytes(150), 1+m.random.IntN(2))
+				m.journal.AddDictionary(m.dictionary)
+			}
 			m.appendBatch()
 		default:
 			transactions := make([][]batchtest.Write, m.random.IntN(4))
@@ -99,7 +103,7 @@ func (m *model) drawWrites() (writes []batchtest.Write) {
 		if m.random.IntN(4) > 0 {
 			write.Value = m.drawBytes(m.random.IntN(8) * m.random.IntN(200)) // Sometimes empty.
 			if m.random.IntN(2) == 0 {
-				write.Value = append(write.Value, m.dictionary...) // Only that dictionary can compress it.
+				write.Value = append(write.Value, m.dictionary...)
 			}
 		}
 		if !slices.ContainsFunc(writes, func(other batchtest.Write) bool { return other.Key == write.Key }) {

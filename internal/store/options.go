@@ -29,6 +29,8 @@ type Options struct {
 	// CheckpointInterval is about the least number of bytes that a checkpoint must free, or
 	// spare recovery. The actual interval grows with the size of the store.
 	CheckpointInterval int64
+	// PurgeInterval is the time between two purges of dead data. It grows with the size of a checkpoint.
+	PurgeInterval time.Duration
 }
 
 // Retention bounds the history: the batches that watches and followers can
@@ -52,6 +54,7 @@ func (o Options) applyDefaults() Options {
 	o.Retention.MaxChanges = cmp.Or(o.Retention.MaxChanges, 1<<20)
 	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 16*o.SegmentSize)
+	o.PurgeInterval = cmp.Or(o.PurgeInterval, time.Minute)
 	if o.RequestWindow = cmp.Or(o.RequestWindow, 1<<21); !o.TrackRequests {
 		o.RequestWindow = 0
 	}

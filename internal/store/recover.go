@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
@@ -55,11 +56,11 @@ func (s *Store) recoverState(names []segment.Name) error {
 // ignoreCorruption logs err and returns nil if err means that the file is damaged or unreadable.
 func (s *Store) ignoreCorruption(name segment.Name, err error) error {
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, batch.ErrCorrupt) || vfs.IsUnreadable(err) {
-		s.options.Logger.Warn("recovery skips corrupt data", "file", name.String(), "error", err)
+		s.options.Logger.Warn("skipping corrupt data", "file", name.String(), "error", err)
 		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("recover %v in %s: %w", name, s.options.Directory, err)
+		return fmt.Errorf("%v in %s: %w", name, s.options.Directory, err)
 	}
 	return nil
 }
@@ -109,12 +110,11 @@ func (s *Store) loadCheckpoint(name segment.Name) error {
 // replayLog applies the batches of a segment that continue the journal. Those
 // that do not are before the checkpoint, or after a segment that was lost.
 func (s *Store) replayLog(name segment.Name, buffer *segment.Buffer) error {
-	body, _, err := s.directory.ReadFile(name, buffer)
+	body, offset, err := s.directory.ReadLog(name, buffer)
 	if err != nil {
 		return err
 	}
 	batches, parseErr := batch.ParseAll(body)
-	offset := 0
 	for _, b := range batches {
 		if b.CheckFollows(s.GetHead().Position) == nil {
 			if err := s.verifyBatch(b); err != nil {
@@ -135,8 +135,8 @@ func (s *Store) replayValues(name segment.Name) error {
 		s.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
 		for _, entry := range group {
 			id := s.index.FindValue(entry.Key, entry.Version)
-			if value, found := s.index.GetValue(id); found && value.GetStoredSize() == entry.Size {
-				s.index.SetLocation(id, index.Location{Segment: name.ID, Offset: entry.Offset})
+			if value, found := s.index.GetValue(id); found && compression.ValidateSizes(int(value.ValueSize), int(entry.Size)) == nil {
+				s.index.SetLocation(id, index.Location{Segment: name.ID, Offset: entry.Offset}, entry.Size)
 			}
 		}
 	}

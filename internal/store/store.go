@@ -63,6 +63,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.recoverState(names); err != nil {
 		return nil, err
 	}
+	s.schedulePurge()
 	return s, nil
 }
 

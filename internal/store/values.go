@@ -16,7 +16,7 @@ import (
 type ValueRef struct {
 	Key     []byte
 	Version uint64
-	// Size is that of the stored form.
+	// Size is that of the stored form, which may differ on a peer.
 	Size uint32
 }
 
@@ -83,12 +83,12 @@ func (r *Reader) appendFromSource(buffer []byte, source *valueSource, form value
 	return r.appendDecoded(buffer, compressed, &source.Revision)
 }
 
-// verifyStored returns ErrValueMismatch unless stored is the stored form of revision's value.
+// verifyStored returns ErrValueMismatch unless stored is a stored form of revision's value.
 func (r *Reader) verifyStored(stored []byte, revision *index.Revision) error {
-	if len(stored) != int(revision.GetStoredSize()) {
-		return fmt.Errorf("%w: version %d has %d bytes, expected %d", ErrValueMismatch, revision.Version, len(stored), revision.GetStoredSize())
+	if err := compression.ValidateSizes(int(revision.ValueSize), len(stored)); err != nil {
+		return fmt.Errorf("%w: version %d: %w", ErrValueMismatch, revision.Version, err)
 	}
-	if revision.CompressedSize == 0 {
+	if len(stored) == int(revision.ValueSize) {
 		return verifyValue(stored, revision)
 	}
 	scratch := scratchBuffers.Get().(*[compression.MaxValueSize]byte)

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -9,13 +10,12 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 const policyCount = 500
 
 func buildPolicy(number int) (key, value []byte) {
-	return fmt.Append(nil, number), fmt.Appendf(nil, `{"principal":"spiffe://example.org/service-%d","effect":"allow","methods":["GET","HEAD"],"audit":true}`, number)
+	return fmt.Append(nil, number), bytes.Repeat(fmt.Appendf(nil, `{"principal":"spiffe://example.org/service-%d","effect":"allow","methods":["GET","HEAD"],"audit":true}`, number), 4)
 }
 
 // savePolicies returns the size of the keys and values that it wrote.
@@ -44,11 +44,6 @@ func (c *testCluster) requirePolicies() {
 func TestCompressedValuesSurviveAPowerLossAndAChangeOfTheSetting(t *testing.T) {
 	c := startCluster(t, smallLimits)
 	n := c.nodes[0]
-	testnode.WaitUntil(t, "the journal has a dictionary", func() bool {
-		n.savePolicies()
-		return len(n.store.GetHead().Dictionaries) > 0
-	})
-	c.waitForKeys(n.saveKeys("after", 1), c.nodes...) // The writer has the dictionary too.
 	size := n.savePolicies()
 	require.Less(t, n.store.GetHead().LiveBytes, size/2)
 

@@ -46,7 +46,7 @@ type CoreOptions struct {
 // and the store. It is deterministic, and not safe for concurrent use.
 //
 // The caller repeats a cycle of Tick, any inputs, and Flush. The inputs are
-// Forward, AddDictionary, CompleteApplyTask, CompleteCatchUp and those of the embedded Node.
+// Forward, CompleteApplyTask, CompleteCatchUp and those of the embedded Node.
 type Core struct {
 	*consensus.Node
 	store       *store.Store
@@ -125,13 +125,6 @@ func (c *Core) Forward(request sequencer.Request) error {
 		return ErrBusy
 	}
 	return c.sequencer.Add(request, c.proposeBatch)
-}
-
-// AddDictionary publishes a compression dictionary, if this voter can order a write now.
-func (c *Core) AddDictionary(dictionary []byte) {
-	if c.sequencer != nil && c.IsWriterOf(c.sequencerEpoch) && c.CanPropose() {
-		c.sequencer.AddDictionary(dictionary)
-	}
 }
 
 // CompleteCatchUp resumes replication once the store has been fed from peers.

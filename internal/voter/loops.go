@@ -22,9 +22,6 @@ const (
 	storeSyncAge           = 30 * time.Second
 	storeSyncCheckInterval = 2 * time.Second
 
-	// trainingCheckInterval is how soon complete samples become a dictionary.
-	trainingCheckInterval = 250 * time.Millisecond
-
 	// faultSource names this package to the liveness tracker.
 	faultSource = "voter"
 )
@@ -60,15 +57,6 @@ func (v *Voter) runStoreSync(ctx context.Context) {
 				core.AllowTrim(durable.Index)
 			}
 		})
-	}
-}
-
-// runTraining builds dictionaries, which takes too long for the path of a write.
-func (v *Voter) runTraining(ctx context.Context) {
-	for clock.Sleep(ctx, trainingCheckInterval) {
-		if dictionary := v.compressor.ProposeDictionary(); dictionary != nil {
-			v.runCycle(func(core *Core) { core.AddDictionary(dictionary) })
-		}
 	}
 }
 

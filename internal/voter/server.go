@@ -125,7 +125,7 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 func (v *Voter) orderRequest(ctx context.Context, forwarded *peerpb.ForwardRequest) error {
 	request := sequencer.Request{ForwardRequest: forwarded}
 	if !v.options.Config.DisableCompression {
-		request = v.compressor.CompressRequest(forwarded)
+		request = sequencer.CompressRequest(forwarded)
 	}
 	request.LookUpSaved(v.options.Store.Reader)
 	for {

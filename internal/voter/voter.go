@@ -25,7 +25,6 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
-	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // Options configures a Voter.
@@ -49,8 +48,7 @@ type Options struct {
 // and hands the output to queues that never block. That saves two goroutine
 // switches for each message, compared with a loop that owns the core.
 type Voter struct {
-	options    Options
-	compressor *sequencer.Compressor
+	options Options
 
 	// lock guards the fields down to problem.
 	lock syncutil.Combiner
@@ -91,7 +89,6 @@ func Format(fs vfs.FS, voterConfig *config.Voter) error {
 func New(options Options) (*Voter, error) {
 	v := &Voter{
 		options:         options,
-		compressor:      sequencer.NewCompressor(options.Store.Reader),
 		inboundCounts:   map[string]int{},
 		forwardStreams:  map[*forwardStream]struct{}{},
 		diskTasks:       make(chan *consensus.DiskTask, 1),
@@ -158,7 +155,7 @@ func (v *Voter) Run(ctx context.Context) error {
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runStoreSync, v.runTraining, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runStoreSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -53,7 +53,6 @@ func (w *pendingWrite) addCondition(key Key, version uint64) {
 }
 
 // generateValue returns unique JSON or random bytes: about 1 KiB, and rarely up to 1 MiB.
-// The JSON's field names change every few seconds, so that the writer trains new dictionaries.
 func (r *recorder) generateValue() []byte {
 	size := 512 + rand.N(1024)
 	if rand.N(2000) == 0 {

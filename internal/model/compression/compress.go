@@ -25,7 +25,10 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 func isCompressibleSize(size int) bool { return minValueSize <= size && size <= MaxValueSize }
 
 // CompressValue returns the Data of value as a compressed StoredValue, or nil if it is better
-// stored as it is. It uses the newest dictionary.
+// stored as it is.
+func CompressValue(value []byte) []byte { return Dictionaries(nil).CompressValue(value) }
+
+// CompressValue is the function of that name with the newest dictionary, as release 0.1.0 wrote values.
 func (d Dictionaries) CompressValue(value []byte) []byte {
 	if !isCompressibleSize(len(value)) {
 		return nil

@@ -15,75 +15,24 @@ func buildPolicy(number int) []byte {
 		random.Uint64(), random.IntN(1000))
 }
 
-func buildRoute(number int) []byte {
-	return fmt.Appendf(nil, "route:\n  destination_cluster: backend-%d\n  retry_policy: exponential_backoff\n  connect_timeout_seconds: 15\n", number)
-}
+func TestRemoveDictionaryKeepsTheValue(t *testing.T) {
+	dictionaries := Dictionaries{buildPolicy(1)}
+	for _, value := range [][]byte{buildPolicy(2), bytes.Repeat(buildPolicy(2), 3)} {
+		stored := StoredValue{Data: dictionaries.CompressValue(value), Size: len(value)}
+		_, err := Dictionaries(nil).RemoveDictionary(stored)
+		require.ErrorIs(t, err, ErrCorrupt)
 
-func buildRandomValue(number int) []byte {
-	value := make([]byte, 500)
-	_, _ = rand.NewChaCha8([32]byte{byte(number), byte(number >> 8)}).Read(value)
-	return value
-}
-
-// runRound shows trainer values of distinct keys until its round has all samples.
-func runRound(trainer *Trainer, current Dictionaries, buildValue func(number int) []byte) []byte {
-	for number := 0; len(trainer.samples) < sampleCount; number++ {
-		trainer.ObserveValue(fmt.Append(nil, number), buildValue(number))
+		stored.Data, err = dictionaries.RemoveDictionary(stored)
+		require.NoError(t, err)
+		decoded, err := Dictionaries(nil).DecodeValue(stored)
+		require.NoError(t, err)
+		require.Equal(t, value, decoded)
 	}
-	return trainer.ProposeDictionary(current)
-}
-
-func TestTrainerProposesADictionaryOnlyWhenTheDataChanges(t *testing.T) {
-	var trainer Trainer
-	require.Nil(t, trainer.ProposeDictionary(nil))
-	require.Nil(t, runRound(&trainer, nil, buildRandomValue))
-
-	policy := buildPolicy(1_000_000)
-	require.Nil(t, Dictionaries(nil).CompressValue(policy))
-	first := Dictionaries(nil).AddDictionary(runRound(&trainer, nil, buildPolicy))
-	compressed := first.CompressValue(policy)
-	require.NotNil(t, compressed)
-	require.Less(t, len(compressed), len(policy)/2)
-	require.Nil(t, runRound(&trainer, first, buildPolicy))
-
-	second := first.AddDictionary(runRound(&trainer, first, buildRoute))
-	require.NotNil(t, second.CompressValue(buildRoute(1_000_000)))
-	decoded, err := second.AppendDecoded([]byte("prefix"), StoredValue{Data: compressed, Size: len(policy)})
-	require.NoError(t, err)
-	require.Equal(t, "prefix"+string(policy), string(decoded))
-}
-
-func TestDictionaryOmitsWhatFewKeysContain(t *testing.T) {
-	const secret = "hunter2-correct-horse"
-	for keyCount, isIncluded := range map[int]bool{minOccurrenceCount - 1: false, sampleCount: true} {
-		var trainer Trainer
-		for number := range sampleCount {
-			value := buildPolicy(number)
-			if number < keyCount {
-				value = append(value, bytes.Repeat([]byte(secret), 3)...)
-			}
-			for range 3 { // Rewrites of a key count once.
-				trainer.ObserveValue(fmt.Append(nil, number), value)
-			}
-		}
-		dictionary := trainer.ProposeDictionary(nil)
-		require.NotEmpty(t, dictionary)
-		require.Equal(t, isIncluded, bytes.Contains(dictionary, []byte(secret[:gramSize])), "in %d keys", keyCount)
-	}
-}
-
-func TestDictionaryCountIsBounded(t *testing.T) {
-	var dictionaries Dictionaries
-	for range MaxDictionaryCount + 1 {
-		dictionaries = dictionaries.AddDictionary([]byte("unrelated"))
-	}
-	require.Len(t, dictionaries, MaxDictionaryCount)
-	require.Nil(t, runRound(new(Trainer), dictionaries, buildPolicy))
 }
 
 func TestOnlyValuesWithinTheSizeLimitsAreCompressed(t *testing.T) {
 	for size, isCompressed := range map[int]bool{0: false, minValueSize - 1: false, minValueSize: true, MaxValueSize: true, MaxValueSize + 1: false} {
-		compressed := Dictionaries(nil).CompressValue(make([]byte, size))
+		compressed := CompressValue(make([]byte, size))
 		require.Equal(t, isCompressed, compressed != nil, "size %d", size)
 		if isCompressed {
 			require.NoError(t, ValidateSizes(size, len(compressed)))

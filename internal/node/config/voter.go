@@ -16,9 +16,8 @@ type Voter struct {
 	// PreferredWriterRegion, if set, is the region that the writer moves back to.
 	PreferredWriterRegion string `toml:"preferred_writer_region,omitempty"`
 	// DisableCompression makes this voter, while it is the writer, store new values as they
-	// are. That saves a read about 0.3 µs for each KiB, and keeps fragments of values out of
-	// dictionaries, which outlive a delete. It is off because JSON then takes 2.2 times the
-	// disk and network; see journal/value-compression.md.
+	// are. That saves a read about 0.3 µs for each KiB. It is off because JSON then
+	// takes 1.6 times the disk and network; see journal/value-compression.md.
 	DisableCompression bool   `toml:"disable_compression,omitempty"`
 	Voters             []Slot `toml:"voters"`
 }

@@ -70,7 +70,7 @@ func (m metricSink) addStore(stats store.Stats) {
 	m.addGauge("store_disk_bytes", "Size of the store's segments and checkpoint.", float64(stats.DiskBytes))
 	m.addGauge("store_history_bytes", "Size of the retained history.", float64(stats.HistoryBytes))
 	m.addGauge("store_live_bytes", "Size of the current keys and their values, as stored.", float64(stats.LiveBytes))
-	m.addGauge("store_dictionaries", "Compression dictionaries in the journal. No more are added at 64.", float64(stats.DictionaryCount))
+	m.addGauge("store_dictionaries", "Compression dictionaries of release 0.1.0 that the store still holds.", float64(stats.DictionaryCount))
 	m.addCounter("store_written_bytes_total", "Bytes that the store wrote to disk.", stats.WrittenBytes)
 	m.addCounter("store_compacted_bytes_total", "Bytes of values that compaction copied.", stats.CompactedBytes)
 	m.addCounter("store_checkpoints_total", "Index checkpoints written.", stats.CheckpointCount)

@@ -4,12 +4,15 @@ package monitoring
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
@@ -53,10 +56,22 @@ func New() *Monitor {
 	return m
 }
 
-// NewMetricsHandler returns the handler of /metrics. Call it once.
-func (m *Monitor) NewMetricsHandler(sources Sources) http.Handler {
+// NewMetricsHandler returns the handler of /metrics. Call it once. It omits
+// every metric in bytes for a caller that maySeeSizes rejects.
+func (m *Monitor) NewMetricsHandler(sources Sources, maySeeSizes func(context.Context) bool) http.Handler {
 	m.registry.MustRegister(sources)
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		gatherer := prometheus.GathererFunc(m.registry.Gather)
+		if !maySeeSizes(request.Context()) {
+			gatherer = m.gatherWithoutSizes
+		}
+		promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	})
+}
+
+func (m *Monitor) gatherWithoutSizes() ([]*dto.MetricFamily, error) {
+	families, err := m.registry.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return strings.Contains(family.GetName(), "_bytes") }), err
 }
 
 // GetServerOptions returns the interceptors that count gRPC calls.

@@ -60,7 +60,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		GetPendingWrites:     func() int { return 0 },
 		GetMissingVoters:     func() []string { return []string{"a", "b"} },
 		GetCertificateExpiry: time.Now,
-	}), "/metrics").Body.String()
+	}, func(context.Context) bool { return true }), "/metrics").Body.String()
 
 	require.Contains(t, metrics, `tidemark_write_duration_seconds_count{outcome="refused"} 1`)
 	require.Contains(t, metrics, "tidemark_voters_missing 2")

@@ -17,8 +17,8 @@ import (
 // implemented in full. Clients enable features by it; 3.7 added RangeStream.
 const reportedVersion = "3.6.0"
 
-func (a *adapter) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	node := a.service.GetStatus()
+func (a *adapter) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	node := a.service.GetCallerStatus(ctx)
 	response := &pb.StatusResponse{
 		Header:           a.convertHeader(node.Header),
 		Version:          reportedVersion,

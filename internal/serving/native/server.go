@@ -27,8 +27,8 @@ func Register(registrar grpc.ServiceRegistrar, backend *service.Service) *Server
 }
 
 // GetStatus implements api.TidemarkServer.
-func (s *Server) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
-	status := s.service.GetStatus()
+func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.NodeStatus, error) {
+	status := s.service.GetCallerStatus(ctx)
 	response := &api.NodeStatus{
 		Name:        status.Name,
 		Role:        "replica",

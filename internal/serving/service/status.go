@@ -1,9 +1,11 @@
 package service
 
 import (
+	"context"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -53,7 +55,7 @@ type Node struct {
 	TimeLeft                time.Duration
 }
 
-// Status describes a node. It holds no keys or values, so every caller may see it.
+// Status describes a node. It holds no keys or values.
 type Status struct {
 	Node
 	Header
@@ -88,6 +90,20 @@ func (s *Service) GetStatus() Status {
 		WatchCount:       s.watches.used.Load(),
 		WaitingReadCount: s.waitingReads.used.Load(),
 	}
+}
+
+// MaySeeSizes reports whether the caller in ctx may read every key. Sizes reveal the lengths of values, and how well they compress.
+func (s *Service) MaySeeSizes(ctx context.Context) bool {
+	return s.options.Permissions.GetAccess(ctx).CheckRead(kv.NewPrefixRange(nil)) == nil
+}
+
+// GetCallerStatus is GetStatus with zero for each size that the caller in ctx may not see.
+func (s *Service) GetCallerStatus(ctx context.Context) Status {
+	status := s.GetStatus()
+	if !s.MaySeeSizes(ctx) {
+		status.DiskSize, status.CopiedBytes, status.TotalBytes = 0, 0, 0
+	}
+	return status
 }
 
 // getTrimCursor applies a compaction at once, although the store trims later.

@@ -49,7 +49,7 @@ func (r *Revision) GetStoredSize() uint32 { return cmp.Or(uint32(r.CompressedSiz
 
 // SetSizes records the sizes of a value, which must have passed compression.ValidateSizes.
 func (r *Revision) SetSizes(size, storedSize int) {
-	if r.ValueSize = uint32(size); storedSize < size {
+	if r.ValueSize, r.CompressedSize = uint32(size), 0; storedSize < size {
 		r.CompressedSize = uint16(storedSize)
 	}
 }

@@ -112,9 +112,13 @@ func (x *Index) GetValue(id ValueID) (Value, bool) {
 	return Value{Revision: *revision, Key: s.getKey(), Superseded: revision != &s.revision}, true
 }
 
-// SetLocation moves the value named by id, which must exist and not be empty.
-func (x *Index) SetLocation(id ValueID, location Location) {
-	x.updateValue(id, func(revision *Revision) { revision.Location, revision.IsUnreadable = location, false })
+// SetLocation moves the value named by id, which must exist and not be empty. The
+// copy at location may be another stored form of it, and has storedSize bytes.
+func (x *Index) SetLocation(id ValueID, location Location, storedSize uint32) {
+	x.updateValue(id, func(revision *Revision) {
+		revision.Location, revision.IsUnreadable = location, false
+		revision.SetSizes(int(revision.ValueSize), int(storedSize))
+	})
 }
 
 // SetUnreadable sets IsUnreadable of the value named by id, which must have a location.

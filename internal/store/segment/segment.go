@@ -26,6 +26,7 @@ type Segment struct {
 	mapping   atomic.Pointer[[]byte]      // the whole file; nil before Flush
 	readCost  atomic.Int64
 	isWarm    atomic.Bool
+	contents  contents
 
 	flushMutex sync.Mutex
 }
@@ -54,6 +55,7 @@ func (m *memoryImage) findExtent(offset uint32) int {
 func (d *Directory) NewSegment(name Name) *Segment {
 	s := &Segment{Name: name, directory: d}
 	s.memory.Store(&memoryImage{})
+	s.contents.entriesOffset.Store(noEntries)
 	return s
 }
 
@@ -85,12 +87,18 @@ func (s *Segment) mapFile() error {
 
 // AppendBatch adds b to a log segment and returns its offset.
 func (s *Segment) AppendBatch(b batch.Batch) uint32 {
-	return s.appendExtent(extent{data: b.GetBytes(), batch: b}, nil)
+	offset := s.appendExtent(extent{data: b.GetBytes(), batch: b}, nil)
+	for range b.GetEntries() {
+		s.contents.entriesOffset.CompareAndSwap(noEntries, offset)
+		break
+	}
+	return offset
 }
 
 // AppendValue adds value to a values segment and returns its offset. The
 // segment retains value until Evict.
 func (s *Segment) AppendValue(key []byte, version uint64, value []byte) uint32 {
+	s.contents.valueCount.Add(1)
 	return s.appendExtent(extent{data: value}, appendValueEntry(s.memory.Load().footer, key, version, len(value)))
 }
 

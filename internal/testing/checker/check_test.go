@@ -151,7 +151,7 @@ func TestDecodingDetectsEveryFlippedByte(t *testing.T) {
 func TestWorkloadHasCompressibleAndIncompressibleValues(t *testing.T) {
 	e := encoding{valueSize: 100}
 	for id := WriteID(1); id <= 30; id++ {
-		isCompressible := compression.Dictionaries(nil).CompressValue(e.encodeValue(keyB, id, 0)) != nil
+		isCompressible := compression.CompressValue(e.encodeValue(keyB, id, 0)) != nil
 		require.Equal(t, id%3 == 0, isCompressible, "write %d", id)
 	}
 }

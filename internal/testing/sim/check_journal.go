@@ -86,10 +86,6 @@ func (s *simulation) countMembershipChange(next *batch.Membership) {
 
 // checkEntry checks a saved entry against the request that it answers (I4).
 func (s *simulation) checkEntry(entry *batch.Entry) {
-	if len(entry.Dictionary) > 0 && !entry.HasMutations() {
-		s.countPath(pathDictionaryAdded)
-		return
-	}
 	a := s.attempts[entry.Origin]
 	if a == nil {
 		s.reportViolation("I4: the journal has entry %+v, which nobody submitted", entry.Origin)

@@ -37,7 +37,6 @@ const (
 	pathDiskWiped
 	pathDiskRestored
 	pathTotalPowerLoss
-	pathDictionaryAdded
 
 	// PathCount is the number of paths.
 	PathCount
@@ -76,7 +75,6 @@ var pathNames = [PathCount]string{
 	pathBitFlipped:          "bit flipped",
 	pathDiskWiped:           "voter's disk wiped",
 	pathDiskRestored:        "voter's disk restored from a backup",
-	pathDictionaryAdded:     "compression dictionary added",
 	pathTotalPowerLoss:      "power loss on all nodes",
 }
 

@@ -75,6 +75,7 @@ func drawScenario(random *rand.Rand) scenario {
 			RequestWindow:      drawElement(random, 32, 1024),
 			SegmentSize:        drawElement[int64](random, 2<<10, 8<<10),
 			CheckpointInterval: drawElement[int64](random, 4<<10, 32<<10),
+			PurgeInterval:      time.Second,
 			Retention: store.Retention{
 				MinAge:   drawElement(random, 400*millisecond, time.Second),
 				MaxAge:   drawElement(random, time.Second, time.Minute),

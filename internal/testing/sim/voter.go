@@ -49,9 +49,6 @@ func (p *process) startVoter() {
 		p.voter.core.Fail(err)
 	}
 	p.scheduleStoreSync()
-	if p.sim.hasCompression {
-		p.scheduleDictionary()
-	}
 }
 
 func (p *process) startIncarnation() error {

@@ -92,11 +92,6 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	return nil
 }
 
-// AddDictionary publishes dictionary in the open batch.
-func (s *Sequencer) AddDictionary(dictionary []byte) {
-	s.builder.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor()}, Dictionary: dictionary}, nil)
-}
-
 // AdvanceTime adds elapsed, which is monotonic time since New or the previous call, to the cluster's uptime.
 func (s *Sequencer) AdvanceTime(elapsed time.Duration, wallTime time.Time) {
 	s.builder.AdvanceTime(elapsed, wallTime)

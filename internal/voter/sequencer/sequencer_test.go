@@ -27,7 +27,6 @@ type testWriter struct {
 	*Sequencer
 	t            require.TestingT
 	store        *store.Store
-	compressor   *Compressor
 	unsaved      []batch.Batch
 	lastSequence uint64
 }
@@ -35,7 +34,7 @@ type testWriter struct {
 func newTestWriter(t require.TestingT) *testWriter {
 	saved, err := store.Open(store.Options{FS: faultfs.NewMemory(1), Directory: "/store", Clock: &clock.Manual{}, TrackRequests: true, RequestWindow: requestWindow})
 	require.NoError(t, err)
-	return &testWriter{Sequencer: New(saved.Reader, batchtest.ClusterID, 1, batch.Genesis), t: t, store: saved, compressor: NewCompressor(saved.Reader)}
+	return &testWriter{Sequencer: New(saved.Reader, batchtest.ClusterID, 1, batch.Genesis), t: t, store: saved}
 }
 
 func (w *testWriter) emitBatch(sealed batch.Batch) { w.unsaved = append(w.unsaved, sealed) }
@@ -43,7 +42,7 @@ func (w *testWriter) emitBatch(sealed batch.Batch) { w.unsaved = append(w.unsave
 // deliverRequest returns the entries that request adds.
 func (w *testWriter) deliverRequest(request *peerpb.ForwardRequest) (entries []batch.Entry) {
 	first := len(w.unsaved)
-	prepared := w.compressor.CompressRequest(request)
+	prepared := CompressRequest(request)
 	prepared.LookUpSaved(w.store.Reader)
 	require.NoError(w.t, w.Add(prepared, w.emitBatch))
 	w.emitBatch(w.Seal(nil))
@@ -291,7 +290,7 @@ func FuzzAddForwardRequest(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		writer, request := newTestWriter(t), &peerpb.ForwardRequest{}
-		if request.UnmarshalOwned(data) != nil || writer.Add(writer.compressor.CompressRequest(request), writer.emitBatch) != nil {
+		if request.UnmarshalOwned(data) != nil || writer.Add(CompressRequest(request), writer.emitBatch) != nil {
 			require.False(t, writer.HasEntries())
 			return
 		}

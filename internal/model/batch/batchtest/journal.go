@@ -31,10 +31,17 @@ func NewJournal() *Journal {
 	return &Journal{Builder: batch.NewBuilder(ClusterID, batch.Genesis, 1), Records: map[string]kv.Record{}}
 }
 
+// NewVersion1Journal is NewJournal for a cluster of release 0.1.0, until Upgrade.
+func NewVersion1Journal() *Journal {
+	j := NewJournal()
+	j.Builder = batch.Cluster{FormatVersion: batch.FormatVersion1}.NewBuilder(ClusterID, batch.Genesis, 1)
+	return j
+}
+
 // StartEpoch returns the first batch of the next epoch. The open batch must be empty.
 func (j *Journal) StartEpoch(membership *batch.Membership) batch.Batch {
 	previous := j.GetPrevious()
-	j.Builder = batch.NewBuilder(ClusterID, previous, previous.Epoch+1)
+	j.Builder = j.GetCluster().NewBuilder(ClusterID, previous, previous.Epoch+1)
 	return j.Seal(membership)
 }
 
@@ -48,7 +55,9 @@ func (j *Journal) AppendTransaction(entry batch.Entry, writes ...Write) uint64 {
 		if write.Value != nil {
 			change.Value, change.Metadata = write.Value, change.Previous.ApplyPut(version, write.Value)
 			j.Records[write.Key] = change.Record
-			if len(j.dictionaries) > 0 {
+			if len(j.dictionaries) > 0 && j.GetCluster().FormatVersion > batch.FormatVersion1 {
+				change.CompressedValue = compression.CompressValue(write.Value)
+			} else if len(j.dictionaries) > 0 {
 				change.CompressedValue = j.dictionaries.CompressValue(write.Value)
 			}
 		} else {
@@ -65,7 +74,7 @@ func (j *Journal) AppendTransaction(entry batch.Entry, writes ...Write) uint64 {
 	return entry.Cursor
 }
 
-// AddDictionary adds dictionary to the open batch. The values after it are compressed.
+// AddDictionary adds dictionary to the open batch, which must have format version 1. The values after it are compressed.
 func (j *Journal) AddDictionary(dictionary []byte) {
 	j.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: j.GetCursor()}, Dictionary: dictionary}, nil)
 	j.dictionaries = j.dictionaries.AddDictionary(dictionary)

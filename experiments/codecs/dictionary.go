@@ -1,4 +1,4 @@
-package compression
+package main
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/compression"
 )
 
 const (
@@ -40,7 +42,7 @@ func buildDictionary(samples [][]byte) []byte {
 	for _, phrase := range slices.SortedFunc(maps.Keys(coveredBytes), func(a, b string) int {
 		return cmp.Or(cmp.Compare(coveredBytes[b], coveredBytes[a]), cmp.Compare(a, b))
 	}) {
-		if len(dictionary)+len(phrase) <= MaxDictionarySize && !bytes.Contains(dictionary, []byte(phrase[edgeSize:len(phrase)-edgeSize])) {
+		if len(dictionary)+len(phrase) <= compression.MaxDictionarySize && !bytes.Contains(dictionary, []byte(phrase[edgeSize:len(phrase)-edgeSize])) {
 			dictionary = append(dictionary, phrase...)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package compression shrinks each value by itself, so that a read decodes nothing else.
 //
 // The writer compresses a value once. Every node stores and ships those bytes, and
-// only a read or a watch decodes them. A value of a kilobyte has little to refer
-// back to, so the writer also trains dictionaries and publishes them in the journal.
+// only a read or a watch decodes them. The stored form of a value, and so its size,
+// depends on no other value. Dictionaries exist only in the data of release 0.1.0.
 // journal/value-compression.md has the codecs that were tried.
 package compression
 
@@ -17,12 +17,12 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
+// MaxValueSize is the size of the largest value that is compressed, and LZ4's window.
+const MaxValueSize = 64 << 10
+
+// The limits of format version 1.
 const (
-	// MaxValueSize is the size of the largest value that is compressed, and LZ4's window.
-	MaxValueSize = 64 << 10
-	// MaxDictionarySize lets a dictionary stay in the processor's first-level cache.
-	MaxDictionarySize = 8 << 10
-	// MaxDictionaryCount bounds the dictionaries, which are never removed.
+	MaxDictionarySize  = 8 << 10
 	MaxDictionaryCount = 64
 )
 
@@ -87,4 +87,16 @@ func (d Dictionaries) DecodeValue(stored StoredValue) ([]byte, error) {
 		return stored.Data, nil
 	}
 	return d.AppendDecoded(nil, stored)
+}
+
+// RemoveDictionary returns the Data of a stored form of the same value that needs no dictionary.
+func (d Dictionaries) RemoveDictionary(stored StoredValue) ([]byte, error) {
+	if !stored.IsCompressed() || stored.Data[0] == 0 {
+		return stored.Data, nil
+	}
+	value, err := d.AppendDecoded(nil, stored)
+	if compressed := CompressValue(value); compressed != nil {
+		return compressed, nil
+	}
+	return value, err
 }
