@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"os"
@@ -67,7 +68,7 @@ func startSerialCluster(t *testing.T, options devcluster.Options) *scenario {
 	directory := t.TempDir()
 	t.Cleanup(func() { require.NoError(t, os.CopyFS(t.ArtifactDir(), os.DirFS(filepath.Join(directory, "logs")))) })
 	var err error
-	options.Directory, options.Executable, options.ReplicasPerRegion = directory, executable, max(1, options.ReplicasPerRegion)
+	options.Directory, options.Executable, options.ReplicasPerRegion = directory, cmp.Or(options.Executable, executable), max(1, options.ReplicasPerRegion)
 	s.cluster, err = devcluster.Start(s.newContext(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.cluster.Stop()) })

@@ -31,7 +31,7 @@ func newAdminCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand())
+	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newUpgradeCommand())
 	return command
 }
 

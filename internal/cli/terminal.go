@@ -16,8 +16,8 @@ import (
 
 const outputBufferSize = 256 << 10
 
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 

@@ -98,7 +98,7 @@ func (n *Node) newServers() (*servers, error) {
 	nativeServer := native.Register(clientRegistrar, n.service)
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
-	(&admin.Server{Store: n.store.Reader, Voter: n.voter}).Register(grpcServer)
+	(&admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter}).Register(grpcServer)
 	if n.voter != nil {
 		n.voter.Register(grpcServer)
 	}

@@ -72,6 +72,7 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 		IsVoter:           n.options.IsVoter,
 		ClusterName:       n.getClusterName(),
 		Version:           version.Get(),
+		MaxFormatVersion:  batch.LatestFormatVersion,
 		Head:              peerpb.NewJournalPosition(head.Position),
 		HeadAgeNanos:      -1,
 		TrimIndex:         head.TrimIndex,

@@ -481,6 +481,94 @@ func (*ForceQuorumRequest) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
+type UpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpgradeRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+type UpgradeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeResponse) Reset() {
+	*x = UpgradeResponse{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeResponse) ProtoMessage() {}
+
+func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UpgradeResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 var File_internal_transport_peerpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
@@ -510,13 +598,18 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
 	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\"\x16\n" +
 	"\x14ReplaceVoterResponse\"\x14\n" +
-	"\x12ForceQuorumRequest2\xe1\x02\n" +
+	"\x12ForceQuorumRequest\"7\n" +
+	"\x0eUpgradeRequest\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
+	"\x0fUpgradeResponse\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion2\xb1\x03\n" +
 	"\x05Admin\x12W\n" +
 	"\n" +
 	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12L\n" +
 	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12]\n" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12R\n" +
-	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChangeB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
+	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
+	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_internal_transport_peerpb_admin_proto_rawDescOnce sync.Once
@@ -530,7 +623,7 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*AdminRedirect)(nil),        // 0: tidemark.peer.v1.AdminRedirect
 	(*ListVotersRequest)(nil),    // 1: tidemark.peer.v1.ListVotersRequest
@@ -541,23 +634,27 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ReplaceVoterRequest)(nil),  // 6: tidemark.peer.v1.ReplaceVoterRequest
 	(*ReplaceVoterResponse)(nil), // 7: tidemark.peer.v1.ReplaceVoterResponse
 	(*ForceQuorumRequest)(nil),   // 8: tidemark.peer.v1.ForceQuorumRequest
+	(*UpgradeRequest)(nil),       // 9: tidemark.peer.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),      // 10: tidemark.peer.v1.UpgradeResponse
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
-	3, // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
-	3, // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
-	1, // 2: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	4, // 3: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6, // 4: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	8, // 5: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	2, // 6: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	5, // 7: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7, // 8: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5, // 9: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
+	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
+	1,  // 2: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	4,  // 3: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 4: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	8,  // 5: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	9,  // 6: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	2,  // 7: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	5,  // 8: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 9: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	5,  // 10: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	10, // 11: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }
@@ -571,7 +668,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Admin_HandOver_FullMethodName     = "/tidemark.peer.v1.Admin/HandOver"
 	Admin_ReplaceVoter_FullMethodName = "/tidemark.peer.v1.Admin/ReplaceVoter"
 	Admin_ForceQuorum_FullMethodName  = "/tidemark.peer.v1.Admin/ForceQuorum"
+	Admin_Upgrade_FullMethodName      = "/tidemark.peer.v1.Admin/Upgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -37,6 +38,7 @@ type AdminClient interface {
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest, opts ...grpc.CallOption) (*ReplaceVoterResponse, error)
 	ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error)
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
 }
 
 type adminClient struct {
@@ -87,6 +89,16 @@ func (c *adminClient) ForceQuorum(ctx context.Context, in *ForceQuorumRequest, o
 	return out, nil
 }
 
+func (c *adminClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -99,6 +111,7 @@ type AdminServer interface {
 	HandOver(context.Context, *HandOverRequest) (*EpochChange, error)
 	ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error)
 	ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error)
+	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -120,6 +133,9 @@ func (UnimplementedAdminServer) ReplaceVoter(context.Context, *ReplaceVoterReque
 }
 func (UnimplementedAdminServer) ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceQuorum not implemented")
+}
+func (UnimplementedAdminServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -214,6 +230,24 @@ func _Admin_ForceQuorum_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -236,6 +270,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForceQuorum",
 			Handler:    _Admin_ForceQuorum_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _Admin_Upgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

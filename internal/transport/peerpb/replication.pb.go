@@ -184,9 +184,11 @@ type NodeStatus struct {
 	// At least the time since head was the head of the journal.
 	ProofAgeNanos int64 `protobuf:"varint,26,opt,name=proof_age_nanos,json=proofAgeNanos,proto3" json:"proof_age_nanos,omitempty"`
 	// The setting "cluster" of the voters. Empty on a replica that has not learned it yet.
-	ClusterName   string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// The latest format version that the node reads; 0 stands for 1.
+	MaxFormatVersion uint32 `protobuf:"varint,39,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -406,6 +408,13 @@ func (x *NodeStatus) GetClusterName() string {
 		return x.ClusterName
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
 }
 
 // JournalPosition is a batch.Position.
@@ -1127,7 +1136,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xd9\b\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x87\t\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1163,7 +1172,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"held_nanos\x18\x19 \x01(\x03R\theldNanos\x12&\n" +
 	"\x0fproof_age_nanos\x18\x1a \x01(\x03R\rproofAgeNanos\x12!\n" +
-	"\fcluster_name\x18( \x01(\tR\vclusterName\"\x81\x01\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\x12,\n" +
+	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\"\x81\x01\n" +
 	"\x0fJournalPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +

@@ -160,6 +160,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MaxFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ProofAgeNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofAgeNanos))
 		i--
@@ -1165,6 +1172,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ProofAgeNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofAgeNanos))
+	}
+	if m.MaxFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
 	}
 	l = len(m.ClusterName)
 	if l > 0 {
@@ -2347,6 +2357,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProofAgeNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
+			}
+			m.MaxFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

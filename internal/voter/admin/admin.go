@@ -12,6 +12,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter"
@@ -27,7 +28,8 @@ var (
 // redirects the caller. It does not relay, which would lend an operator's rights to replicas.
 type Server struct {
 	peerpb.UnimplementedAdminServer
-	Store *store.Reader
+	Store     *store.Reader
+	Forwarder *forward.Forwarder
 	// Voter is nil on a replica.
 	Voter *voter.Voter
 }

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const upgradeAssumption = "no replica of an earlier release, embedded or not, is running while cut off from the cluster"
+
+func newUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Raise the cluster's format version, after every node runs this release",
+		Long: `Raise the cluster's format version, after every node runs this release.
+
+It cannot be undone. It is refused while a known node is too old or does not
+answer. No node knows of an old replica that is cut off, so you attest that
+` + upgradeAssumption + `.
+On a terminal, the command asks for that.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	isAttested := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
+			err := checkFleetReadsLatestFormat(fleet)
+			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
+				err = askForAttestation(command, len(fleet))
+			}
+			if err != nil {
+				return exitError{status: exitRefused, err: err}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+			response, err := voters.Upgrade(ctx, &peerpb.UpgradeRequest{FormatVersion: batch.LatestFormatVersion})
+			if err != nil {
+				return err
+			}
+			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"format_version", response.FormatVersion}, {"assumption", upgradeAssumption}})
+		})
+	}
+	return command
+}
+
+func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {
+	var errs []error
+	for _, node := range fleet {
+		if node.Err != nil {
+			errs = append(errs, fmt.Errorf("node %q at %s does not answer: %s", node.Peer.Name, node.Peer.Address, transport.DescribeError(node.Err)))
+		} else if node.Status.MaxFormatVersion < batch.LatestFormatVersion {
+			errs = append(errs, fmt.Errorf("node %q runs release %q, which cannot read format version %d", node.Peer.Name, node.Status.Version, batch.LatestFormatVersion))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func askForAttestation(command *cobra.Command, nodeCount int) error {
+	fmt.Fprintf(command.ErrOrStderr(), "All %d known nodes are ready. Is it true that %s? [y/N] ", nodeCount, upgradeAssumption)
+	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // No input means no.
+	if !strings.HasPrefix(strings.ToLower(answer), "y") {
+		return errors.New("the upgrade was not confirmed")
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// Upgrade raises the cluster's format version. The caller has checked that every node reads it.
+func (s *Server) Upgrade(ctx context.Context, request *peerpb.UpgradeRequest) (*peerpb.UpgradeResponse, error) {
+	if err := s.saveRequest(ctx, forward.Request{UpgradeVersion: request.FormatVersion}); err != nil {
+		return nil, err
+	}
+	return &peerpb.UpgradeResponse{FormatVersion: s.Store.GetHead().FormatVersion}, nil
+}
+
+// saveRequest forwards an idempotent request from this voter, and returns once its store shows the effect.
+func (s *Server) saveRequest(ctx context.Context, request forward.Request) error {
+	if s.Voter == nil {
+		return s.convertError(errNotVoter)
+	}
+	switch result := s.Forwarder.Write(ctx, request); {
+	case result.Outcome == forward.Saved:
+		return nil
+	case result.Outcome == forward.Unknown:
+		return status.Error(codes.DeadlineExceeded, result.Err.Error())
+	case errors.Is(result.Err, forward.ErrUnavailable), errors.Is(result.Err, forward.ErrWriterChanged):
+		return status.Error(codes.Unavailable, result.Err.Error())
+	default:
+		return s.convertError(result.Err)
+	}
+}

@@ -1,0 +1,92 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
+)
+
+// releaseCommit is that of release 0.1.0, which has format version 1.
+const releaseCommit = "ad29ca4"
+
+func buildRelease(t *testing.T) string {
+	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil {
+		t.Skipf("the git history does not have commit %s", releaseCommit)
+	}
+	directory := t.TempDir()
+	output, err := exec.Command("sh", "-c", `git -C .. archive "$1" | tar -x -C "$2" && go -C "$2" build -trimpath ./cmd/tidemark`,
+		"sh", releaseCommit, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "tidemark")
+}
+
+func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
+	release := buildRelease(t)
+	for order, reorderNodes := range map[string]func([]string){"voters first": func([]string) {}, "replicas first": slices.Reverse[[]string]} {
+		t.Run(order, func(t *testing.T) {
+			installed := filepath.Join(t.TempDir(), "tidemark")
+			require.NoError(t, os.Symlink(release, installed))
+			s := startCluster(t, devcluster.Options{Executable: installed})
+			workload := getDefaultWorkload()
+			workload.IsExclusive = false
+			s.startWorkload(workload)
+			stopClients := s.startFailoverClients()
+			names := s.listNodes()
+			reorderNodes(names)
+			upgradeArguments := []string{"admin", "upgrade", "--endpoint", s.getNode(names[0]).Address}
+
+			require.NoError(t, os.Remove(installed))
+			require.NoError(t, os.Symlink(executable, installed))
+			for i, name := range names {
+				if i == len(names)-1 {
+					_, stderr := runCommand(t, exitRefused, upgradeArguments...)
+					require.Contains(t, stderr, name)
+				}
+				s.restartNodes(s.injectAction(devcluster.ActionStop, name)...)
+			}
+			s.waitUntilServing(s.addReplica("sa-east"))
+			var result struct {
+				FormatVersion int `json:"format_version"`
+			}
+			runJSON(t, exitSuccess, &result, upgradeArguments...)
+			require.Equal(t, 2, result.FormatVersion)
+
+			s.waitUntilServing(s.addReplica("sa-east"))
+			s.restartNodes(s.injectAction(devcluster.ActionStop, s.findWriter())...)
+			s.waitForWrites()
+			require.NoError(t, stopClients())
+			s.checkPromises()
+		})
+	}
+}
+
+// startFailoverClients runs a client with three endpoints on each node, until stop, which returns the first failure.
+func (s *scenario) startFailoverClients() (stop func() error) {
+	var clients errgroup.Group
+	var isOver atomic.Bool
+	addresses := devcluster.GetAddresses(s.cluster.GetNodes())
+	for i, name := range s.listNodes() {
+		c, err := client.New(client.Options{Endpoints: slices.Concat(addresses[i:], addresses)[:3]})
+		require.NoError(s.t, err)
+		s.t.Cleanup(func() { c.Close() })
+		clients.Go(func() (err error) {
+			for sequence := 0; err == nil && !isOver.Load(); sequence++ {
+				err = putAndGet(s.t.Context(), c, name, sequence)
+			}
+			return err
+		})
+	}
+	return func() error {
+		isOver.Store(true)
+		return clients.Wait()
+	}
+}
