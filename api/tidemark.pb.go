@@ -390,8 +390,11 @@ type ReadOptions struct {
 	// If not 0, show every write that was saved more than this many milliseconds
 	// before the request arrived.
 	MaxStalenessMs uint64 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Exempts an administrator from the cluster setting max-staleness, so that a
+	// backup can be taken without a quorum. It has no effect for other callers.
+	IgnoreStalenessBound bool `protobuf:"varint,6,opt,name=ignore_staleness_bound,json=ignoreStalenessBound,proto3" json:"ignore_staleness_bound,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadOptions) Reset() {
@@ -457,6 +460,13 @@ func (x *ReadOptions) GetMaxStalenessMs() uint64 {
 		return x.MaxStalenessMs
 	}
 	return 0
+}
+
+func (x *ReadOptions) GetIgnoreStalenessBound() bool {
+	if x != nil {
+		return x.IgnoreStalenessBound
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -842,8 +852,12 @@ type WriteOptions struct {
 	// not apply the write and reports WRITE_CODE_REQUEST_ID_EXPIRED. Every attempt
 	// gives the same cursor. With 0, the cluster keeps the ID for 24 hours.
 	RetryAfterCursor uint64 `protobuf:"varint,4,opt,name=retry_after_cursor,json=retryAfterCursor,proto3" json:"retry_after_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, a saved write is followed by WaitFleet, whose result is
+	// WriteResponse.fleet. StreamWrites never delays an outcome: there it only
+	// makes the fleet report, and the client calls WaitFleet with cursor_only.
+	WaitFleet     *FleetOptions `protobuf:"bytes,5,opt,name=wait_fleet,json=waitFleet,proto3" json:"wait_fleet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteOptions) Reset() {
@@ -904,6 +918,326 @@ func (x *WriteOptions) GetRetryAfterCursor() uint64 {
 	return 0
 }
 
+func (x *WriteOptions) GetWaitFleet() *FleetOptions {
+	if x != nil {
+		return x.WaitFleet
+	}
+	return nil
+}
+
+// FleetOptions limits a confirmation.
+type FleetOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, only the nodes of these regions count. Each must have a node.
+	Regions []string `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The longest wait. 0 waits until shortly before the call's deadline, or for 15 s without one.
+	TimeoutMs     uint64 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetOptions) Reset() {
+	*x = FleetOptions{}
+	mi := &file_api_tidemark_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetOptions) ProtoMessage() {}
+
+func (x *FleetOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetOptions.ProtoReflect.Descriptor instead.
+func (*FleetOptions) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FleetOptions) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *FleetOptions) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type WaitFleetRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursor  uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Options *FleetOptions          `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	// If set, the node refuses the call unless it belongs to this cluster.
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// By default a confirmation also covers every write and permission change that
+	// was saved before the call. This omits the commit latency which that costs.
+	CursorOnly    bool `protobuf:"varint,4,opt,name=cursor_only,json=cursorOnly,proto3" json:"cursor_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitFleetRequest) Reset() {
+	*x = WaitFleetRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitFleetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitFleetRequest) ProtoMessage() {}
+
+func (x *WaitFleetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitFleetRequest.ProtoReflect.Descriptor instead.
+func (*WaitFleetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WaitFleetRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *WaitFleetRequest) GetOptions() *FleetOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *WaitFleetRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *WaitFleetRequest) GetCursorOnly() bool {
+	if x != nil {
+		return x.CursorOnly
+	}
+	return false
+}
+
+type FleetConfirmation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// True if no node can answer a read from before cursor any more.
+	Confirmed bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The number of nodes that have reported reaching cursor.
+	ConfirmedCount uint32 `protobuf:"varint,3,opt,name=confirmed_count,json=confirmedCount,proto3" json:"confirmed_count,omitempty"`
+	// The nodes that have not, but now refuse reads unless they have reached it.
+	Fenced []string `protobuf:"bytes,4,rep,name=fenced,proto3" json:"fenced,omitempty"`
+	// The nodes that may still answer from before cursor.
+	Unconfirmed []string `protobuf:"bytes,5,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Why confirmed is false, for people.
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetConfirmation) Reset() {
+	*x = FleetConfirmation{}
+	mi := &file_api_tidemark_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetConfirmation) ProtoMessage() {}
+
+func (x *FleetConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetConfirmation.ProtoReflect.Descriptor instead.
+func (*FleetConfirmation) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FleetConfirmation) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *FleetConfirmation) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *FleetConfirmation) GetConfirmedCount() uint32 {
+	if x != nil {
+		return x.ConfirmedCount
+	}
+	return 0
+}
+
+func (x *FleetConfirmation) GetFenced() []string {
+	if x != nil {
+		return x.Fenced
+	}
+	return nil
+}
+
+func (x *FleetConfirmation) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
+func (x *FleetConfirmation) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type GetClusterStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// at_cursor is ignored.
+	Options       *ReadOptions `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterStateRequest) Reset() {
+	*x = GetClusterStateRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterStateRequest) ProtoMessage() {}
+
+func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
+func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type GetClusterStateResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// Permissions, revocations, settings and leases at header.cursor, in the encoding of a backup.
+	State         []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterStateResponse) Reset() {
+	*x = GetClusterStateResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterStateResponse) ProtoMessage() {}
+
+func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
+func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetClusterStateResponse) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *GetClusterStateResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -917,7 +1251,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[10]
+	mi := &file_api_tidemark_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1263,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[10]
+	mi := &file_api_tidemark_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1276,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -985,7 +1319,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[11]
+	mi := &file_api_tidemark_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1331,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[11]
+	mi := &file_api_tidemark_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1344,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1045,7 +1379,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[12]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1391,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[12]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1404,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -1102,7 +1436,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[13]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1448,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[13]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1461,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -1162,7 +1496,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[14]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1508,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[14]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1521,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1217,7 +1551,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[15]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1563,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[15]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1576,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -1278,14 +1612,16 @@ type WriteResponse struct {
 	// The cause of code, for people.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// See Header.cluster_id. Empty inside a WriteResultBatch, whose header has it.
-	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set if the write was saved and has options.wait_fleet.
+	Fleet         *FleetConfirmation `protobuf:"bytes,6,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1633,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1646,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -1348,6 +1684,13 @@ func (x *WriteResponse) GetClusterId() string {
 	return ""
 }
 
+func (x *WriteResponse) GetFleet() *FleetConfirmation {
+	if x != nil {
+		return x.Fleet
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1356,7 +1699,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1711,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1724,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
 }
 
 type NodeStatus struct {
@@ -1429,7 +1772,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1784,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1797,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1612,7 +1955,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1967,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1980,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -1677,7 +2020,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +2032,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +2045,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -1734,7 +2077,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +2089,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +2102,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Event) GetKey() []byte {
@@ -1805,7 +2148,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2160,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2173,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -1876,7 +2219,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2231,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2244,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -1951,7 +2294,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2306,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2319,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -2002,7 +2345,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2357,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2370,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -2067,7 +2410,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
 	"\x0ecreate_version\x18\x04 \x01(\x04R\rcreateVersion\x12\x1b\n" +
-	"\tput_count\x18\x05 \x01(\x04R\bputCount\"\xb6\x01\n" +
+	"\tput_count\x18\x05 \x01(\x04R\bputCount\"\xec\x01\n" +
 	"\vReadOptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -2075,7 +2418,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"min_cursor\x18\x02 \x01(\x04R\tminCursor\x12\x1b\n" +
 	"\tat_cursor\x18\x03 \x01(\x04R\batCursor\x12\"\n" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12(\n" +
-	"\x10max_staleness_ms\x18\x05 \x01(\x04R\x0emaxStalenessMs\"R\n" +
+	"\x10max_staleness_ms\x18\x05 \x01(\x04R\x0emaxStalenessMs\x124\n" +
+	"\x16ignore_staleness_bound\x18\x06 \x01(\bR\x14ignoreStalenessBound\"R\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
@@ -2099,14 +2443,39 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fListResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.tidemark.v1.RecordR\arecords\x12\x19\n" +
-	"\bnext_key\x18\x03 \x01(\fR\anextKey\"\x9f\x01\n" +
+	"\bnext_key\x18\x03 \x01(\fR\anextKey\"\xd9\x01\n" +
 	"\fWriteOptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12#\n" +
 	"\rfirst_attempt\x18\x03 \x01(\bR\ffirstAttempt\x12,\n" +
-	"\x12retry_after_cursor\x18\x04 \x01(\x04R\x10retryAfterCursor\"\x9c\x01\n" +
+	"\x12retry_after_cursor\x18\x04 \x01(\x04R\x10retryAfterCursor\x128\n" +
+	"\n" +
+	"wait_fleet\x18\x05 \x01(\v2\x19.tidemark.v1.FleetOptionsR\twaitFleet\"G\n" +
+	"\fFleetOptions\x12\x18\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\"\x9f\x01\n" +
+	"\x10WaitFleetRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x123\n" +
+	"\aoptions\x18\x02 \x01(\v2\x19.tidemark.v1.FleetOptionsR\aoptions\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x1f\n" +
+	"\vcursor_only\x18\x04 \x01(\bR\n" +
+	"cursorOnly\"\xc4\x01\n" +
+	"\x11FleetConfirmation\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12'\n" +
+	"\x0fconfirmed_count\x18\x03 \x01(\rR\x0econfirmedCount\x12\x16\n" +
+	"\x06fenced\x18\x04 \x03(\tR\x06fenced\x12 \n" +
+	"\vunconfirmed\x18\x05 \x03(\tR\vunconfirmed\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"L\n" +
+	"\x16GetClusterStateRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\\\n" +
+	"\x17GetClusterStateResponse\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -2138,14 +2507,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\tOperation\x12.\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1a.tidemark.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xba\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xf0\x01\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.tidemark.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12*\n" +
 	"\x04code\x18\x03 \x01(\x0e2\x16.tidemark.v1.WriteCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\x12\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x124\n" +
+	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\"\x12\n" +
 	"\x10GetStatusRequest\"\xa2\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -2226,7 +2596,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x1dWRITE_CODE_REQUEST_ID_EXPIRED\x10\t\x12\x1e\n" +
 	"\x1aWRITE_CODE_CLUSTER_CHANGED\x10\n" +
 	"\x12\x1c\n" +
-	"\x18WRITE_CODE_RESULT_MISSED\x10\v2\xf5\x05\n" +
+	"\x18WRITE_CODE_RESULT_MISSED\x10\v2\x9f\a\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -2234,7 +2604,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x1a.tidemark.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12L\n" +
 	"\fDeletePrefix\x12 .tidemark.v1.DeletePrefixRequest\x1a\x1a.tidemark.v1.WriteResponse\x12D\n" +
-	"\bTransact\x12\x1c.tidemark.v1.TransactRequest\x1a\x1a.tidemark.v1.WriteResponse\x12C\n" +
+	"\bTransact\x12\x1c.tidemark.v1.TransactRequest\x1a\x1a.tidemark.v1.WriteResponse\x12J\n" +
+	"\tWaitFleet\x12\x1d.tidemark.v1.WaitFleetRequest\x1a\x1e.tidemark.v1.FleetConfirmation\x12\\\n" +
+	"\x0fGetClusterState\x12#.tidemark.v1.GetClusterStateRequest\x1a$.tidemark.v1.GetClusterStateResponse\x12C\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12@\n" +
 	"\x05Watch\x12\x19.tidemark.v1.WatchRequest\x1a\x1a.tidemark.v1.WatchResponse0\x01\x12D\n" +
 	"\n" +
@@ -2254,37 +2626,42 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_tidemark_proto_goTypes = []any{
-	(OperationType)(0),          // 0: tidemark.v1.OperationType
-	(Outcome)(0),                // 1: tidemark.v1.Outcome
-	(WriteCode)(0),              // 2: tidemark.v1.WriteCode
-	(*Header)(nil),              // 3: tidemark.v1.Header
-	(*Record)(nil),              // 4: tidemark.v1.Record
-	(*ReadOptions)(nil),         // 5: tidemark.v1.ReadOptions
-	(*GetRequest)(nil),          // 6: tidemark.v1.GetRequest
-	(*GetResponse)(nil),         // 7: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),     // 8: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),    // 9: tidemark.v1.MultiGetResponse
-	(*ListRequest)(nil),         // 10: tidemark.v1.ListRequest
-	(*ListResponse)(nil),        // 11: tidemark.v1.ListResponse
-	(*WriteOptions)(nil),        // 12: tidemark.v1.WriteOptions
-	(*PutRequest)(nil),          // 13: tidemark.v1.PutRequest
-	(*DeleteRequest)(nil),       // 14: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil), // 15: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),     // 16: tidemark.v1.TransactRequest
-	(*Condition)(nil),           // 17: tidemark.v1.Condition
-	(*Operation)(nil),           // 18: tidemark.v1.Operation
-	(*WriteResponse)(nil),       // 19: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),    // 20: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),          // 21: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),        // 22: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),       // 23: tidemark.v1.WatchResponse
-	(*Event)(nil),               // 24: tidemark.v1.Event
-	(*GetBatch)(nil),            // 25: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),      // 26: tidemark.v1.GetResultBatch
-	(*WriteBatch)(nil),          // 27: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),    // 28: tidemark.v1.WriteResultBatch
+	(OperationType)(0),              // 0: tidemark.v1.OperationType
+	(Outcome)(0),                    // 1: tidemark.v1.Outcome
+	(WriteCode)(0),                  // 2: tidemark.v1.WriteCode
+	(*Header)(nil),                  // 3: tidemark.v1.Header
+	(*Record)(nil),                  // 4: tidemark.v1.Record
+	(*ReadOptions)(nil),             // 5: tidemark.v1.ReadOptions
+	(*GetRequest)(nil),              // 6: tidemark.v1.GetRequest
+	(*GetResponse)(nil),             // 7: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),         // 8: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),        // 9: tidemark.v1.MultiGetResponse
+	(*ListRequest)(nil),             // 10: tidemark.v1.ListRequest
+	(*ListResponse)(nil),            // 11: tidemark.v1.ListResponse
+	(*WriteOptions)(nil),            // 12: tidemark.v1.WriteOptions
+	(*FleetOptions)(nil),            // 13: tidemark.v1.FleetOptions
+	(*WaitFleetRequest)(nil),        // 14: tidemark.v1.WaitFleetRequest
+	(*FleetConfirmation)(nil),       // 15: tidemark.v1.FleetConfirmation
+	(*GetClusterStateRequest)(nil),  // 16: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil), // 17: tidemark.v1.GetClusterStateResponse
+	(*PutRequest)(nil),              // 18: tidemark.v1.PutRequest
+	(*DeleteRequest)(nil),           // 19: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),     // 20: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),         // 21: tidemark.v1.TransactRequest
+	(*Condition)(nil),               // 22: tidemark.v1.Condition
+	(*Operation)(nil),               // 23: tidemark.v1.Operation
+	(*WriteResponse)(nil),           // 24: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),        // 25: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),              // 26: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),            // 27: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),           // 28: tidemark.v1.WatchResponse
+	(*Event)(nil),                   // 29: tidemark.v1.Event
+	(*GetBatch)(nil),                // 30: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),          // 31: tidemark.v1.GetResultBatch
+	(*WriteBatch)(nil),              // 32: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),        // 33: tidemark.v1.WriteResultBatch
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -2296,49 +2673,58 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	12, // 9: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	12, // 10: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	12, // 11: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	17, // 12: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	18, // 13: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	12, // 14: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	0,  // 15: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 16: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 17: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	3,  // 18: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	24, // 19: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	5,  // 20: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 21: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	16, // 22: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 23: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	19, // 24: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	6,  // 25: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 26: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 27: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	13, // 28: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	14, // 29: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	15, // 30: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	16, // 31: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	20, // 32: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	22, // 33: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	25, // 34: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	27, // 35: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 36: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 37: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 38: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	19, // 39: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	19, // 40: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	19, // 41: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	19, // 42: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	21, // 43: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	23, // 44: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	26, // 45: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	28, // 46: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	36, // [36:47] is the sub-list for method output_type
-	25, // [25:36] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 9: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
+	13, // 10: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
+	5,  // 11: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 12: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	12, // 13: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	12, // 14: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	12, // 15: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	22, // 16: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	23, // 17: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	12, // 18: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	0,  // 19: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 20: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 21: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	15, // 22: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	3,  // 23: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	29, // 24: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	5,  // 25: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 26: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	21, // 27: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	3,  // 28: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	24, // 29: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	6,  // 30: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 31: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 32: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	18, // 33: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	19, // 34: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	20, // 35: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	21, // 36: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	14, // 37: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	16, // 38: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	25, // 39: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	27, // 40: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	30, // 41: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	32, // 42: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 43: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 44: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 45: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	24, // 46: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	24, // 47: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	24, // 48: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	24, // 49: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	15, // 50: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	17, // 51: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	26, // 52: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	28, // 53: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	31, // 54: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	33, // 55: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -2346,15 +2732,15 @@ func file_api_tidemark_proto_init() {
 	if File_api_tidemark_proto != nil {
 		return
 	}
-	file_api_tidemark_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,17 +21,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tidemark_Get_FullMethodName          = "/tidemark.v1.Tidemark/Get"
-	Tidemark_MultiGet_FullMethodName     = "/tidemark.v1.Tidemark/MultiGet"
-	Tidemark_List_FullMethodName         = "/tidemark.v1.Tidemark/List"
-	Tidemark_Put_FullMethodName          = "/tidemark.v1.Tidemark/Put"
-	Tidemark_Delete_FullMethodName       = "/tidemark.v1.Tidemark/Delete"
-	Tidemark_DeletePrefix_FullMethodName = "/tidemark.v1.Tidemark/DeletePrefix"
-	Tidemark_Transact_FullMethodName     = "/tidemark.v1.Tidemark/Transact"
-	Tidemark_GetStatus_FullMethodName    = "/tidemark.v1.Tidemark/GetStatus"
-	Tidemark_Watch_FullMethodName        = "/tidemark.v1.Tidemark/Watch"
-	Tidemark_StreamGets_FullMethodName   = "/tidemark.v1.Tidemark/StreamGets"
-	Tidemark_StreamWrites_FullMethodName = "/tidemark.v1.Tidemark/StreamWrites"
+	Tidemark_Get_FullMethodName             = "/tidemark.v1.Tidemark/Get"
+	Tidemark_MultiGet_FullMethodName        = "/tidemark.v1.Tidemark/MultiGet"
+	Tidemark_List_FullMethodName            = "/tidemark.v1.Tidemark/List"
+	Tidemark_Put_FullMethodName             = "/tidemark.v1.Tidemark/Put"
+	Tidemark_Delete_FullMethodName          = "/tidemark.v1.Tidemark/Delete"
+	Tidemark_DeletePrefix_FullMethodName    = "/tidemark.v1.Tidemark/DeletePrefix"
+	Tidemark_Transact_FullMethodName        = "/tidemark.v1.Tidemark/Transact"
+	Tidemark_WaitFleet_FullMethodName       = "/tidemark.v1.Tidemark/WaitFleet"
+	Tidemark_GetClusterState_FullMethodName = "/tidemark.v1.Tidemark/GetClusterState"
+	Tidemark_GetStatus_FullMethodName       = "/tidemark.v1.Tidemark/GetStatus"
+	Tidemark_Watch_FullMethodName           = "/tidemark.v1.Tidemark/Watch"
+	Tidemark_StreamGets_FullMethodName      = "/tidemark.v1.Tidemark/StreamGets"
+	Tidemark_StreamWrites_FullMethodName    = "/tidemark.v1.Tidemark/StreamWrites"
 )
 
 // TidemarkClient is the client API for Tidemark service.
@@ -71,6 +73,12 @@ type TidemarkClient interface {
 	DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Transact atomically applies several operations if all conditions hold.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// WaitFleet waits until no node can answer a read from before a cursor. Any
+	// client that may write may call it. Reaching the timeout is not an error.
+	WaitFleet(ctx context.Context, in *WaitFleetRequest, opts ...grpc.CallOption) (*FleetConfirmation, error)
+	// GetClusterState returns what a backup holds besides the records. The caller
+	// must be allowed to read every key.
+	GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error)
 	// GetStatus describes the node. It answers even while the node is starting.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Watch streams the saved changes under a prefix, in order and without a gap.
@@ -154,6 +162,26 @@ func (c *tidemarkClient) Transact(ctx context.Context, in *TransactRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Tidemark_Transact_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidemarkClient) WaitFleet(ctx context.Context, in *WaitFleetRequest, opts ...grpc.CallOption) (*FleetConfirmation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FleetConfirmation)
+	err := c.cc.Invoke(ctx, Tidemark_WaitFleet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidemarkClient) GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetClusterStateResponse)
+	err := c.cc.Invoke(ctx, Tidemark_GetClusterState_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -252,6 +280,12 @@ type TidemarkServer interface {
 	DeletePrefix(context.Context, *DeletePrefixRequest) (*WriteResponse, error)
 	// Transact atomically applies several operations if all conditions hold.
 	Transact(context.Context, *TransactRequest) (*WriteResponse, error)
+	// WaitFleet waits until no node can answer a read from before a cursor. Any
+	// client that may write may call it. Reaching the timeout is not an error.
+	WaitFleet(context.Context, *WaitFleetRequest) (*FleetConfirmation, error)
+	// GetClusterState returns what a backup holds besides the records. The caller
+	// must be allowed to read every key.
+	GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error)
 	// GetStatus describes the node. It answers even while the node is starting.
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
 	// Watch streams the saved changes under a prefix, in order and without a gap.
@@ -291,6 +325,12 @@ func (UnimplementedTidemarkServer) DeletePrefix(context.Context, *DeletePrefixRe
 }
 func (UnimplementedTidemarkServer) Transact(context.Context, *TransactRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
+}
+func (UnimplementedTidemarkServer) WaitFleet(context.Context, *WaitFleetRequest) (*FleetConfirmation, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitFleet not implemented")
+}
+func (UnimplementedTidemarkServer) GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetClusterState not implemented")
 }
 func (UnimplementedTidemarkServer) GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -451,6 +491,42 @@ func _Tidemark_Transact_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tidemark_WaitFleet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitFleetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidemarkServer).WaitFleet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tidemark_WaitFleet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidemarkServer).WaitFleet(ctx, req.(*WaitFleetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tidemark_GetClusterState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetClusterStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidemarkServer).GetClusterState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tidemark_GetClusterState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidemarkServer).GetClusterState(ctx, req.(*GetClusterStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tidemark_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -528,6 +604,14 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transact",
 			Handler:    _Tidemark_Transact_Handler,
+		},
+		{
+			MethodName: "WaitFleet",
+			Handler:    _Tidemark_WaitFleet_Handler,
+		},
+		{
+			MethodName: "GetClusterState",
+			Handler:    _Tidemark_GetClusterState_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -10,12 +10,15 @@
 //     that are newer than the base cursor. An older value did not change while
 //     the base section was read, so it is there.
 //
-// The file is the line "tidemark backup 1" followed by frames:
+// The file is the line "tidemark backup 2" followed by frames:
 //
-//	size uint32 | checksum uint64 | api.ListResponse
+//	size uint32 | checksum uint64 | message
 //
-// Integers are little-endian. A checksum is the XXH3 of the page, seeded with
-// the previous checksum. A page without next_key ends its section.
+// Integers are little-endian. A checksum is the XXH3 of the message, seeded with
+// the previous checksum. A section is a sequence of api.ListResponse, of which
+// only the last has no next_key. One api.GetClusterStateResponse at the backup's
+// cursor ends the file. Version 1 lacks it, and is written until the cluster is
+// upgraded, so that the release that the cluster may return to can restore it.
 package backup
 
 import (
@@ -31,11 +34,19 @@ import (
 )
 
 const (
-	fileHeader      = "tidemark backup 1\n"
+	fileHeaderVersion1 = "tidemark backup 1\n"
+	fileHeaderVersion2 = "tidemark backup 2\n"
+
 	frameHeaderSize = 12
 	// maxFrameSize bounds the allocation for a corrupt size field.
 	maxFrameSize = 64 << 20
 )
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
 
 type frameWriter struct {
 	output   io.Writer
@@ -43,13 +54,13 @@ type frameWriter struct {
 	buffer   []byte
 }
 
-func (w *frameWriter) writePage(page *api.ListResponse) error {
-	size := page.SizeVT()
+func (w *frameWriter) writeFrame(content message) error {
+	size := content.SizeVT()
 	if size > maxFrameSize {
-		return fmt.Errorf("page has %d bytes; the limit is %d", size, maxFrameSize)
+		return fmt.Errorf("frame has %d bytes; the limit is %d", size, maxFrameSize)
 	}
 	w.buffer = slices.Grow(w.buffer[:0], frameHeaderSize+size)[:frameHeaderSize+size]
-	if _, err := page.MarshalToSizedBufferVT(w.buffer[frameHeaderSize:]); err != nil {
+	if _, err := content.MarshalToSizedBufferVT(w.buffer[frameHeaderSize:]); err != nil {
 		return err
 	}
 	w.checksum = xxh3.HashSeed(w.buffer[frameHeaderSize:], w.checksum)
@@ -66,13 +77,14 @@ type frameReader struct {
 	checksum uint64
 }
 
-func newFrameReader(file io.ReaderAt) (frameReader, error) {
+func newFrameReader(file io.ReaderAt) (_ frameReader, hasClusterState bool, err error) {
 	reader := frameReader{file: file}
-	header, err := reader.readBytes(len(fileHeader))
-	if errors.Is(err, errTruncated) || err == nil && string(header) != fileHeader {
-		err = errors.New("not a Tidemark backup of format version 1")
+	header, err := reader.readBytes(len(fileHeaderVersion2))
+	hasClusterState = string(header) == fileHeaderVersion2
+	if errors.Is(err, errTruncated) || err == nil && !hasClusterState && string(header) != fileHeaderVersion1 {
+		err = errors.New("not a Tidemark backup of format version 1 or 2")
 	}
-	return reader, err
+	return reader, hasClusterState, err
 }
 
 var errTruncated = errors.New("the backup is truncated")
@@ -89,33 +101,32 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 	return nil, err
 }
 
-func (r *frameReader) readPage() (*api.ListResponse, error) {
+func (r *frameReader) readFrame(content message) error {
 	errCorrupt := fmt.Errorf("the backup is corrupt in the frame at byte %d", r.offset)
 	header, err := r.readBytes(frameHeaderSize)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	size := binary.LittleEndian.Uint32(header)
 	if size > maxFrameSize {
-		return nil, errCorrupt
+		return errCorrupt
 	}
 	data, err := r.readBytes(int(size))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.checksum = xxh3.HashSeed(data, r.checksum)
-	page := &api.ListResponse{}
-	if r.checksum != binary.LittleEndian.Uint64(header[4:]) || page.UnmarshalVT(data) != nil {
-		return nil, errCorrupt
+	if r.checksum != binary.LittleEndian.Uint64(header[4:]) || content.UnmarshalVT(data) != nil {
+		return errCorrupt
 	}
-	return page, nil
+	return nil
 }
 
 // readSection yields the pages of the section at the reader's position.
 func (r *frameReader) readSection(yield func(*api.ListResponse, error) bool) {
 	for {
-		page, err := r.readPage()
-		if !yield(page, err) || len(page.GetNextKey()) == 0 {
+		page := &api.ListResponse{}
+		if err := r.readFrame(page); !yield(page, err) || err != nil || len(page.GetNextKey()) == 0 {
 			return
 		}
 	}

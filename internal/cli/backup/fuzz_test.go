@@ -16,11 +16,11 @@ func FuzzOpen(f *testing.F) {
 	f.Add(page, page, []byte{})
 	f.Add(page, []byte{0xff}, bytes.Repeat([]byte{0xff}, frameHeaderSize))
 	f.Fuzz(func(t *testing.T, basePage, finalPage, trailer []byte) {
-		file := bytes.NewBufferString(fileHeader)
+		file := bytes.NewBufferString(fileHeaderVersion1)
 		writer := frameWriter{output: file}
 		for _, data := range [][]byte{basePage, finalPage} {
 			if page := new(api.ListResponse); page.UnmarshalVT(data) == nil {
-				require.NoError(t, writer.writePage(page))
+				require.NoError(t, writer.writeFrame(page))
 			}
 		}
 		opened, err := Open(bytes.NewReader(append(file.Bytes(), trailer...)))

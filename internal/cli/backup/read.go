@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
@@ -21,6 +22,8 @@ const maxStartCursor = 1 << 52
 // Backup is a backup file whose checksums are verified.
 type Backup struct {
 	Summary
+	// State holds permissions, revocations, settings and leases.
+	State      *clusterstate.State
 	baseCursor uint64
 	// base and final are positioned at the start of each section.
 	base, final frameReader
@@ -28,7 +31,7 @@ type Backup struct {
 
 // Open reads the whole file once, and returns an error if it is truncated or corrupt.
 func Open(file io.ReaderAt) (*Backup, error) {
-	frames, err := newFrameReader(file)
+	frames, hasClusterState, err := newFrameReader(file)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +49,19 @@ func Open(file io.ReaderAt) (*Backup, error) {
 		}
 		b.Summary = Summary{Header: page.Header, RecordCount: b.RecordCount + len(page.Records)}
 	}
-	return b, nil
+	if hasClusterState {
+		b.State, err = readClusterState(&frames)
+	}
+	return b, err
+}
+
+func readClusterState(frames *frameReader) (*clusterstate.State, error) {
+	var response api.GetClusterStateResponse
+	if err := frames.readFrame(&response); err != nil {
+		return nil, err
+	}
+	changes, err := clusterstate.ParseChanges(response.State)
+	return new(clusterstate.State).ApplyChanges(changes...), err
 }
 
 // ChooseStartCursor returns the cursor at which a cluster restored from b starts:

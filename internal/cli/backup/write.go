@@ -2,9 +2,13 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 )
@@ -34,6 +38,14 @@ type Source struct {
 
 // Write writes a backup to output. Its cursor is the node's near the end of the copy.
 func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
+	initialState, err := s.getClusterState(ctx, s.newReadOptions(s.ClusterID, !s.AllowsStale))
+	if err != nil {
+		return Summary{}, err
+	}
+	fileHeader := fileHeaderVersion2
+	if initialState == nil {
+		fileHeader = fileHeaderVersion1
+	}
 	if _, err := io.WriteString(output, fileHeader); err != nil {
 		return Summary{}, err
 	}
@@ -42,7 +54,36 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return s.writeFinalSection(ctx, frames, base)
+	options := s.newReadOptions(base.ClusterId, false)
+	options.MinCursor = base.Cursor
+	state, err := s.getClusterState(ctx, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	if (state == nil) != (initialState == nil) {
+		return Summary{}, errors.New("the cluster was upgraded during the backup; run it again")
+	}
+	options.AtCursor = state.GetHeader().GetCursor()
+	summary, err := s.writeFinalSection(ctx, frames, base.Cursor, options)
+	if err != nil || state == nil {
+		return summary, err
+	}
+	return summary, frames.writeFrame(state)
+}
+
+func (s Source) newReadOptions(clusterID string, isLinearizable bool) *api.ReadOptions {
+	return &api.ReadOptions{ClusterId: clusterID, Linearizable: isLinearizable, IgnoreStalenessBound: s.AllowsStale}
+}
+
+// getClusterState returns nil if the cluster has format version 1.
+func (s Source) getClusterState(ctx context.Context, options *api.ReadOptions) (*api.GetClusterStateResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	state, err := s.Node.GetClusterState(ctx, &api.GetClusterStateRequest{Options: options})
+	if status.Code(err) == codes.Unimplemented {
+		return nil, nil
+	}
+	return state, err
 }
 
 func (s Source) listPage(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
@@ -53,7 +94,7 @@ func (s Source) listPage(ctx context.Context, request *api.ListRequest) (*api.Li
 
 // writeBaseSection returns the header of the first page.
 func (s Source) writeBaseSection(ctx context.Context, frames *frameWriter) (base *api.Header, err error) {
-	request := &api.ListRequest{Options: &api.ReadOptions{ClusterId: s.ClusterID, Linearizable: !s.AllowsStale}}
+	request := &api.ListRequest{Options: s.newReadOptions(s.ClusterID, !s.AllowsStale)}
 	for recordCount := 0; ; {
 		page, err := s.listPage(ctx, request)
 		if err != nil {
@@ -61,19 +102,19 @@ func (s Source) writeBaseSection(ctx context.Context, frames *frameWriter) (base
 		}
 		if base == nil {
 			base = page.Header
-			request.Options = &api.ReadOptions{ClusterId: base.ClusterId, MinCursor: base.Cursor}
+			request.Options = s.newReadOptions(base.ClusterId, false)
+			request.Options.MinCursor = base.Cursor
 		}
 		recordCount += len(page.Records)
 		s.Progress(recordCount)
-		if err := frames.writePage(page); err != nil || len(page.NextKey) == 0 {
+		if err := frames.writeFrame(page); err != nil || len(page.NextKey) == 0 {
 			return base, err
 		}
 		request.StartKey = page.NextKey
 	}
 }
 
-func (s Source) writeFinalSection(ctx context.Context, frames *frameWriter, base *api.Header) (summary Summary, err error) {
-	options := &api.ReadOptions{ClusterId: base.ClusterId, MinCursor: base.Cursor}
+func (s Source) writeFinalSection(ctx context.Context, frames *frameWriter, baseCursor uint64, options *api.ReadOptions) (summary Summary, err error) {
 	request := &api.ListRequest{KeysOnly: true, Limit: finalPageKeys, Options: options}
 	for {
 		page, err := s.listPage(ctx, request)
@@ -82,7 +123,7 @@ func (s Source) writeFinalSection(ctx context.Context, frames *frameWriter, base
 		}
 		options.AtCursor = page.Header.Cursor
 		summary = Summary{Header: page.Header, RecordCount: summary.RecordCount + len(page.Records)}
-		if err := s.writeFinalPage(ctx, frames, page, base.Cursor, options); err != nil || len(page.NextKey) == 0 {
+		if err := s.writeFinalPage(ctx, frames, page, baseCursor, options); err != nil || len(page.NextKey) == 0 {
 			return summary, err
 		}
 		request.StartKey = page.NextKey
@@ -102,7 +143,7 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 		}
 	}
 	if len(newIndexes) == 0 {
-		return frames.writePage(page)
+		return frames.writeFrame(page)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
@@ -124,10 +165,10 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 		}
 		if newIndexes = newIndexes[len(result.ValueSizes):]; len(newIndexes) == 0 {
 			page.Records = page.Records[start:]
-			return frames.writePage(page)
+			return frames.writeFrame(page)
 		}
 		end := newIndexes[0]
-		if err := frames.writePage(&api.ListResponse{Header: page.Header, Records: page.Records[start:end], NextKey: page.Records[end].Key}); err != nil {
+		if err := frames.writeFrame(&api.ListResponse{Header: page.Header, Records: page.Records[start:end], NextKey: page.Records[end].Key}); err != nil {
 			return err
 		}
 		clear(page.Records[start:end])

@@ -53,10 +53,11 @@ type Options struct {
 
 // Node is a running node. It stops when its test ends.
 type Node struct {
-	Service  *service.Service
-	Store    *store.Store
-	Liveness *liveness.Tracker
-	Writer   *Writer
+	Forwarder *forward.Forwarder
+	Service   *service.Service
+	Store     *store.Store
+	Liveness  *liveness.Tracker
+	Writer    *Writer
 	// Address serves the native and etcd APIs, and URL serves HTTP/JSON.
 	Address string
 	URL     string
@@ -89,6 +90,7 @@ func Start(t testing.TB, options Options) *Node {
 	node.Writer.startEpoch(serveGRPC(t, peerServer))
 	forwarder := forward.New(forward.Options{Store: saved.Reader, Network: transport.Network{Dialer: &net.Dialer{}}, Clock: clock.System{}, Logger: logger})
 
+	node.Forwarder = forwarder
 	options.Service.Store, options.Service.Forwarder = saved.Reader, forwarder
 	options.Service.Liveness, options.Service.Clock = node.Liveness, cmp.Or[clock.Clock](options.Service.Clock, clock.System{})
 	options.Service.DescribeNode = func() service.Node { return service.Node{Name: "test-replica", Region: "test", Address: node.Address} }

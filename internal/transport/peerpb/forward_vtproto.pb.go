@@ -217,6 +217,15 @@ func (m *ForwardedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.ReportRecipient) > 0 {
+		i -= len(m.ReportRecipient)
+		copy(dAtA[i:], m.ReportRecipient)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportRecipient)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Forbidden {
 		i--
 		if m.Forbidden {
@@ -631,6 +640,10 @@ func (m *ForwardedWrite) SizeVT() (n int) {
 	}
 	if m.Forbidden {
 		n += 2
+	}
+	l = len(m.ReportRecipient)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1513,6 +1526,40 @@ func (m *ForwardedWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &ForwardedWrite_UpgradeVersion{UpgradeVersion: v}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportRecipient", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportRecipient = append(m.ReportRecipient[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReportRecipient == nil {
+				m.ReportRecipient = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

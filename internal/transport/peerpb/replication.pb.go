@@ -183,6 +183,8 @@ type NodeStatus struct {
 	HeldNanos int64 `protobuf:"varint,25,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
 	// At least the time since head was the head of the journal.
 	ProofAgeNanos int64 `protobuf:"varint,26,opt,name=proof_age_nanos,json=proofAgeNanos,proto3" json:"proof_age_nanos,omitempty"`
+	// The process's RosterEntry.member_id.
+	MemberId uint64 `protobuf:"fixed64,70,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The setting "cluster" of the voters. Empty on a replica that has not learned it yet.
 	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// The latest format version that the node reads; 0 stands for 1.
@@ -399,6 +401,13 @@ func (x *NodeStatus) GetHeldNanos() int64 {
 func (x *NodeStatus) GetProofAgeNanos() int64 {
 	if x != nil {
 		return x.ProofAgeNanos
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
 	}
 	return 0
 }
@@ -1136,7 +1145,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x87\t\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xa4\t\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1171,7 +1180,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18\x18 \x01(\x04R\rsnapshotCount\x12\x1d\n" +
 	"\n" +
 	"held_nanos\x18\x19 \x01(\x03R\theldNanos\x12&\n" +
-	"\x0fproof_age_nanos\x18\x1a \x01(\x03R\rproofAgeNanos\x12!\n" +
+	"\x0fproof_age_nanos\x18\x1a \x01(\x03R\rproofAgeNanos\x12\x1b\n" +
+	"\tmember_id\x18F \x01(\x06R\bmemberId\x12!\n" +
 	"\fcluster_name\x18( \x01(\tR\vclusterName\x12,\n" +
 	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\"\x81\x01\n" +
 	"\x0fJournalPosition\x12\x14\n" +

@@ -1,0 +1,38 @@
+package backup_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/cli/backup"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	var expected []clusterstate.Change
+	for _, table := range []clusterstate.Table{clusterstate.Settings, clusterstate.Permissions, clusterstate.Revocations, clusterstate.Leases} {
+		expected = append(expected, clusterstate.Change{Table: table, Key: "key", Value: "value"})
+	}
+	update := peerpb.NewStateUpdate(append(expected, clusterstate.Change{Table: clusterstate.Roster, Key: "key", Value: "value"})...)
+	require.NoError(t, node.Forwarder.Write(t.Context(), forward.Request{StateUpdate: update}).Err)
+
+	var file bytes.Buffer
+	source := backup.Source{Node: api.NewTidemarkClient(node.Connect(t, nil)), Timeout: time.Minute, Progress: func(int) {}}
+	_, err := source.Write(t.Context(), &file)
+	require.NoError(t, err)
+	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
+	require.NoError(t, err)
+	require.Equal(t, expected, slices.Collect(opened.State.ListChanges()))
+
+	_, err = opened.ChooseStartCursor(0, time.Unix(1e6, 0))
+	require.ErrorContains(t, err, "set the clock")
+}

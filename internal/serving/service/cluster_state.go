@@ -1,0 +1,28 @@
+package service
+
+import (
+	"context"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+// ExportClusterState encodes the part of the newest cluster state that a backup
+// holds. It returns forward.ErrNotUpgraded in a cluster of format version 1.
+func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ Header, encoded []byte, err error) {
+	if _, err := s.Read(ctx, options, func(view View) error { return checkReadable(view.access, kv.NewPrefixRange(nil)) }); err != nil {
+		return Header{}, nil, err
+	}
+	header, head := s.observeHead(s.options.Liveness.GetState())
+	if head.FormatVersion < batch.FormatVersion2 {
+		return Header{}, nil, forward.ErrNotUpgraded
+	}
+	for change := range head.State.ListChanges() {
+		if change.Table != clusterstate.Roster { // A restored cluster has other nodes.
+			encoded = clusterstate.AppendChange(encoded, change)
+		}
+	}
+	return header, encoded, nil
+}
