@@ -20,7 +20,10 @@ import (
 )
 
 // commandLine runs the command-line client against one node.
-type commandLine struct{ executable, endpoint string }
+type commandLine struct {
+	executable string
+	node       Node
+}
 
 // measureCommandLine imports the data set from a file, and exports it twice: from the disk, then from the page cache.
 func measureCommandLine(ctx context.Context, run *Run, program commandLine) error {
@@ -60,7 +63,9 @@ func measureCommandLine(ctx context.Context, run *Run, program commandLine) erro
 }
 
 func (c commandLine) runCommand(ctx context.Context, output io.Writer, arguments ...string) error {
-	command := exec.CommandContext(ctx, c.executable, append(arguments, "--endpoint", c.endpoint)...)
+	files := c.node.AdministratorFiles
+	arguments = append(arguments, "--endpoint", c.node.Address, "--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)
+	command := exec.CommandContext(ctx, c.executable, arguments...)
 	command.Stdout, command.Stderr = output, os.Stderr
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("%s: %w", command, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
@@ -24,6 +25,12 @@ const (
 	streamWriteInterval = time.Millisecond
 	streamFileSize      = 1 << 30
 )
+
+// IsOnTmpfs reports whether the files under directory are held in memory.
+func IsOnTmpfs(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+}
 
 // probeDisk overwrites and syncs one block under directory every diskProbeInterval, and passes each
 // latency to record, until ctx ends or record returns false. No store can save a write faster, so
@@ -56,7 +63,7 @@ func probeDisk(ctx context.Context, directory string, record func(latency time.D
 // keeps the tail of an import, or the deletion of the previous run's data, out of a measurement.
 // The probe runs beside a stream of writes, because an idle disk answers it quickly in either state.
 func (r *Run) waitForQuietDisk(ctx context.Context) error {
-	if r.SettleTimeout == 0 {
+	if r.SettleTimeout == 0 || IsOnTmpfs(r.Directory) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.SettleTimeout)

@@ -14,8 +14,8 @@ type inspector struct {
 	pool *transport.Pool
 }
 
-func newInspector() inspector {
-	return inspector{pool: transport.NewPool(transport.Network{Dialer: &net.Dialer{}})}
+func (r *Run) newInspector() inspector {
+	return inspector{pool: transport.NewPool(transport.Network{Dialer: &net.Dialer{}, TLS: r.Gateways[0].TLS})}
 }
 
 func (i inspector) probeNode(ctx context.Context, node Node) (*peerpb.NodeStatus, error) {

@@ -51,12 +51,15 @@ func newMemorySystem(defect defect) System {
 	}}
 }
 
-func (m *memoryStore) GetNodes() []Node                               { return m.nodes }
-func (m *memoryStore) GetWriter(context.Context) (Node, error)        { return m.nodes[0], nil }
-func (m *memoryStore) Connect(Node) (Client, error)                   { return m, nil }
-func (m *memoryStore) RemoveReplica(context.Context, Node) error      { return nil }
-func (m *memoryStore) InjectFault(context.Context, Fault, Node) error { return nil }
-func (m *memoryStore) Close() error                                   { return nil }
+func (m *memoryStore) GetNodes() []Node                          { return m.nodes }
+func (m *memoryStore) GetWriter(context.Context) (Node, error)   { return m.nodes[0], nil }
+func (m *memoryStore) Connect(Node) (Client, error)              { return m, nil }
+func (m *memoryStore) RemoveReplica(context.Context, Node) error { return nil }
+func (m *memoryStore) Close() error                              { return nil }
+
+func (m *memoryStore) InjectFault(context.Context, Fault, Node) (Recovery, error) {
+	return SkipRecovery, nil
+}
 
 func (m *memoryStore) AddReplica(_ context.Context, region string) (Node, error) {
 	node := m.nodes[0]

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
@@ -39,7 +40,14 @@ type Settings struct {
 	CaseNames []string `json:",omitempty"`
 	Scale     float64  `json:",omitempty"`
 	FleetOptions
-	Topology topology.Topology `json:"-"`
+	// NetworkOptions describes the emulated network. It is nil for nodes that are already running.
+	NetworkOptions *packetnet.Options `json:",omitempty"`
+	// IsPlaintext turns off TLS.
+	IsPlaintext bool `json:",omitempty"`
+	// ArtifactDirectory, if set, receives the nodes' logs and metrics and, if SavesProfiles is set, their profiles.
+	ArtifactDirectory string            `json:"-"`
+	SavesProfiles     bool              `json:",omitempty"`
+	Topology          topology.Topology `json:"-"`
 	// Directory is the parent of the run's temporary directory.
 	Directory string `json:"-"`
 }
@@ -57,6 +65,8 @@ type Run struct {
 	Settings
 	System  System
 	Cluster Cluster
+	// Network is nil unless NetworkOptions is set.
+	Network *packetnet.Network
 	Ledger  *workload.Ledger
 	Zipf    *workload.Zipf
 	Report  *report.Report
@@ -74,7 +84,7 @@ type Run struct {
 
 // Execute runs scenario on a fresh cluster of system. A wrong answer ends the run at once, with
 // an error and no report.
-func Execute(ctx context.Context, scenario Scenario, system System, settings Settings) (*report.Report, error) {
+func Execute(ctx context.Context, scenario Scenario, system System, settings Settings) (_ *report.Report, err error) {
 	if scenario.RequiresTidemark && system.IsPeer {
 		return nil, fmt.Errorf("%w: %s cannot run the scenario %s", errors.ErrUnsupported, system.Name, scenario.Name)
 	}
@@ -83,12 +93,27 @@ func Execute(ctx context.Context, scenario Scenario, system System, settings Set
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
+	if settings.ArtifactDirectory != "" {
+		if err := os.MkdirAll(settings.ArtifactDirectory, 0o755); err != nil {
+			return nil, err
+		}
+		defer saveLogs(directory, settings.ArtifactDirectory)
+	}
 
 	slog.Info("starting cluster", "scenario", scenario.Name, "system", system.Name, "rate", settings.Rate, "directory", directory)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	ledger := workload.NewLedger(settings.Dataset, cancel)
-	options := ClusterOptions{Directory: directory, Topology: settings.Topology, HasReplicas: !scenario.HasOnlyVoters, FleetOptions: settings.FleetOptions}
+	options := ClusterOptions{
+		Directory: directory, Topology: settings.Topology, IsPlaintext: settings.IsPlaintext, FleetOptions: settings.FleetOptions,
+		HasReplicas: !scenario.HasOnlyVoters, HasFaultLayer: scenario.HasFaultLayer,
+	}
+	if settings.NetworkOptions != nil {
+		if options.Network, err = packetnet.New(settings.Topology, *settings.NetworkOptions, settings.Seed); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, options.Network.Close()) }()
+	}
 	if scenario.IsPreloaded {
 		options.Preload = generatePreload(ledger, settings.KeyCount)
 	}
@@ -102,6 +127,7 @@ func Execute(ctx context.Context, scenario Scenario, system System, settings Set
 		Settings: settings,
 		System:   system,
 		Cluster:  cluster,
+		Network:  options.Network,
 		Ledger:   ledger,
 		Zipf:     workload.NewZipf(settings.KeyCount),
 		Report:   &report.Report{Scenario: scenario.Name, System: system.Name, Rate: settings.Rate, Settings: settings},
@@ -133,6 +159,7 @@ func (r *Run) measureAndVerify(ctx context.Context, scenario Scenario) error {
 	if err := scenario.Measure(ctx, r); err != nil {
 		return err
 	}
+	r.saveResponses(ctx, "/metrics", ".metrics")
 	r.Report.AddFigure("settle_s", r.settleTime.Seconds())
 	if err := r.ReadBack(ctx, r.Gateways); err != nil {
 		return err

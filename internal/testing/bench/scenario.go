@@ -14,6 +14,8 @@ type Scenario struct {
 	RequiresTidemark bool
 	// HasOnlyVoters starts the cluster without replicas.
 	HasOnlyVoters bool
+	// HasFaultLayer starts Tidemark with --fault-control.
+	HasFaultLayer bool
 	// IsPreloaded starts the voters with the data set, as if from a backup. They share its files.
 	IsPreloaded bool
 	Dataset     workload.Dataset

@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 const (
@@ -44,7 +43,7 @@ type churn struct {
 
 // measureChurn reports whether the permanent nodes' resources level off while replicas come and go.
 func measureChurn(ctx context.Context, run *Run) error {
-	c := &churn{run: run, inspector: newInspector(), random: run.NewRandom()}
+	c := &churn{run: run, inspector: run.newInspector(), random: run.NewRandom()}
 	defer c.closeClients()
 	if err := run.Import(ctx); err != nil {
 		return err
@@ -172,13 +171,14 @@ func (c *churn) startStalledJoiner(ctx context.Context) error {
 		}
 		return err
 	})
-	return errors.Join(err, c.run.Cluster.InjectFault(ctx, Pause, node))
+	_, pauseError := c.run.Cluster.InjectFault(ctx, Pause, node)
+	return errors.Join(err, pauseError)
 }
 
 // openIdleWatchers opens watches of every key that are never read. They end with the connection.
 func openIdleWatchers(ctx context.Context, node Node) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient(node.Address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(idleWatcherWindow))
+		grpc.WithTransportCredentials(transport.NewCredentials(node.TLS)), grpc.WithStaticStreamWindowSize(idleWatcherWindow))
 	if err != nil {
 		return nil, err
 	}
@@ -207,16 +207,11 @@ func (c *churn) sampleResources(ctx context.Context, table *report.Table, elapse
 }
 
 func countGoroutines(ctx context.Context, node Node) (count float64, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTPAddress+"/debug/pprof/goroutine?debug=1", nil)
+	profile, err := node.fetchPath(ctx, "/debug/pprof/goroutine?debug=1")
 	if err != nil {
 		return 0, err
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	_, err = fmt.Fscanf(response.Body, "goroutine profile: total %f", &count)
+	_, err = fmt.Sscanf(string(profile), "goroutine profile: total %f", &count)
 	return count, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
 // embeddedRoundLength is the number of consecutive reads that are timed together.
@@ -26,7 +27,7 @@ func measureEmbedded(ctx context.Context, run *Run) error {
 	}
 	load := run.StartLoad(ctx, peakBacklog)
 	defer load.Stop()
-	replica, stop, err := StartEmbeddedReplica(ctx, run.GetHomeGateway().Node, run.Directory)
+	replica, stop, err := run.StartEmbeddedReplica(ctx, run.GetHomeGateway().Node)
 	if err != nil {
 		return err
 	}
@@ -63,14 +64,19 @@ func measureEmbedded(ctx context.Context, run *Run) error {
 	return nil
 }
 
-// StartEmbeddedReplica returns a complete replica in the region of seed, with its data under
-// parentDirectory. stop closes it and deletes the data.
-func StartEmbeddedReplica(ctx context.Context, seed Node, parentDirectory string) (replica *embed.Replica, stop func() error, err error) {
-	directory, err := os.MkdirTemp(parentDirectory, "tidemark-embedded-")
+// StartEmbeddedReplica returns a complete replica in the region of seed. stop closes it and deletes its data.
+func (r *Run) StartEmbeddedReplica(ctx context.Context, seed Node) (replica *embed.Replica, stop func() error, err error) {
+	directory, err := os.MkdirTemp(r.Directory, "tidemark-embedded-")
 	if err != nil {
 		return nil, nil, err
 	}
-	options := embed.Options{DataDirectory: directory, Region: seed.Region, Join: []string{seed.Address}, Logger: slog.New(slog.DiscardHandler)}
+	options := embed.Options{
+		DataDirectory: directory, Region: seed.Region, Join: []string{seed.Address}, Logger: slog.New(slog.DiscardHandler), Insecure: seed.TLS == nil,
+		TLSCAFile: seed.ReplicaFiles.CAFile, TLSCertificateFile: seed.ReplicaFiles.CertificateFile, TLSKeyFile: seed.ReplicaFiles.KeyFile,
+	}
+	if r.Network != nil {
+		options.Listen = packetnet.RouterAddress.String() + ":0"
+	}
 	if replica, err = embed.Start(ctx, options); err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(directory))
 	}

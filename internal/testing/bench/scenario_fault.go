@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,7 +27,8 @@ type faultMeasurement struct {
 func newFaultScenario(name, summary string, fault Fault, selectTargets func(context.Context, *Run) ([]Node, error)) Scenario {
 	return Scenario{
 		Name: name, Summary: summary, Dataset: smallDataset, Rates: peakRates, Duration: 10 * time.Second,
-		Measure: faultMeasurement{fault, selectTargets}.measureRecovery,
+		HasFaultLayer: fault == SlowDisk || fault == FailSync,
+		Measure:       faultMeasurement{fault, selectTargets}.measureRecovery,
 	}
 }
 
@@ -51,17 +53,16 @@ func (f faultMeasurement) measureRecovery(ctx context.Context, run *Run) error {
 		return err
 	}
 	requestedAt := workload.GetTime()
-	if err := injectFault(ctx, run.Cluster, f.fault, targets); err != nil {
+	endFault, err := injectFault(ctx, run.Cluster, f.fault, targets)
+	if err != nil {
 		return err
 	}
 	injectedAt := workload.GetTime()
 	if err := waitForDuration(ctx, run.Duration); err != nil {
 		return err
 	}
-	if recovery, ok := recoveries[f.fault]; ok { // The checks below cover the targets too.
-		if err := injectFault(ctx, run.Cluster, recovery, targets); err != nil {
-			return err
-		}
+	if err := endFault(); err != nil { // The checks below cover the targets too.
+		return err
 	}
 	load.Stop()
 	if err := run.FinishObservers(ctx, observers); err != nil {
@@ -83,16 +84,21 @@ func (f faultMeasurement) measureRecovery(ctx context.Context, run *Run) error {
 	return nil
 }
 
-// recoveries maps a fault that lasts to the action that ends it.
-var recoveries = map[Fault]Fault{Pause: Resume, SlowDisk: Heal}
-
-func injectFault(ctx context.Context, cluster Cluster, fault Fault, targets []Node) error {
+func injectFault(ctx context.Context, cluster Cluster, fault Fault, targets []Node) (Recovery, error) {
+	var recoveries []Recovery
 	for _, node := range targets {
-		if err := cluster.InjectFault(ctx, fault, node); err != nil {
-			return err
+		recovery, err := cluster.InjectFault(ctx, fault, node)
+		if err != nil {
+			return nil, err
 		}
+		recoveries = append(recoveries, recovery)
 	}
-	return nil
+	return func() (err error) {
+		for _, endFault := range recoveries {
+			err = errors.Join(err, endFault())
+		}
+		return err
+	}, nil
 }
 
 // findFirstSavedReply returns the time of the first saved reply to a write that was scheduled after
@@ -139,7 +145,7 @@ func selectRelay(ctx context.Context, run *Run) ([]Node, error) {
 		_ = joiner.Client.Close()
 		replicas[joiner.Name] = joiner.Node
 	}
-	inspector := newInspector()
+	inspector := run.newInspector()
 	defer inspector.pool.Close()
 	for _, replica := range replicas {
 		status, err := inspector.probeNode(ctx, replica)

@@ -26,7 +26,7 @@ func measureFleet(ctx context.Context, run *Run) error {
 	if run.Gateways[0].HTTPAddress == "" {
 		return fmt.Errorf("%w: the scenario inspects Tidemark nodes", errors.ErrUnsupported)
 	}
-	inspector := newInspector()
+	inspector := run.newInspector()
 	defer inspector.pool.Close()
 	if err := run.Import(ctx); err != nil {
 		return err
@@ -120,7 +120,7 @@ func (w *fleetWatchers) watchReplicas(ctx context.Context, replicas []*peerpb.No
 		if w.run.WatcherCount == 0 || w.clients[status.Peer.Address] != nil || !status.IsComplete() {
 			continue
 		}
-		connection, err := client.New(client.Options{Endpoints: []string{status.Peer.Address}, GetConnections: 1})
+		connection, err := client.New(client.Options{Endpoints: []string{status.Peer.Address}, TLS: w.run.Gateways[0].TLS, GetConnections: 1})
 		if err != nil {
 			return err
 		}

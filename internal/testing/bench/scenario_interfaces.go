@@ -50,9 +50,9 @@ type ListingClient interface {
 type InterfaceCluster interface {
 	// GetExecutable returns the path of the command-line client.
 	GetExecutable() string
-	// ConnectInterfaces returns the interfaces of node, and keeps any files under directory.
+	// ConnectInterfaces returns the interfaces of node.
 	// The caller closes the clients, which it also receives with an error.
-	ConnectInterfaces(ctx context.Context, node Node, directory string) ([]Interface, error)
+	ConnectInterfaces(ctx context.Context, run *Run, node Node) ([]Interface, error)
 }
 
 // measureInterfaces times one operation at a time on an otherwise idle cluster. Each time includes the checks of the answers.
@@ -62,10 +62,10 @@ func measureInterfaces(ctx context.Context, run *Run) error {
 		return fmt.Errorf("%w: the scenario needs a Tidemark cluster that the benchmark starts", errors.ErrUnsupported)
 	}
 	node := run.GetHomeGateway().Node
-	if err := measureCommandLine(ctx, run, commandLine{executable: cluster.GetExecutable(), endpoint: node.Address}); err != nil {
+	if err := measureCommandLine(ctx, run, commandLine{executable: cluster.GetExecutable(), node: node}); err != nil {
 		return err
 	}
-	interfaces, err := cluster.ConnectInterfaces(ctx, node, run.Directory)
+	interfaces, err := cluster.ConnectInterfaces(ctx, run, node)
 	for _, target := range interfaces {
 		defer target.Client.Close()
 	}

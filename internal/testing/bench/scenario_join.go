@@ -68,7 +68,7 @@ func measureJoinAfterOverwrites(ctx context.Context, run *Run) error {
 // replica. Afterwards it reads every key from the joiner and checks it against the ledger.
 func measureJoin(ctx context.Context, run *Run) error {
 	source := run.Gateways[len(run.Gateways)-1] // A joiner beside the writer would copy from another region.
-	inspector := newInspector()
+	inspector := run.newInspector()
 	defer inspector.pool.Close()
 	load := run.StartLoad(ctx, peakBacklog)
 	defer load.Stop()

@@ -81,9 +81,7 @@ func (a *autoscaler) replaceReplica(ctx context.Context) error {
 			return err
 		}
 		_ = a.joiners[count-1].Client.Close()
-		// Its files stay until the run ends. Deleting them would stall the syncs of the nodes that
-		// share the disk, which the loss of a machine does not.
-		if err := a.run.Cluster.InjectFault(ctx, Kill, a.joiners[count-1].Node); err != nil {
+		if err := a.run.Cluster.RemoveReplica(ctx, a.joiners[count-1].Node); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
@@ -42,6 +43,11 @@ type ClusterOptions struct {
 	// Directory is empty, and is deleted after Cluster.Close.
 	Directory string
 	Topology  topology.Topology
+	// Network connects the nodes. It is nil for nodes that are already running.
+	Network     *packetnet.Network
+	IsPlaintext bool
+	// HasFaultLayer is set if the scenario injects FailSync or SlowDisk.
+	HasFaultLayer bool
 	// HasReplicas requests a node other than the writer in every region. Otherwise only voters run.
 	HasReplicas bool
 	FleetOptions
@@ -68,20 +74,29 @@ type Node struct {
 	DataDirectory string
 	// HTTPAddress is set for a Tidemark node.
 	HTTPAddress string
+	Credentials
 }
 
-// Fault is an action on a node. The values are the actions of `tidemark dev fault`.
+// Fault is a failure of one node.
 type Fault string
 
-// The faults that scenarios inject.
+// The faults that scenarios inject. faultSummaries describes them.
 const (
-	Kill     Fault = "kill"
-	Pause    Fault = "pause"
-	Resume   Fault = "resume"
-	FailSync Fault = "fail-sync"
-	SlowDisk Fault = "slow-disk"
-	Heal     Fault = "heal"
+	Kill          Fault = "kill"
+	Pause         Fault = "pause"
+	FailSync      Fault = "fail-sync"
+	SlowDisk      Fault = "slow-disk"
+	FillDisk      Fault = "fill-disk"
+	BlockOutbound Fault = "block-outbound"
+	BlockInbound  Fault = "block-inbound"
+	ThrottleCPU   Fault = "throttle-cpu"
 )
+
+// Recovery ends a fault.
+type Recovery func() error
+
+// SkipRecovery is the Recovery of a fault that needs none, or that lasts until the run ends.
+func SkipRecovery() error { return nil }
 
 // Cluster controls the nodes of a running System. A method returns an error that wraps
 // errors.ErrUnsupported if the system lacks the feature.
@@ -94,9 +109,10 @@ type Cluster interface {
 	Connect(node Node) (Client, error)
 	// AddReplica starts an empty replica in region, and returns without waiting for it to serve.
 	AddReplica(ctx context.Context, region string) (Node, error)
-	// RemoveReplica terminates a node that AddReplica started and deletes its data.
+	// RemoveReplica kills a replica and deletes its data.
 	RemoveReplica(context.Context, Node) error
-	InjectFault(context.Context, Fault, Node) error
+	// InjectFault returns once the fault is in place.
+	InjectFault(context.Context, Fault, Node) (Recovery, error)
 	Close() error
 }
 

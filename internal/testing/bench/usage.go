@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
 // Usage is a sample of the resources of one process on this machine.
@@ -22,6 +24,9 @@ type Usage struct {
 	AnonymousMB float64
 	// ReadMB and WrittenMB count transfers from and to the disk.
 	ReadMB, WrittenMB float64
+	// On the emulated network, SentMB counts what the process's host has sent, and
+	// DroppedDatagrams what it has dropped because a socket's buffer was full.
+	SentMB, DroppedDatagrams float64
 }
 
 // SampleUsage reads the resource usage of the process with pid from /proc.
@@ -38,10 +43,19 @@ func SampleUsage(pid int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
+	devices, err := process.NetDev()
+	if err != nil {
+		return Usage{}, err
+	}
+	protocols, err := process.Snmp()
+	if err != nil {
+		return Usage{}, err
+	}
 	transfers, err := process.IO()
 	return Usage{
 		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), AnonymousMB: float64(status.RssAnon) / 1e6,
 		ReadMB: float64(transfers.ReadBytes) / 1e6, WrittenMB: float64(transfers.WriteBytes) / 1e6,
+		SentMB: float64(devices[packetnet.DeviceName].TxBytes) / 1e6, DroppedDatagrams: *protocols.Udp.RcvbufErrors,
 	}, err
 }
 
@@ -67,20 +81,27 @@ func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
 			return true
 		})
 	})
-	err := measure()
+	if r.SavesProfiles {
+		probe.Go(func() error {
+			r.saveProfiles(ctx)
+			return nil
+		})
+	}
+	err := r.trackNetwork(measure)
 	stopProbe()
 	if err := errors.Join(err, probe.Wait()); err != nil {
 		return err
 	}
 	r.Report.AddFigure("disk_sync_p50_ms", syncs.GetPercentile(50))
 	r.Report.AddFigure("disk_sync_p99_ms", syncs.GetPercentile(99))
-	table := r.Report.AddTable("process", "cores", "anonymous_mb", "read_mb_per_s", "written_mb_per_s")
+	table := r.Report.AddTable("process", "cores", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
 	for index, node := range nodes {
 		if usage, err := SampleUsage(node.PID); err == nil {
 			first := earlier[index]
 			seconds := usage.SampledAt.Sub(first.SampledAt).Seconds()
 			table.AddRow(node.Name, usage.GetCoresSince(first), usage.AnonymousMB,
-				math.Round((usage.ReadMB-first.ReadMB)/seconds), math.Round((usage.WrittenMB-first.WrittenMB)/seconds))
+				math.Round((usage.ReadMB-first.ReadMB)/seconds), math.Round((usage.WrittenMB-first.WrittenMB)/seconds),
+				(usage.SentMB-first.SentMB)/seconds, usage.DroppedDatagrams-first.DroppedDatagrams)
 		}
 	}
 	return nil

@@ -48,6 +48,11 @@ type Options struct {
 	PrepareVoter func(Node) error
 	// UsesTLS issues certificates and turns on TLS. Node.TLS then admits a client.
 	UsesTLS bool
+	// CreateHost, if set, returns the host of a new node. The network between the hosts
+	// then replaces the delays and partitions of the fault layer.
+	CreateHost func(Node) (Host, error)
+	// OmitsFaultLayer starts the nodes as in production. Inject then fails for the faults that need the layer.
+	OmitsFaultLayer bool
 	// Prepare, if set, runs when all nodes serve, before the manifest admits other clients.
 	Prepare func(context.Context, *Cluster) error
 	// Logger is told about nodes that exit by themselves. It may be nil.
@@ -154,9 +159,9 @@ func (c *Cluster) Stop() error {
 	}
 	c.stopped = true
 	err := c.removeManifest()
-	endProcesses(c.members, (*process).terminateAndWait)
+	endProcesses(c.members, (*Process).terminateAndWait)
 	for _, member := range c.members {
-		member.releasePorts()
+		err = errors.Join(err, member.releaseAddresses())
 	}
 	for _, resource := range slices.Backward(c.resources) {
 		err = errors.Join(err, resource.Close())
@@ -236,10 +241,7 @@ func (c *Cluster) RemoveReplicas(names ...string) error {
 		if index := slices.IndexFunc(removed, func(m *member) bool { return m.Role != RoleReplica }); index >= 0 {
 			return fmt.Errorf("%s is a voter; only replicas can be removed", removed[index].Name)
 		}
-		endProcesses(removed, (*process).killAndWait)
-		for _, member := range removed {
-			member.releasePorts()
-		}
+		endProcesses(removed, (*Process).KillAndWait)
 		c.members = slices.DeleteFunc(c.members, func(m *member) bool { return slices.Contains(removed, m) })
 		return c.saveLayout()
 	})
@@ -247,7 +249,7 @@ func (c *Cluster) RemoveReplicas(names ...string) error {
 		return err
 	}
 	for _, member := range removed {
-		err = errors.Join(err, os.RemoveAll(member.DataDirectory))
+		err = errors.Join(err, member.releaseAddresses(), os.RemoveAll(member.DataDirectory))
 	}
 	return err
 }

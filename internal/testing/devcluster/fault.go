@@ -143,9 +143,9 @@ func (c *Cluster) prepareFault(fault Fault, names []string) error {
 func (c *Cluster) applyFault(ctx context.Context, fault Fault, names []string) error {
 	switch fault.Action {
 	case ActionKill:
-		return c.endNodes(names, (*process).killAndWait)
+		return c.endNodes(names, (*Process).KillAndWait)
 	case ActionStop:
-		return c.endNodes(names, (*process).terminateAndWait)
+		return c.endNodes(names, (*Process).terminateAndWait)
 	case ActionStart:
 		started, err := c.startNodes(names)
 		if err != nil {
@@ -159,9 +159,9 @@ func (c *Cluster) applyFault(ctx context.Context, fault Fault, names []string) e
 		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandReload))
 	case ActionPowerLoss:
 		// Only the node itself knows its unsynced data, so a paused one must run for a moment.
-		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandCutPower), c.endNodes(names, (*process).killAndWait))
+		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandCutPower), c.endNodes(names, (*Process).KillAndWait))
 	case ActionWipe:
-		return errors.Join(c.endNodes(names, (*process).killAndWait), c.updateMembers(names, func(m *member) error { return os.RemoveAll(m.DataDirectory) }))
+		return errors.Join(c.endNodes(names, (*Process).KillAndWait), c.updateMembers(names, func(m *member) error { return os.RemoveAll(m.DataDirectory) }))
 	case ActionFailSync:
 		return c.sendCommand(ctx, names, faults.CommandFailSync)
 	}
@@ -202,7 +202,7 @@ func (c *Cluster) addToPlan(fault Fault, names []string) {
 	}
 }
 
-func (c *Cluster) endNodes(names []string, end func(*process)) error {
+func (c *Cluster) endNodes(names []string, end func(*Process)) error {
 	return c.updateState(func() error {
 		members, err := c.findMembers(names)
 		endProcesses(members, end)

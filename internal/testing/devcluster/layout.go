@@ -124,9 +124,14 @@ func (c *Cluster) addMember(node Node) error {
 	node.DataDirectory = c.getPath("data", node.Name)
 	node.LogFile = c.getPath("logs", node.Name+".log")
 	member := &member{Node: node}
-	if err := member.reservePorts(&c.ports); err != nil {
-		member.releasePorts()
-		return fmt.Errorf("node %s: %w", node.Name, err)
+	if c.options.CreateHost != nil {
+		host, err := c.options.CreateHost(node)
+		if err != nil {
+			return fmt.Errorf("node %s: %w", node.Name, err)
+		}
+		member.assignHost(host)
+	} else if err := member.reservePorts(&c.ports); err != nil {
+		return errors.Join(fmt.Errorf("node %s: %w", node.Name, err), member.releaseAddresses())
 	}
 	c.members = append(c.members, member)
 	return nil
@@ -152,7 +157,9 @@ func (c *Cluster) saveLayout() error {
 	c.plan.Topology = c.layout.Topology
 	c.plan.Peers = make(map[string]faults.Peer, len(c.members))
 	for _, member := range c.members {
-		c.plan.Peers[member.Address] = faults.Peer{Name: member.Name, Region: member.Region}
+		if member.host == nil {
+			c.plan.Peers[member.Address] = faults.Peer{Name: member.Name, Region: member.Region}
+		}
 	}
 	return errors.Join(writeJSON(c.getPath(layoutFileName), c.layout), c.savePlan())
 }

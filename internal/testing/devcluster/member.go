@@ -2,7 +2,6 @@ package devcluster
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -17,9 +16,11 @@ const seedCount = 2
 // member is a node with its process and ports. Cluster.mutex guards it.
 type member struct {
 	Node
+	// A node has either ports on this machine or a host.
 	ports []*loopback.Reservation
+	host  Host
 	// process is nil while the node is down.
-	process *process
+	process *Process
 	paused  bool
 }
 
@@ -34,10 +35,14 @@ func (m *member) reservePorts(allocator *portAllocator) error {
 	return nil
 }
 
-func (m *member) releasePorts() {
+func (m *member) releaseAddresses() error {
 	for _, port := range m.ports {
 		port.Release()
 	}
+	if m.host == nil {
+		return nil
+	}
+	return m.host.Close()
 }
 
 func (m *member) isResponsive() bool {
@@ -77,14 +82,8 @@ func (c *Cluster) updateMembers(targets []string, change func(*member) error) er
 }
 
 func (c *Cluster) startMember(m *member) error {
-	logFile, err := os.OpenFile(m.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
 	command := exec.Command(c.options.Executable, c.buildArguments(m)...)
-	command.Stdout, command.Stderr = logFile, logFile
-	process, err := startProcess(command)
+	process, err := StartProcess(command, m.LogFile, m.host)
 	if err != nil {
 		return err
 	}
@@ -95,6 +94,9 @@ func (c *Cluster) startMember(m *member) error {
 
 func (c *Cluster) buildArguments(m *member) []string {
 	faultFlags := []string{"--fault-control", c.getPath(planFileName)}
+	if c.options.OmitsFaultLayer {
+		faultFlags = nil
+	}
 	if m.Role == RoleVoter {
 		return slices.Concat([]string{"voter", "--config", c.GetConfigPath(m.Name)}, faultFlags)
 	}
@@ -110,7 +112,7 @@ func (c *Cluster) buildArguments(m *member) []string {
 }
 
 // monitorProcess records an exit that the cluster did not cause. The node stays down.
-func (c *Cluster) monitorProcess(m *member, process *process) {
+func (c *Cluster) monitorProcess(m *member, process *Process) {
 	<-process.exited
 	// The only errors are that the cluster has stopped or that its directory is gone.
 	_ = c.updateState(func() error {
@@ -124,7 +126,7 @@ func (c *Cluster) monitorProcess(m *member, process *process) {
 }
 
 // endProcesses ends the members' processes concurrently, and waits for all.
-func endProcesses(members []*member, end func(*process)) {
+func endProcesses(members []*member, end func(*Process)) {
 	var exits sync.WaitGroup
 	for _, member := range members {
 		if process := member.process; process != nil {

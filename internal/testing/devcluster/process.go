@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"os"
 	"os/exec"
 	"runtime"
 	"syscall"
@@ -10,47 +11,64 @@ import (
 // terminationTimeout is how long a node has to exit after SIGTERM.
 const terminationTimeout = 5 * time.Second
 
-// process is one run of a node.
-type process struct {
+// Process is one run of a server.
+type Process struct {
 	command *exec.Cmd
 	// exited is closed once the process has been reaped.
 	exited chan struct{}
 }
 
-func startProcess(command *exec.Cmd) (*process, error) {
+// StartProcess starts command on host, or on this machine if host is nil, and appends its output to logPath.
+func StartProcess(command *exec.Cmd, logPath string, host Host) (*Process, error) {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command.Stdout, command.Stderr = logFile, logFile
 	// The terminal's Ctrl-C does not reach the node, and the kernel kills the node if this process dies.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	p := &process{command: command, exited: make(chan struct{})}
+	p := &Process{command: command, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the parent thread exits, so
 		// this goroutine keeps its thread for as long as the child runs.
 		runtime.LockOSThread()
 		defer close(p.exited)
-		err := command.Start()
+		var err error
+		if host != nil {
+			err = host.EnterNamespace()
+		}
+		if err == nil {
+			err = command.Start()
+		}
 		if started <- err; err == nil {
 			_ = command.Wait() // The outcome is in command.ProcessState.
 		}
 	}()
-	return p, <-started
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
 }
 
-func (p *process) sendSignal(signal syscall.Signal) {
+func (p *Process) sendSignal(signal syscall.Signal) {
 	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
 }
 
 // terminateAndWait ends the process, even a paused one, and waits for its exit.
-func (p *process) terminateAndWait() {
+func (p *Process) terminateAndWait() {
 	p.sendSignal(syscall.SIGTERM)
 	p.sendSignal(syscall.SIGCONT)
 	select {
 	case <-p.exited:
 	case <-time.After(terminationTimeout):
-		p.killAndWait()
+		p.KillAndWait()
 	}
 }
 
-func (p *process) killAndWait() {
+// KillAndWait sends SIGKILL, and waits for the exit.
+func (p *Process) KillAndWait() {
 	p.sendSignal(syscall.SIGKILL)
 	<-p.exited
 }

@@ -18,8 +18,8 @@ const (
 
 // security holds the files of a cluster with TLS. The zero value means plaintext.
 type security struct {
-	voter, replica  config.TLS
-	permissionsFile string
+	voter, replica, administrator config.TLS
+	permissionsFile               string
 	// client has the administrator role.
 	client *tls.Config
 }
@@ -36,9 +36,15 @@ func (c *Cluster) issueCertificates() (security, error) {
 		return files
 	}
 	result := security{voter: issue(auth.RoleVoter), replica: issue(auth.RoleReplica), permissionsFile: c.getPath("tls", "permissions.toml")}
-	credentials, loadError := auth.LoadCredentials(issue(auth.RoleAdministrator))
+	result.administrator = issue(auth.RoleAdministrator)
+	credentials, loadError := auth.LoadCredentials(result.administrator)
 	result.client = credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)
 	return result, errors.Join(err, loadError, os.WriteFile(result.permissionsFile, []byte(permissions), 0o644))
+}
+
+// GetCertificateFiles returns the files of two roles, which are empty without TLS.
+func (c *Cluster) GetCertificateFiles() (administrator, replica config.TLS) {
+	return c.security.administrator, c.security.replica
 }
 
 func (s security) listReplicaFlags() []string {

@@ -1,8 +1,7 @@
 // Package netfault delays and partitions TCP connections.
 //
 // The process that dials applies both directions, so the listener needs no
-// wrapper and there is no proxy hop. Programs that cannot take a dialer connect
-// through a proxy that calls Link.ForwardConnection.
+// wrapper and there is no proxy hop.
 //
 // A link models latency and outages, not bandwidth or packet loss. Bytes that
 // meet a blocked link wait until it is unblocked, as TCP retransmission would
@@ -50,19 +49,6 @@ func (l *Link) DialContext(ctx context.Context, network, address string) (net.Co
 		return nil, err
 	}
 	return newConn(socket, l)
-}
-
-// ForwardConnection forwards source to targetAddress over the link, until
-// either side closes or ctx ends. It closes source.
-func (l *Link) ForwardConnection(ctx context.Context, source net.Conn, targetAddress string) {
-	defer source.Close()
-	target, err := l.DialContext(ctx, "tcp", targetAddress)
-	if err != nil {
-		return
-	}
-	defer context.AfterFunc(ctx, func() { source.Close() })()
-	go copyAndClose(target, source)
-	copyAndClose(source, target)
 }
 
 // copyAndClose reports an error in the only way that a network can: it closes

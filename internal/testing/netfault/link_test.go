@@ -112,21 +112,6 @@ func TestDeadlineAndCloseEndARead(t *testing.T) {
 	require.ErrorIs(t, err, net.ErrClosed)
 }
 
-func TestProxyDelaysBothDirections(t *testing.T) {
-	server := listenOnLoopback(t)
-	dialed, source := net.Pipe()
-	defer dialed.Close()
-	go NewLink(testDelay).ForwardConnection(t.Context(), source, server.Addr().String())
-	accepted, err := server.Accept()
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, measureTransfer(t, dialed, accepted), testDelay)
-	require.GreaterOrEqual(t, measureTransfer(t, accepted, dialed), testDelay)
-
-	require.NoError(t, accepted.Close())
-	_, err = dialed.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-}
-
 // BenchmarkDelayError reports how much later than configured a byte arrives.
 func BenchmarkDelayError(b *testing.B) {
 	const delay = 2500 * time.Microsecond

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,16 +15,20 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/driver"
 	"github.com/dosmark/tidemark/internal/testing/bench/heavy"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const (
 	formatTable = "table"
 	formatJSON  = "json"
+
+	defaultCongestionControl = "cubic"
 
 	minRecordCount = 100
 	maxRecordCount = 1 << 30
@@ -45,13 +50,17 @@ type options struct {
 	caseNames                  []string
 	scale                      float64
 	fleet                      bench.FleetOptions
+	network                    packetnet.Options
+	isPlaintext, savesProfiles bool
+	tls                        config.TLS
+	artifactDirectory          string
 
 	directory, programDirectory, manifestPath, topologyPath string
 	topology                                                topology.Topology
 }
 
 func (o *options) addFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&o.systemNames, "system", []string{"tidemark"}, "systems to measure: tidemark, tidemark-tls, tidemark-etcd-api, etcd, nats")
+	flags.StringSliceVar(&o.systemNames, "system", []string{"tidemark"}, "systems to measure: tidemark, tidemark-etcd-api, etcd, nats, or NAME=PROGRAM for another build of Tidemark")
 	flags.IntVar(&o.repeatCount, "repeats", 1, "runs of each scenario on each system")
 	flags.StringVar(&o.outputFormat, "output", formatTable, "table, or json for one line per run")
 	flags.IntVar(&o.recordCount, "records", 0, "number of keys (default 2000000)")
@@ -69,10 +78,24 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&o.fleet.CopyRateLimit, "copy-rate-limit", 0, "bytes per second at which a Tidemark joiner copies values (default: no limit)")
 	flags.StringVar(&o.fleet.PreloadDirectory, "preload-dir", "", "parent of the voters' stores in join-large (default: --dir)")
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the data and the arrival times (default: new for each repeat)")
-	flags.StringVar(&o.directory, "dir", os.TempDir(), "parent of each run's data directory, on the disk to measure")
+	flags.StringVar(&o.directory, "dir", "/dev/shm", "parent of each run's data directory; all nodes share its disk, unless it is a tmpfs")
 	flags.StringVar(&o.programDirectory, "bin", "", "directory with tidemark, etcd and nats-server (default: that of this program)")
 	flags.StringVar(&o.manifestPath, "cluster", "", "cluster.json of running Tidemark or etcd nodes to use instead of a local cluster; start those with role joiner yourself")
 	flags.StringVar(&o.topologyPath, "topology", "", "topology file (default: six regions, voters placed 2+2+1)")
+	flags.StringVar(&o.tls.CAFile, "tls-ca", "", "CA certificate of a --cluster")
+	flags.StringVar(&o.tls.CertificateFile, "tls-cert", "", "an administrator's certificate for a --cluster")
+	flags.StringVar(&o.tls.KeyFile, "tls-key", "", "its private key")
+	flags.BoolVar(&o.isPlaintext, "plaintext", false, "start the nodes without TLS")
+	flags.StringVar(&o.artifactDirectory, "artifacts", "", "directory that receives the logs and metrics of each run's nodes")
+	flags.BoolVar(&o.savesProfiles, "profile", false, "also save each Tidemark node's profiles and execution trace in --artifacts")
+
+	flags.Float64Var(&o.network.LossPercent, "loss", 0, "percent of the packets between regions that are lost, each way")
+	flags.Float64Var(&o.network.MeanBurstLength, "loss-burst", 0, "mean number of consecutive lost packets (default: independent losses)")
+	flags.Float64Var(&o.network.ReorderPercent, "reorder", 0, "percent of those packets that arrive 10 ms late")
+	flags.Float64Var(&o.network.DuplicatePercent, "duplicate", 0, "percent of those packets that arrive twice")
+	flags.Float64Var(&o.network.BandwidthMbit, "bandwidth", 0, "Mbit/s from each region to each other, with a queue of 100 ms (default: no limit)")
+	flags.BoolVar(&o.network.BlocksUDP, "block-udp", false, "drop all UDP between regions")
+	flags.StringVar(&o.network.CongestionControl, "congestion-control", defaultCongestionControl, "the hosts' default TCP algorithm, such as cubic or bbr")
 }
 
 func (o *options) chooseSeed() uint64 { return cmp.Or(o.seed, uint64(rand.Uint32())) }
@@ -84,7 +107,7 @@ func (o options) buildPlan(scenarioNames []string) (_ *plan, err error) {
 	if o.topology, err = topology.Load(o.topologyPath); err != nil {
 		return nil, err
 	}
-	plan := &plan{options: o}
+	plan := &plan{options: o, emulatesNetwork: o.manifestPath == ""}
 	for _, name := range scenarioNames {
 		index := slices.IndexFunc(bench.Scenarios, func(scenario bench.Scenario) bool { return scenario.Name == name })
 		if index < 0 {
@@ -120,8 +143,14 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--settle-timeout is %v; expected at least 0", o.settleTimeout)
 	case o.peerTimeout <= 0:
 		return fmt.Errorf("--peer-timeout is %v; expected more than 0", o.peerTimeout)
+	case o.savesProfiles && o.artifactDirectory == "":
+		return errors.New("--profile needs --artifacts")
+	case o.manifestPath == "" && o.tls.IsEnabled():
+		return errors.New("--tls-ca, --tls-cert and --tls-key need --cluster; a local cluster has certificates of its own")
+	case o.manifestPath != "" && o.network != packetnet.Options{CongestionControl: defaultCongestionControl}:
+		return errors.New("the flags of the emulated network, such as --loss, do not apply to a --cluster")
 	}
-	return nil
+	return o.network.Validate()
 }
 
 func (o *options) overrideDefaults(scenario bench.Scenario) bench.Scenario {
@@ -138,17 +167,25 @@ func (o *options) overrideDefaults(scenario bench.Scenario) bench.Scenario {
 }
 
 func (o *options) buildSystem(name string) (bench.System, error) {
+	credentials, err := bench.LoadCredentials(o.tls)
+	if err != nil {
+		return bench.System{}, err
+	}
+	manifest := driver.Manifest{Path: o.manifestPath, Credentials: credentials}
+	if name, program, isOtherBuild := strings.Cut(name, "="); isOtherBuild {
+		executable, err := resolveProgram(program)
+		return driver.NewTidemark(name, driver.TidemarkOptions{Executable: executable, Manifest: manifest}), err
+	}
 	switch name {
-	case "tidemark", "tidemark-tls", "tidemark-etcd-api":
-		tidemark := driver.TidemarkOptions{ManifestPath: o.manifestPath, UsesEtcdAPI: name == "tidemark-etcd-api", UsesTLS: name == "tidemark-tls"}
-		var err error
+	case "tidemark", "tidemark-etcd-api":
+		tidemark := driver.TidemarkOptions{Manifest: manifest, UsesEtcdAPI: name == "tidemark-etcd-api"}
 		if o.manifestPath == "" {
 			tidemark.Executable, err = o.findProgram("tidemark")
 		}
 		return driver.NewTidemark(name, tidemark), err
 	case "etcd":
 		if o.manifestPath != "" {
-			return driver.AttachEtcd(o.manifestPath), nil
+			return driver.AttachEtcd(manifest), nil
 		}
 		executable, err := o.findProgram("etcd")
 		return driver.NewEtcd(executable), err
@@ -164,7 +201,11 @@ func (o *options) findProgram(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	path, err := filepath.Abs(filepath.Join(cmp.Or(o.programDirectory, filepath.Dir(self)), name))
+	return resolveProgram(filepath.Join(cmp.Or(o.programDirectory, filepath.Dir(self)), name))
+}
+
+func resolveProgram(path string) (string, error) {
+	path, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
@@ -15,9 +16,10 @@ import (
 // plan is a validated command line.
 type plan struct {
 	options
-	scenarios []bench.Scenario
-	systems   []bench.System
-	reports   []*report.Report
+	scenarios       []bench.Scenario
+	systems         []bench.System
+	emulatesNetwork bool
+	reports         []*report.Report
 }
 
 // executeRuns alternates the systems within each repeat, so that a drift of the machine affects all
@@ -54,7 +56,13 @@ func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario benc
 			Dataset: scenario.Dataset, Rate: rate, Duration: scenario.Duration,
 			JoinInterval: p.joinInterval, SettleTimeout: p.settleTimeout, Topology: p.topology, Directory: p.directory,
 		}
-		settings.Seed = seed
+		settings.Seed, settings.IsPlaintext, settings.SavesProfiles = seed, p.isPlaintext, p.savesProfiles
+		if p.emulatesNetwork {
+			settings.NetworkOptions = &p.network
+		}
+		if p.artifactDirectory != "" {
+			settings.ArtifactDirectory = filepath.Join(p.artifactDirectory, fmt.Sprintf("%s-%s-%d-%d", scenario.Name, system.Name, rate, seed))
+		}
 		result, err := p.executeRun(ctx, scenario, system, settings)
 		if ctx.Err() != nil || errors.Is(err, errors.ErrUnsupported) {
 			return err

@@ -9,13 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
 // NewRoot returns the tidemark-bench command.
 func NewRoot() *cobra.Command {
 	var options options
 	var help strings.Builder
-	help.WriteString("Runs each scenario on a fresh local cluster, and checks every answer. Scenarios:\n\n")
+	help.WriteString("Runs each scenario on a fresh cluster in network namespaces, and checks every answer. Scenarios:\n\n")
 	for _, scenario := range bench.Scenarios {
 		fmt.Fprintf(&help, "  %-21s%s\n", scenario.Name, scenario.Summary)
 	}
@@ -31,6 +32,11 @@ func NewRoot() *cobra.Command {
 			plan, err := options.buildPlan(scenarioNames)
 			if err != nil {
 				return err
+			}
+			if plan.emulatesNetwork {
+				if err := packetnet.IsolateProcess(); err != nil {
+					return err
+				}
 			}
 			debug.SetGCPercent(bench.GeneratorGCPercent)
 			return plan.executeRuns(command.Context(), command.OutOrStdout())

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -12,14 +13,30 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
+
+var errIsolation error
+
+func TestMain(m *testing.M) {
+	errIsolation = packetnet.IsolateProcess()
+	os.Exit(m.Run())
+}
+
+func getNetworkOptions(t *testing.T) *packetnet.Options {
+	if errIsolation != nil && os.Getenv("TIDEMARK_REQUIRE_PROGRAMS") == "" {
+		t.Skip(errIsolation)
+	}
+	return &packetnet.Options{}
+}
 
 // checkMainJob runs a small main job, which passes only if every answer is right.
 func checkMainJob(t *testing.T, system bench.System) {
 	settings := bench.Settings{
 		Dataset: workload.Dataset{Seed: 1, KeyCount: 2000, ValueSize: 1 << 10}, Rate: 200,
 		Duration: time.Second, JoinInterval: time.Minute, Topology: topology.GetDefault(), Directory: t.TempDir(),
+		NetworkOptions: getNetworkOptions(t),
 	}
 	result, err := bench.Execute(t.Context(), bench.Scenarios[0], system, settings)
 	require.NoError(t, err)
@@ -36,6 +53,7 @@ func checkInterfaces(t *testing.T, system bench.System) {
 	require.NoError(t, err)
 	settings := bench.Settings{
 		Dataset: workload.Dataset{Seed: 1, KeyCount: 500, ValueSize: 15 << 10}, Duration: 50 * time.Millisecond, Topology: zones, Directory: t.TempDir(),
+		NetworkOptions: getNetworkOptions(t),
 	}
 	result, err := bench.Execute(t.Context(), scenario, system, settings)
 	require.NoError(t, err)

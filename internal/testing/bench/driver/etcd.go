@@ -4,26 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 // etcdFlags follow etcd's tuning guide for a 200 ms round trip: a heartbeat of one round trip and
 // an election timeout of ten. The limits admit the data set and the import's transactions.
+// With TLS, etcd serves gRPC through the slower net/http server unless HTTP has a listener of its own.
 var etcdFlags = []string{
 	"--heartbeat-interval=200", "--election-timeout=2000",
 	"--quota-backend-bytes=17179869184", "--max-txn-ops=1000", "--log-level=warn",
+	"--listen-client-http-urls=http://127.0.0.1:2381",
 }
 
 // NewEtcd returns the etcd system that executable runs.
 //
 // A learner accepts neither writes nor watches. A region with a voter therefore uses a follower,
-// and the clients of every other region cross a delayed link to a follower beside the leader. That
+// and the clients of every other region connect to a follower beside the leader. That
 // has the same floor as a replica of the leader would, and etcd keeps five copies instead of eleven.
 func NewEtcd(executable string) bench.System {
 	start := func(ctx context.Context, options bench.ClusterOptions) (bench.Cluster, error) {
@@ -37,18 +43,18 @@ func NewEtcd(executable string) bench.System {
 }
 
 // AttachEtcd is NewEtcd for running members, which the manifest lists in the order of the topology's voters.
-func AttachEtcd(manifestPath string) bench.System {
+func AttachEtcd(manifest Manifest) bench.System {
 	return newEtcdSystem(func(ctx context.Context, options bench.ClusterOptions) (bench.Cluster, error) {
-		nodes, err := readManifest(manifestPath)
+		nodes, err := manifest.readNodes()
 		if err != nil {
 			return nil, err
 		}
 		if !slices.EqualFunc(nodes, options.Topology.Voters, func(node devcluster.Node, region string) bool { return node.Region == region }) {
-			return nil, fmt.Errorf("%s must list etcd members in the regions %v, in that order", manifestPath, options.Topology.Voters)
+			return nil, fmt.Errorf("%s must list etcd members in the regions %v, in that order", manifest.Path, options.Topology.Voters)
 		}
-		cluster := &etcdCluster{peerGroup: peerGroup{options: options}, memberIDs: map[string]uint64{}}
+		cluster := &etcdCluster{peerGroup: peerGroup{options: options, credentials: manifest.Credentials}, memberIDs: map[string]uint64{}}
 		for _, node := range nodes {
-			cluster.servers = append(cluster.servers, &peerServer{Node: convertNode(node)})
+			cluster.servers = append(cluster.servers, &peerServer{Node: convertNode(node, manifest.Credentials)})
 		}
 		cluster.members = cluster.servers
 		return attachedEtcd{cluster}, cluster.prepareMembers(ctx)
@@ -66,7 +72,9 @@ func (attachedEtcd) AddReplica(context.Context, string) (bench.Node, error) {
 	return bench.Node{}, errAttached
 }
 
-func (attachedEtcd) InjectFault(context.Context, bench.Fault, bench.Node) error { return errAttached }
+func (attachedEtcd) InjectFault(context.Context, bench.Fault, bench.Node) (bench.Recovery, error) {
+	return nil, errAttached
+}
 
 func (attachedEtcd) Close() error { return nil }
 
@@ -113,15 +121,30 @@ func (e *etcdCluster) startMember(server *peerServer, clusterState string) error
 	for _, member := range e.members {
 		members = append(members, member.Name+"="+getPeerURL(member))
 	}
-	return e.startServer(server, append([]string{
+	clientURL := getScheme(server) + server.Address
+	arguments := append([]string{
 		"--name=" + server.Name, "--data-dir=" + server.DataDirectory,
-		"--listen-client-urls=http://" + server.Address, "--advertise-client-urls=http://" + server.Address,
-		"--listen-peer-urls=http://" + server.clusterAddress, "--initial-advertise-peer-urls=" + getPeerURL(server),
+		"--listen-client-urls=" + clientURL, "--advertise-client-urls=" + clientURL,
+		"--listen-peer-urls=" + getPeerURL(server), "--initial-advertise-peer-urls=" + getPeerURL(server),
 		"--initial-cluster=" + strings.Join(members, ","), "--initial-cluster-state=" + clusterState,
-	}, etcdFlags...)...)
+	}, etcdFlags...)
+	if files := server.certificate; files.IsEnabled() {
+		for _, prefix := range []string{"--", "--peer-"} {
+			arguments = append(arguments, prefix+"client-cert-auth",
+				prefix+"trusted-ca-file="+files.CAFile, prefix+"cert-file="+files.CertificateFile, prefix+"key-file="+files.KeyFile)
+		}
+	}
+	return e.startServer(server, arguments...)
 }
 
-func getPeerURL(server *peerServer) string { return "http://" + server.proxy.Addr().String() }
+func getScheme(server *peerServer) string {
+	if server.certificate.IsEnabled() {
+		return "https://"
+	}
+	return "http://"
+}
+
+func getPeerURL(server *peerServer) string { return getScheme(server) + server.clusterAddress }
 
 // addRemoteGateways lists, for each region without a voter, the last voter in the leader's region.
 func (e *etcdCluster) addRemoteGateways() {
@@ -133,14 +156,14 @@ func (e *etcdCluster) addRemoteGateways() {
 	}
 	for _, region := range e.options.Topology.Regions {
 		if !slices.Contains(e.options.Topology.Voters, region) {
-			e.initialNodes = append(e.initialNodes, bench.Node{Name: region + "-remote-client", Region: region, Address: address})
+			e.initialNodes = append(e.initialNodes, bench.Node{Name: region + "-remote-client", Region: region, Address: address, Credentials: e.credentials})
 		}
 	}
 }
 
 // retryCall connects to node, and repeats call until it succeeds.
 func (e *etcdCluster) retryCall(ctx context.Context, node bench.Node, call func(context.Context, *etcdClient) error) error {
-	client, err := connectEtcd(node.Address, 0)
+	client, err := connectEtcd(node)
 	if err != nil {
 		return err
 	}
@@ -154,7 +177,7 @@ func (e *etcdCluster) moveLeader(ctx context.Context, target bench.Node) error {
 		if err != nil || leader == target {
 			return err
 		}
-		client, err := connectEtcd(leader.Address, 0)
+		client, err := connectEtcd(leader)
 		if err != nil {
 			return err
 		}
@@ -180,7 +203,20 @@ func (e *etcdCluster) GetWriter(ctx context.Context) (leader bench.Node, err err
 
 func (e *etcdCluster) Connect(node bench.Node) (bench.Client, error) {
 	member := e.members[slices.IndexFunc(e.members, func(member *peerServer) bool { return member.Address == node.Address })]
-	return connectEtcd(node.Address, e.options.Topology.GetDelay(node.Region, member.Region))
+	if node.Region == member.Region {
+		return connectEtcd(node)
+	}
+	// Beside running members, this program can only delay its own connections. They lose nothing, which favours etcd.
+	var dialer transport.Dialer = netfault.NewLink(e.options.Topology.GetDelay(node.Region, member.Region))
+	if e.options.Network != nil {
+		var err error
+		if dialer, err = e.options.Network.AddHost(node.Region); err != nil {
+			return nil, err
+		}
+	}
+	return connectEtcd(node, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}))
 }
 
 func (e *etcdCluster) AddReplica(ctx context.Context, region string) (bench.Node, error) {

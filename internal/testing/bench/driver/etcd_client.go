@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,12 +14,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 const (
@@ -41,10 +40,9 @@ type etcdClient struct {
 	deadlines   deadlineSource
 }
 
-// connectEtcd returns a client that is oneWayDelay away from address.
-func connectEtcd(address string, oneWayDelay time.Duration) (*etcdClient, error) {
+func connectEtcd(node bench.Node, extraOptions ...grpc.DialOption) (*etcdClient, error) {
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(transport.NewCredentials(node.TLS)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticConnWindowSize(etcdWindowSize),
 		grpc.WithStaticStreamWindowSize(etcdWindowSize),
@@ -52,15 +50,9 @@ func connectEtcd(address string, oneWayDelay time.Duration) (*etcdClient, error)
 			Backoff: backoff.Config{BaseDelay: redialDelay, MaxDelay: redialDelay}, MinConnectTimeout: bench.RequestTimeout,
 		}),
 	}
-	if oneWayDelay > 0 {
-		link := netfault.NewLink(oneWayDelay)
-		options = append(options, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return link.DialContext(ctx, "tcp", address)
-		}))
-	}
 	client := &etcdClient{}
 	for range etcdConnectionCount {
-		connection, err := grpc.NewClient(address, options...)
+		connection, err := grpc.NewClient(node.Address, slices.Concat(options, extraOptions)...)
 		if err != nil {
 			return nil, errors.Join(err, client.Close())
 		}

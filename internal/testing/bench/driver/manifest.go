@@ -6,24 +6,34 @@ import (
 	"os"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // roleJoiner marks, in a manifest, a replica that something else starts during the run.
 const roleJoiner = "joiner"
 
-// readManifest returns the nodes of a cluster that this program does not control.
-func readManifest(path string) ([]devcluster.Node, error) {
-	content, err := os.ReadFile(path)
+// Manifest describes a running cluster that this program does not control.
+type Manifest struct {
+	// Path is that of a cluster.json file.
+	Path        string
+	Credentials bench.Credentials
+}
+
+func (m Manifest) readNodes() ([]devcluster.Node, error) {
+	content, err := os.ReadFile(m.Path)
 	if err != nil {
 		return nil, err
 	}
 	var manifest devcluster.Manifest
 	if err := json.Unmarshal(content, &manifest); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", m.Path, err)
 	}
 	if !slices.ContainsFunc(manifest.Nodes, func(node devcluster.Node) bool { return node.Role != roleJoiner }) {
-		return nil, fmt.Errorf("%s lists no running nodes", path)
+		return nil, fmt.Errorf("%s lists no running nodes", m.Path)
+	}
+	for index := range manifest.Nodes {
+		manifest.Nodes[index].TLS = m.Credentials.TLS
 	}
 	return manifest.Nodes, nil
 }

@@ -12,22 +12,22 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
-func writeManifest(t *testing.T) string {
+func writeManifest(t *testing.T) Manifest {
 	path := filepath.Join(t.TempDir(), "cluster.json")
 	content := `{"nodes": [{"name": "running", "region": "east", "role": "voter"}, {"name": "later", "region": "west", "role": "joiner"}]}`
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	return path
+	return Manifest{Path: path}
 }
 
 func TestListedJoinerIsAddedOnce(t *testing.T) {
-	cluster, err := attachTidemark(TidemarkOptions{ManifestPath: writeManifest(t)})
+	cluster, err := attachTidemark(TidemarkOptions{Manifest: writeManifest(t)})
 	require.NoError(t, err)
 	require.Len(t, cluster.GetNodes(), 1)
 	joiner, err := cluster.AddReplica(t.Context(), "west")
 	require.NoError(t, err)
 	require.Equal(t, "later", joiner.Name)
-	require.NoError(t, cluster.InjectFault(t.Context(), bench.Kill, joiner))
-	require.ErrorIs(t, cluster.InjectFault(t.Context(), bench.Kill, cluster.GetNodes()[0]), errors.ErrUnsupported)
+	require.NoError(t, cluster.RemoveReplica(t.Context(), joiner))
+	require.ErrorIs(t, cluster.RemoveReplica(t.Context(), cluster.GetNodes()[0]), errors.ErrUnsupported)
 	_, err = cluster.AddReplica(t.Context(), "west")
 	require.ErrorIs(t, err, errors.ErrUnsupported)
 }

@@ -31,7 +31,8 @@ listen: %[3]q
 max_payload: 2MB
 max_pending: 1GB
 jetstream { store_dir: %[4]q, sync_interval: %[5]q, max_buffered_size: 1GB, max_buffered_msgs: 1000000 }
-cluster { name: "bench", listen: %[6]q, advertise: %[7]q, routes: [%[8]s] }
+cluster { name: "bench", listen: %[6]q, routes: [%[7]s], %[8]s }
+%[8]s
 `
 
 // NewNATS returns the NATS JetStream system that executable runs: a key-value stream with one copy
@@ -119,15 +120,19 @@ func (n *natsCluster) startMember(server *peerServer) error {
 	var routes []string
 	for _, voter := range n.voters {
 		if voter != server {
-			routes = append(routes, fmt.Sprintf("%q", "nats://"+voter.proxy.Addr().String()))
+			routes = append(routes, fmt.Sprintf("%q", "nats://"+voter.clusterAddress))
 		}
 	}
 	syncInterval := "2m"
 	if server.IsVoter {
 		syncInterval = "always"
 	}
+	var tlsBlock string
+	if files := server.certificate; files.IsEnabled() {
+		tlsBlock = fmt.Sprintf("tls { ca_file: %q, cert_file: %q, key_file: %q, verify: true }", files.CAFile, files.CertificateFile, files.KeyFile)
+	}
 	config := fmt.Sprintf(natsConfigFormat, server.Name, server.IsVoter, server.Address, server.DataDirectory,
-		syncInterval, server.clusterAddress, server.proxy.Addr().String(), strings.Join(routes, ", "))
+		syncInterval, server.clusterAddress, strings.Join(routes, ", "), tlsBlock)
 	configPath := server.DataDirectory + ".conf"
 	if err := os.WriteFile(configPath, []byte(config), 0o600); err != nil {
 		return err

@@ -34,8 +34,11 @@ type natsClient struct {
 }
 
 func connectNATS(node bench.Node) (*natsClient, error) {
-	connection, err := nats.Connect("nats://"+node.Address,
-		nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.ReconnectWait(redialDelay), nats.IgnoreDiscoveredServers())
+	options := []nats.Option{nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.ReconnectWait(redialDelay), nats.IgnoreDiscoveredServers()}
+	if node.TLS != nil {
+		options = append(options, nats.Secure(node.TLS))
+	}
+	connection, err := nats.Connect("nats://"+node.Address, options...)
 	if err != nil {
 		return nil, err
 	}

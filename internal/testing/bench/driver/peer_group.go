@@ -4,78 +4,96 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
-// peerStartTimeout bounds each step of starting a peer's cluster.
-const peerStartTimeout = time.Minute
-
-var faultSignals = map[bench.Fault]syscall.Signal{bench.Kill: syscall.SIGKILL, bench.Pause: syscall.SIGSTOP, bench.Resume: syscall.SIGCONT}
+const (
+	// peerStartTimeout bounds each step of starting a peer's cluster.
+	peerStartTimeout        = time.Minute
+	peerCertificateLifetime = 24 * time.Hour
+	peerClientPort          = 2379
+	peerClusterPort         = 2380
+)
 
 // peerServer is one process of etcd or NATS.
 type peerServer struct {
 	bench.Node
-	// The server listens for other servers on clusterAddress, and advertises the address of proxy.
+	// clusterAddress is where the server listens for other servers.
 	clusterAddress string
-	proxy          net.Listener
-	ports          []*loopback.Reservation
-	command        *exec.Cmd
+	certificate    config.TLS
+	machine        *machine
+	process        *devcluster.Process
 }
 
-// peerGroup runs the servers of a system that cannot delay its own connections. All traffic between
-// them passes through proxies that apply the topology's delays.
+// peerGroup runs the servers of etcd or NATS, each on a machine of its own.
 type peerGroup struct {
 	options    bench.ClusterOptions
 	executable string
 	// initialNodes is what GetNodes returns.
 	initialNodes []bench.Node
+	// authority is nil without TLS.
+	authority   *auth.Authority
+	credentials bench.Credentials
 
 	mutex   sync.Mutex
 	servers []*peerServer
 }
 
-// allocateServer chooses the name, addresses and directory of a new server, and starts its proxy.
-func (g *peerGroup) allocateServer(region string, isVoter bool) (*peerServer, error) {
-	clientPort, clientError := loopback.ReserveAnyPort()
-	clusterPort, clusterError := loopback.ReserveAnyPort()
-	proxy, proxyError := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(clientError, clusterError, proxyError); err != nil {
-		return nil, err
+// issueCertificate returns no files without TLS.
+func (g *peerGroup) issueCertificate(identity auth.Identity, hosts ...string) (_ config.TLS, err error) {
+	if g.options.IsPlaintext {
+		return config.TLS{}, nil
 	}
-
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	role := "replica"
-	if isVoter {
-		role = "voter"
+	if g.authority == nil {
+		if g.authority, err = auth.OpenAuthority(filepath.Join(g.options.Directory, "tls")); err != nil {
+			return config.TLS{}, err
+		}
 	}
-	name := fmt.Sprintf("%s-%s-%d", region, role, len(g.servers)+1)
-	server := &peerServer{
-		Node: bench.Node{
-			Name: name, Region: region, IsVoter: isVoter, Address: clientPort.Address,
-			DataDirectory: filepath.Join(g.options.Directory, name),
-		},
-		clusterAddress: clusterPort.Address,
-		proxy:          proxy,
-		ports:          []*loopback.Reservation{clientPort, clusterPort},
-	}
-	g.servers = append(g.servers, server)
-	go g.serveProxy(server)
-	return server, nil
+	return g.authority.IssueCertificate(identity, hosts, peerCertificateLifetime)
 }
 
-// allocateVoters allocates one server for each voter of the topology.
+// allocateServer creates the machine and the certificate of a new server.
+func (g *peerGroup) allocateServer(region string, isVoter bool) (_ *peerServer, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	role := auth.RoleReplica
+	if isVoter {
+		role = auth.RoleVoter
+	}
+	name := fmt.Sprintf("%s-%s-%d", region, role, len(g.servers)+1)
+	server := &peerServer{Node: bench.Node{
+		Name: name, Region: region, IsVoter: isVoter, DataDirectory: filepath.Join(g.options.Directory, name), Credentials: g.credentials,
+	}}
+	if server.machine, err = createMachine(g.options, region, server.DataDirectory); err != nil {
+		return nil, err
+	}
+	g.servers = append(g.servers, server)
+	address := server.machine.GetAddress()
+	server.Address, server.clusterAddress = netip.AddrPortFrom(address, peerClientPort).String(), netip.AddrPortFrom(address, peerClusterPort).String()
+	server.certificate, err = g.issueCertificate(auth.Identity{Name: name, Role: role}, address.String())
+	return server, err
+}
+
+// allocateVoters issues the clients' certificate, and allocates one server for each voter of the topology.
 func (g *peerGroup) allocateVoters() ([]*peerServer, error) {
+	files, err := g.issueCertificate(auth.Identity{Name: "bench", Role: auth.RoleAdministrator})
+	if err != nil {
+		return nil, err
+	}
+	if g.credentials, err = bench.LoadCredentials(files); err != nil {
+		return nil, err
+	}
 	for _, region := range g.options.Topology.Voters {
 		if _, err := g.allocateServer(region, true); err != nil {
 			return nil, err
@@ -86,24 +104,23 @@ func (g *peerGroup) allocateVoters() ([]*peerServer, error) {
 
 // getPreferredVoter returns the first voter in the preferred writer region.
 func (g *peerGroup) getPreferredVoter() *peerServer {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	return g.servers[slices.Index(g.options.Topology.Voters, g.options.Topology.PreferredWriterRegion)]
 }
 
-func (g *peerGroup) startServer(server *peerServer, arguments ...string) error {
-	log, err := os.Create(server.DataDirectory + ".log")
-	if err != nil {
+func (g *peerGroup) startServer(server *peerServer, arguments ...string) (err error) {
+	logDirectory := filepath.Join(g.options.Directory, bench.LogDirectoryName)
+	if err := os.MkdirAll(logDirectory, 0o755); err != nil {
 		return err
 	}
-	defer log.Close()
 	command := exec.Command(g.executable, arguments...)
-	command.Stdout, command.Stderr = log, log
-
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err := command.Start(); err != nil {
+	if server.process, err = devcluster.StartProcess(command, filepath.Join(logDirectory, server.Name+".log"), server.machine); err != nil {
 		return err
 	}
-	server.command, server.PID = command, command.Process.Pid
+	server.PID = command.Process.Pid
 	return nil
 }
 
@@ -115,29 +132,24 @@ func (g *peerGroup) findServer(name string) *peerServer {
 
 func (g *peerGroup) GetNodes() []bench.Node { return g.initialNodes }
 
-func (*peerGroup) RemoveReplica(context.Context, bench.Node) error {
-	return fmt.Errorf("%w: only Tidemark replicas are removed during a run", errors.ErrUnsupported)
+func (g *peerGroup) RemoveReplica(_ context.Context, node bench.Node) error {
+	server := g.findServer(node.Name)
+	g.mutex.Lock()
+	g.servers = slices.DeleteFunc(g.servers, func(other *peerServer) bool { return other == server })
+	g.mutex.Unlock()
+	return server.stopProcess()
 }
 
-func (g *peerGroup) InjectFault(_ context.Context, fault bench.Fault, node bench.Node) error {
-	signal, ok := faultSignals[fault]
-	if !ok {
-		return fmt.Errorf("%w: %s has no fault %s", errors.ErrUnsupported, filepath.Base(g.executable), fault)
-	}
-	return g.findServer(node.Name).command.Process.Signal(signal)
+func (g *peerGroup) InjectFault(ctx context.Context, fault bench.Fault, node bench.Node) (bench.Recovery, error) {
+	return g.findServer(node.Name).machine.injectFault(ctx, fault, node.PID)
 }
 
-// stopProcess kills the server, if it runs, and deletes its data.
+// stopProcess kills the server, if it runs, and deletes its machine and data.
 func (s *peerServer) stopProcess() error {
-	_ = s.proxy.Close()
-	if s.command != nil {
-		_ = s.command.Process.Kill()
-		_ = s.command.Wait()
+	if s.process != nil {
+		s.process.KillAndWait()
 	}
-	for _, port := range s.ports {
-		port.Release()
-	}
-	return os.RemoveAll(s.DataDirectory)
+	return errors.Join(s.machine.Close(), os.RemoveAll(s.DataDirectory))
 }
 
 func (g *peerGroup) Close() error {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
@@ -17,18 +18,16 @@ import (
 type TidemarkOptions struct {
 	// Executable is the tidemark program that runs a local cluster.
 	Executable string
-	// ManifestPath, if set, is a cluster.json file that lists running nodes to use instead.
-	ManifestPath string
+	// Manifest, if it has a path, lists running nodes to use instead.
+	Manifest Manifest
 	// UsesEtcdAPI sends requests through the etcd v3 API instead of the Go client.
 	UsesEtcdAPI bool
-	// UsesTLS turns on mutual TLS in a local cluster, for nodes and the Go client.
-	UsesTLS bool
 }
 
 // NewTidemark returns the Tidemark system with name.
 func NewTidemark(name string, options TidemarkOptions) bench.System {
 	return bench.System{Name: name, Start: func(ctx context.Context, clusterOptions bench.ClusterOptions) (bench.Cluster, error) {
-		if options.ManifestPath != "" {
+		if options.Manifest.Path != "" {
 			return attachTidemark(options)
 		}
 		return startTidemark(ctx, options, clusterOptions)
@@ -38,6 +37,7 @@ func NewTidemark(name string, options TidemarkOptions) bench.System {
 // attachedTidemark is a cluster whose processes this program does not control.
 type attachedTidemark struct {
 	nodes       []devcluster.Node
+	credentials bench.Credentials
 	usesEtcdAPI bool
 	// joiners are the nodes with roleJoiner that AddReplica has not returned yet.
 	joiners []devcluster.Node
@@ -46,11 +46,11 @@ type attachedTidemark struct {
 var errAttached = fmt.Errorf("%w: this needs a cluster that the benchmark starts", errors.ErrUnsupported)
 
 func attachTidemark(options TidemarkOptions) (bench.Cluster, error) {
-	nodes, err := readManifest(options.ManifestPath)
+	nodes, err := options.Manifest.readNodes()
 	if err != nil {
 		return nil, err
 	}
-	attached := &attachedTidemark{usesEtcdAPI: options.UsesEtcdAPI}
+	attached := &attachedTidemark{credentials: options.Manifest.Credentials, usesEtcdAPI: options.UsesEtcdAPI}
 	for _, node := range nodes {
 		if node.Role == roleJoiner {
 			attached.joiners = append(attached.joiners, node)
@@ -61,17 +61,17 @@ func attachTidemark(options TidemarkOptions) (bench.Cluster, error) {
 	return attached, nil
 }
 
-func convertNode(node devcluster.Node) bench.Node {
+func convertNode(node devcluster.Node, credentials bench.Credentials) bench.Node {
 	return bench.Node{
 		Name: node.Name, Region: node.Region, Address: node.Address, IsVoter: node.Role == devcluster.RoleVoter,
-		PID: node.PID, DataDirectory: node.DataDirectory, HTTPAddress: node.HTTPAddress,
+		PID: node.PID, DataDirectory: node.DataDirectory, HTTPAddress: node.HTTPAddress, Credentials: credentials,
 	}
 }
 
 func (a *attachedTidemark) GetNodes() []bench.Node {
 	nodes := make([]bench.Node, len(a.nodes))
 	for index, node := range a.nodes {
-		nodes[index] = convertNode(node)
+		nodes[index] = convertNode(node, a.credentials)
 	}
 	return nodes
 }
@@ -85,15 +85,15 @@ func (a *attachedTidemark) GetWriter(ctx context.Context) (bench.Node, error) {
 	if index < 0 {
 		return bench.Node{}, fmt.Errorf("%s reports the writer %q, which is not a listed node", a.nodes[0].Name, status.Writer)
 	}
-	return convertNode(a.nodes[index]), nil
+	return convertNode(a.nodes[index], a.credentials), nil
 }
 
 func (a *attachedTidemark) Connect(node bench.Node) (bench.Client, error) {
-	native, err := connectTidemark(node.Address, a.nodes[0].TLS)
+	native, err := connectTidemark(node.Address, node.TLS)
 	if err != nil || !a.usesEtcdAPI {
 		return native, err
 	}
-	etcd, err := connectEtcd(node.Address, 0)
+	etcd, err := connectEtcd(node)
 	if err != nil {
 		return nil, errors.Join(err, native.Close())
 	}
@@ -108,17 +108,19 @@ func (a *attachedTidemark) AddReplica(_ context.Context, region string) (bench.N
 	}
 	joiner := a.joiners[index]
 	a.joiners = slices.Delete(a.joiners, index, index+1)
-	return convertNode(joiner), nil
+	return convertNode(joiner, a.credentials), nil
 }
 
-func (*attachedTidemark) RemoveReplica(context.Context, bench.Node) error { return errAttached }
-
-// InjectFault accepts only the end of a joiner, which it leaves to whatever started that node.
-func (a *attachedTidemark) InjectFault(_ context.Context, fault bench.Fault, node bench.Node) error {
-	if fault == bench.Kill && !slices.Contains(a.GetNodes(), node) {
-		return nil
+// RemoveReplica accepts only a joiner, whose end it leaves to whatever started that node.
+func (a *attachedTidemark) RemoveReplica(_ context.Context, node bench.Node) error {
+	if slices.Contains(a.GetNodes(), node) {
+		return errAttached
 	}
-	return errAttached
+	return nil
+}
+
+func (*attachedTidemark) InjectFault(context.Context, bench.Fault, bench.Node) (bench.Recovery, error) {
+	return nil, errAttached
 }
 
 func (*attachedTidemark) Close() error { return nil }
@@ -129,25 +131,34 @@ type localTidemark struct {
 	cluster    *devcluster.Cluster
 	preload    *preloader
 	executable string
+	// machines maps each node's name to its *machine.
+	machines sync.Map
 }
 
-func startTidemark(ctx context.Context, options TidemarkOptions, clusterOptions bench.ClusterOptions) (bench.Cluster, error) {
+func startTidemark(ctx context.Context, options TidemarkOptions, clusterOptions bench.ClusterOptions) (_ bench.Cluster, err error) {
+	local := &localTidemark{executable: options.Executable}
 	devOptions := devcluster.Options{
 		Directory: clusterOptions.Directory, Executable: options.Executable, Topology: clusterOptions.Topology, Logger: slog.Default(),
-		UsesTLS: options.UsesTLS,
+		UsesTLS: !clusterOptions.IsPlaintext, OmitsFaultLayer: !clusterOptions.HasFaultLayer,
+		CreateHost: func(node devcluster.Node) (devcluster.Host, error) {
+			machine, err := createMachine(clusterOptions, node.Region, node.DataDirectory)
+			local.machines.Store(node.Name, machine)
+			return machine, err
+		},
 	}
 	if clusterOptions.HasReplicas {
 		devOptions.ReplicasPerRegion = 1
 	}
-	preload, err := applyFleetOptions(&devOptions, clusterOptions)
-	if err != nil {
+	if local.preload, err = applyFleetOptions(&devOptions, clusterOptions); err != nil {
 		return nil, err
 	}
-	cluster, err := devcluster.Start(ctx, devOptions)
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(preload.directory))
+	if local.cluster, err = devcluster.Start(ctx, devOptions); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(local.preload.directory))
 	}
-	return &localTidemark{attachedTidemark{nodes: cluster.GetNodes(), usesEtcdAPI: options.UsesEtcdAPI}, cluster, preload, options.Executable}, nil
+	local.nodes, local.usesEtcdAPI = local.cluster.GetNodes(), options.UsesEtcdAPI
+	local.credentials.TLS = local.nodes[0].TLS
+	local.credentials.AdministratorFiles, local.credentials.ReplicaFiles = local.cluster.GetCertificateFiles()
+	return local, nil
 }
 
 func (l *localTidemark) AddReplica(_ context.Context, region string) (bench.Node, error) {
@@ -155,22 +166,31 @@ func (l *localTidemark) AddReplica(_ context.Context, region string) (bench.Node
 	if err != nil {
 		return bench.Node{}, err
 	}
-	return convertNode(nodes[0]), nil
+	return convertNode(nodes[0], l.credentials), nil
 }
 
 func (l *localTidemark) RemoveReplica(_ context.Context, node bench.Node) error {
 	return l.cluster.RemoveReplicas(node.Name)
 }
 
-func (l *localTidemark) InjectFault(ctx context.Context, fault bench.Fault, node bench.Node) error {
-	request := devcluster.Fault{Action: devcluster.Action(fault)}
-	if fault != bench.Heal { // It applies to every node.
-		request.Targets = []string{node.Name}
+func (l *localTidemark) InjectFault(ctx context.Context, fault bench.Fault, node bench.Node) (bench.Recovery, error) {
+	switch fault {
+	case bench.Kill, bench.FailSync:
+		return bench.SkipRecovery, l.applyAction(ctx, devcluster.Action(fault), node.Name)
+	case bench.SlowDisk:
+		return func() error { return l.applyAction(ctx, devcluster.ActionHeal) }, l.applyAction(ctx, devcluster.ActionSlowDisk, node.Name)
 	}
-	_, err := l.cluster.Inject(ctx, request)
+	target, _ := l.machines.Load(node.Name)
+	return target.(*machine).injectFault(ctx, fault, node.PID)
+}
+
+func (l *localTidemark) applyAction(ctx context.Context, action devcluster.Action, targets ...string) error {
+	_, err := l.cluster.Inject(ctx, devcluster.Fault{Action: action, Targets: targets})
 	return err
 }
 
+// Close kills the nodes, whose handovers would take seconds.
 func (l *localTidemark) Close() error {
-	return errors.Join(l.cluster.Stop(), os.RemoveAll(l.preload.directory))
+	killError := l.applyAction(context.Background(), devcluster.ActionKill, l.cluster.GetTopology().Regions...)
+	return errors.Join(killError, l.cluster.Stop(), os.RemoveAll(l.preload.directory))
 }

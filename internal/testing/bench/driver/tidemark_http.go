@@ -51,8 +51,8 @@ type httpResponse struct {
 	Cursor  uint64       `json:"cursor"`
 }
 
-func newHTTPClient(address string, native bench.Client) *httpClient {
-	return &httpClient{Client: native, baseURL: "http://" + address + "/v1/", transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount}}
+func newHTTPClient(node bench.Node, native bench.Client) *httpClient {
+	return &httpClient{Client: native, baseURL: node.GetURL("/v1/"), transport: &http.Transport{TLSClientConfig: node.TLS, MaxIdleConnsPerHost: maxIdleConnectionCount}}
 }
 
 func (r httpRecord) convertRecord() workload.Record {

@@ -2,8 +2,6 @@ package driver
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -22,24 +20,21 @@ const etcdPageSize = 2 << 20
 
 func (l *localTidemark) GetExecutable() string { return l.executable }
 
-func (l *localTidemark) ConnectInterfaces(ctx context.Context, node bench.Node, directory string) (interfaces []bench.Interface, err error) {
-	if l.nodes[0].TLS != nil {
-		return nil, fmt.Errorf("%w: the interfaces are measured without TLS", errors.ErrUnsupported)
-	}
-	connection, err := client.New(client.Options{Endpoints: []string{node.Address}})
+func (l *localTidemark) ConnectInterfaces(ctx context.Context, run *bench.Run, node bench.Node) (interfaces []bench.Interface, err error) {
+	connection, err := client.New(client.Options{Endpoints: []string{node.Address}, TLS: node.TLS})
 	if err != nil {
 		return nil, err
 	}
 	native := &tidemarkClient{client: connection}
 	interfaces = append(interfaces, bench.Interface{Name: "go", Client: native, Window: 512})
-	etcd, err := connectEtcd(node.Address, 0)
+	etcd, err := connectEtcd(node)
 	if err != nil {
 		return interfaces, err
 	}
 	interfaces = append(interfaces,
 		bench.Interface{Name: "etcd", Client: etcd, Window: 64},
-		bench.Interface{Name: "http", Client: newHTTPClient(node.HTTPAddress, native), Window: httpWindow})
-	replica, stop, err := bench.StartEmbeddedReplica(ctx, node, directory)
+		bench.Interface{Name: "http", Client: newHTTPClient(node, native), Window: httpWindow})
+	replica, stop, err := run.StartEmbeddedReplica(ctx, node)
 	if err != nil {
 		return interfaces, err
 	}

@@ -1,0 +1,73 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// LogDirectoryName is the subdirectory of ClusterOptions.Directory that holds the nodes' logs.
+const LogDirectoryName = "logs"
+
+// GetURL returns the URL of path on the node's HTTP listener.
+func (n Node) GetURL(path string) string {
+	if n.TLS == nil {
+		return "http://" + n.HTTPAddress + path
+	}
+	return "https://" + n.HTTPAddress + path
+}
+
+func (n Node) fetchPath(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetURL(path), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{TLSClientConfig: n.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// saveResponses stores the response of each initial Tidemark node to path, if the run keeps artifacts.
+func (r *Run) saveResponses(ctx context.Context, path, extension string) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, node := range r.Cluster.GetNodes() {
+		if r.ArtifactDirectory == "" || node.HTTPAddress == "" {
+			continue
+		}
+		requests.Go(func() {
+			content, err := node.fetchPath(ctx, path)
+			if err == nil {
+				err = os.WriteFile(filepath.Join(r.ArtifactDirectory, node.Name+extension), content, 0o644)
+			}
+			if err != nil {
+				slog.Warn("cannot save a response", "node", node.Name, "path", path, "error", err)
+			}
+		})
+	}
+}
+
+// saveProfiles profiles the CPU for the first half of the run's duration, then records an execution trace and the allocations.
+func (r *Run) saveProfiles(ctx context.Context) {
+	r.saveResponses(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(r.Duration.Seconds()/2, 1)), ".cpu.pprof")
+	r.saveResponses(ctx, "/debug/pprof/trace?seconds=3", ".trace")
+	r.saveResponses(ctx, "/debug/pprof/allocs", ".allocs.pprof")
+}
+
+func saveLogs(runDirectory, artifactDirectory string) {
+	if err := os.CopyFS(artifactDirectory, os.DirFS(filepath.Join(runDirectory, LogDirectoryName))); err != nil && !os.IsNotExist(err) {
+		slog.Warn("cannot save the logs", "error", err)
+	}
+	slog.Info("saved artifacts", "directory", artifactDirectory)
+}
