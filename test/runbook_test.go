@@ -1,12 +1,10 @@
 package test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/node/config"
@@ -57,10 +55,7 @@ func TestVoterOfALostRegionMovesToAnother(t *testing.T) {
 	replacement := s.startReplacementVoter(lost[0], "sa-east")
 	runCommand(t, exitSuccess, "admin", "replace-voter", lost[0], replacement.Name, replacement.Region, replacement.Address,
 		"--endpoint", s.getNode("us-east-voter-1").Address)
-	require.Eventually(t, func() bool {
-		status, _ := replacement.GetStatus(t.Context())
-		return status.GetAdmitted()
-	}, progressTimeout, 50*time.Millisecond)
+	s.waitForAdmission(replacement)
 
 	// The quorum now depends on the new voter.
 	writer := s.injectAction(devcluster.ActionKill, devcluster.TargetWriter)
@@ -77,15 +72,6 @@ func (s *scenario) startReplacementVoter(oldName, region string) devcluster.Node
 	slot := &settings.Voters[settings.GetSlotIndex()]
 	slot.Name, slot.Region = region+"-voter-1", region
 	settings.Name, settings.DataDirectory = slot.Name, filepath.Join(s.t.TempDir(), "data")
-	content, err := toml.Marshal(settings)
-	require.NoError(s.t, err)
-
-	logFile, err := os.Create(filepath.Join(s.t.ArtifactDir(), slot.Name+".log"))
-	require.NoError(s.t, err)
-	defer logFile.Close()
-	command := newCommand(s.t.Context(), s.t, "voter", "--config", writeFile(s.t, string(content)))
-	command.Stderr = logFile
-	require.NoError(s.t, command.Start())
-	s.t.Cleanup(func() { require.ErrorContains(s.t, command.Wait(), "killed") })
+	s.startUnsupervisedVoter(settings)
 	return devcluster.Node{Name: slot.Name, Region: region, Address: slot.Address}
 }

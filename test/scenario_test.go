@@ -76,7 +76,11 @@ func startSerialCluster(t *testing.T, options devcluster.Options) *scenario {
 }
 
 func (s *scenario) startWorkload(workload checker.Workload) {
-	endpoints, closeEndpoints, err := checker.ConnectEndpoints(s.getNetwork(), devcluster.GetAddresses(s.cluster.GetNodes()))
+	s.startWorkloadOn(s.listNodes(), workload)
+}
+
+func (s *scenario) startWorkloadOn(names []string, workload checker.Workload) {
+	endpoints, closeEndpoints, err := checker.ConnectEndpoints(s.getNetwork(), s.getAddresses(names))
 	require.NoError(s.t, err)
 	s.t.Cleanup(closeEndpoints)
 	s.workload = workload
@@ -161,12 +165,15 @@ func (s *scenario) waitForWrites() {
 
 // expectStaleNotice requires that the watches on all nodes hear of the last injected fault.
 func (s *scenario) expectStaleNotice(names []string) {
-	var addresses []string
+	s.t.Logf("The fault took %v to inject, which counts toward the bound on notices", time.Since(s.faultStart).Round(time.Millisecond))
+	s.run.ExpectStaleNotice(s.faultStart, s.getAddresses(names))
+}
+
+func (s *scenario) getAddresses(names []string) (addresses []string) {
 	for _, name := range names {
 		addresses = append(addresses, s.getNode(name).Address)
 	}
-	s.t.Logf("The fault took %v to inject, which counts toward the bound on notices", time.Since(s.faultStart).Round(time.Millisecond))
-	s.run.ExpectStaleNotice(s.faultStart, addresses)
+	return addresses
 }
 
 func (s *scenario) getNode(name string) devcluster.Node {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/testing/faults"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // The garbage that may accumulate between two collections. Voters are few and
@@ -110,7 +112,10 @@ func newVoterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return voter.Run(command.Context())
+		if err = voter.Run(command.Context()); errors.Is(err, consensus.ErrRetired) {
+			return exitError{status: exitRetired, err: err}
+		}
+		return err
 	}
 	return command
 }

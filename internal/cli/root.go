@@ -20,6 +20,7 @@ const (
 	exitRefused  = 3
 	exitUnknown  = 4
 	exitNotFound = 5
+	exitRetired  = 6
 )
 
 // exitError ends the program with a particular status. If err is nil the command has already reported it.

@@ -2,11 +2,13 @@ package voter_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,7 +52,8 @@ type testNode struct {
 	voter     *voter.Voter
 	forwarder *forward.Forwarder
 	// stopRun is nil while the node is stopped.
-	stopRun func()
+	stopRun   func()
+	isRetired atomic.Bool
 }
 
 // startCluster returns three admitted voters in three regions.
@@ -110,7 +113,13 @@ func (n *testNode) startNode() {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { assert.NoError(t, n.voter.Run(ctx)) })
+	group.Go(func() {
+		if err := n.voter.Run(ctx); errors.Is(err, consensus.ErrRetired) {
+			n.isRetired.Store(true)
+		} else {
+			assert.NoError(t, err)
+		}
+	})
 	group.Go(func() { assert.NoError(t, copier.Run(ctx)) })
 	group.Go(func() { _ = server.Serve(listener) }) // It ends with Stop.
 	for _, run := range []func(context.Context){n.store.Run, n.liveness.Run, n.forwarder.Run} {

@@ -32,6 +32,8 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		SlowDisk: report.SlowDisk, Stalled: report.Stalled, CatchingUp: report.CatchingUp, Stopping: report.Stopping,
 		HandoverSuccessor: report.Handover.Successor, HandoverIndex: report.Handover.Index, HandoverPlanned: report.Handover.Planned,
 		HandoverReason: report.Handover.Reason, HandoverPinned: report.Handover.Pinned,
+		Disk: uint64(report.Disk), RetiredDisk: uint64(report.Echo.RetiredDisk), EchoIsDuplicate: report.Echo.IsDuplicate,
+		DurableEpoch: report.Durable.Epoch, DurableIndex: report.Durable.Index,
 	}
 }
 
@@ -46,13 +48,17 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 	positions := wire.NewDecoder(m.Positions, 0)
 	return &consensus.Report{
 		Name: m.Name, Address: m.Address, Incarnation: batch.Incarnation(m.Incarnation), Timestamp: time.Duration(m.TimestampNs),
-		Echo:      consensus.Echo{Incarnation: batch.Incarnation(m.EchoIncarnation), Timestamp: time.Duration(m.EchoTimestampNs)},
+		Echo: consensus.Echo{
+			Incarnation: batch.Incarnation(m.EchoIncarnation), Timestamp: time.Duration(m.EchoTimestampNs),
+			RetiredDisk: batch.DiskID(m.RetiredDisk), IsDuplicate: m.EchoIsDuplicate,
+		},
+		Disk:      batch.DiskID(m.Disk),
 		ClusterID: batch.ClusterID(m.ClusterId), ReplacementCount: m.ReplacementCount,
 		Epoch: m.Epoch, Role: consensus.Role(m.Role), Vote: batch.Incarnation(m.Vote),
 		SeeksWriter: m.SeeksWriter, ForcesQuorum: m.ForcesQuorum, Ack: m.Ack,
 		Progress: consensus.Progress{
 			Base: batch.ReadPosition(&positions), Watermark: batch.ReadPosition(&positions), Last: batch.ReadPosition(&positions),
-			Matched: m.Matched, Lag: time.Duration(m.LagNs),
+			Matched: m.Matched, Lag: time.Duration(m.LagNs), Durable: batch.ID{Epoch: m.DurableEpoch, Index: m.DurableIndex},
 		},
 		Health: consensus.Health{
 			Admitted: m.Admitted, Intact: m.Intact, Failed: m.Failed,

@@ -85,7 +85,7 @@ func openLog(options DiskOptions) (*wal.Log, consensus.Recovered, error) {
 	}
 	state, isValid := decodeState(recovered.State)
 	state.LostData = state.LostData || !isValid || recovered.Blank || recovered.Damaged
-	return log, consensus.Recovered{State: state, Base: recovered.Base, Batches: recovered.Batches}, nil
+	return log, consensus.Recovered{Disk: log.GetDiskID(), State: state, Base: recovered.Base, Batches: recovered.Batches}, nil
 }
 
 // Execute carries out task. After an error the Disk must be closed.
@@ -123,19 +123,28 @@ func (d *Disk) Execute(task *consensus.DiskTask) error {
 // Close closes the log.
 func (d *Disk) Close() error { return d.log.Close() }
 
-// encodeState returns the epoch (8 bytes), the vote (16) and the lost-data mark (1).
+const (
+	flagLostData = 1 << iota
+	flagRetired
+)
+
+// encodeState returns the epoch (8 bytes), the vote (16) and the flags (1).
 func encodeState(state consensus.State) []byte {
-	data := append(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:]...)
+	var flags byte
 	if state.LostData {
-		return append(data, 1)
+		flags |= flagLostData
 	}
-	return append(data, 0)
+	if state.Retired {
+		flags |= flagRetired
+	}
+	return append(append(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:]...), flags)
 }
 
 func decodeState(data []byte) (state consensus.State, isValid bool) {
 	decoder := wire.NewDecoder(data, 0)
 	state.Epoch = decoder.ReadUint64()
 	copy(state.Vote[:], decoder.ReadBytes(uint64(len(batch.Incarnation{}))))
-	state.LostData = decoder.ReadUint8() != 0
+	flags := decoder.ReadUint8()
+	state.LostData, state.Retired = flags&flagLostData != 0, flags&flagRetired != 0
 	return state, decoder.GetError() == nil
 }

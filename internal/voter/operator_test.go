@@ -2,7 +2,6 @@ package voter_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +47,7 @@ func TestReplaceVoterMovesTheWritersSlot(t *testing.T) {
 	require.NoError(t, err)
 	replacement.startNode()
 	c.waitForAdmission(followers[0], followers[1], replacement)
-	testnode.WaitUntil(c.t, "the old voter knows that it is replaced", func() bool { return strings.Contains(old.voter.GetStatus().Problem, "replaced") })
+	testnode.WaitUntil(c.t, "the old voter has halted", old.isRetired.Load)
 
 	// The other voters' configuration files still name the old voter.
 	old.crashNode()

@@ -92,7 +92,7 @@ var mutations = []mutation{
 		"append two admissions at once",
 		[]edit{
 			{"voter/consensus/admission.go", "|| current.index > n.log.watermark.Index", ""},
-			{"voter/consensus/admission.go", "&& p.report.Watermark.Index >= current.index", ""},
+			{"voter/consensus/admission.go", "report.Watermark.Index >= current.index && (report.Durable.Index > 0 || report.Disk == 0)", "true"},
 		},
 		"voter/consensus.TestWriterAppendsOneAdmissionAtATime",
 	},
@@ -123,8 +123,33 @@ var mutations = []mutation{
 	},
 	{
 		"ignore the saved batches of voters that are not members",
-		[]edit{{"voter/consensus/election.go", "comparePositions(p.report.Watermark, last) > 0", "false"}},
+		[]edit{{"voter/consensus/election.go", "p.hasSavedAfter(last)", "false"}},
 		"voter/consensus.TestReplacedVotersFormNoSecondClusterWithinReachOfTheFirst",
+	},
+	{
+		"identify a voter by its name alone",
+		[]edit{{"voter/disk.go", "Disk: log.GetDiskID(), ", ""}},
+		"testing/sim.TestSeeds",
+	},
+	{
+		"let a retired disk take part in a cold start",
+		[]edit{{"voter/consensus/identity.go", "case n.log.getLatestRecord().IsRetired(report.Disk):", "case false:"}},
+		"voter/consensus.TestOldMachinesAndRestoredVoterFormNoSecondCluster",
+	},
+	{
+		"take an older copy of a disk for intact",
+		[]edit{{"voter/consensus/identity.go", " && !report.Last.GetID().IsBefore(voter.Durable)", ""}},
+		"voter/consensus.TestOldMachinesOfMovedVotersFormNoSecondCluster",
+	},
+	{
+		"admit a second process beside the admitted one",
+		[]edit{{"voter/consensus/identity.go", "return offered <= current", "return false"}},
+		"voter/consensus.TestSecondProcessWaitsWhileTheAdmittedOneIsPresent",
+	},
+	{
+		"count the incarnations of a cold start before all have its record",
+		[]edit{{"voter/consensus/quorum.go", "voter.AdmissionIndex > n.log.watermark.Index", "false"}},
+		"voter/consensus.TestColdStartWithCloneLeavesOneQuorum",
 	},
 	{
 		"recover batches that no confirm record covers",

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // Incarnation identifies one start of a voter. It is random and never read from disk.
@@ -24,12 +25,37 @@ func (i *Incarnation) UnmarshalText(text []byte) error {
 	return err
 }
 
+// DiskID identifies a voter's data directory and its copies. It is random. Release 0.1.0 has none, which reads as 0.
+type DiskID uint64
+
+func (d DiskID) String() string { return fmt.Sprintf("%016x", uint64(d)) }
+
+// ID identifies a batch within one cluster.
+type ID struct {
+	Epoch uint64 `json:"epoch"`
+	Index uint64 `json:"index"`
+}
+
+// GetID returns the ID of the batch at p.
+func (p Position) GetID() ID { return ID{Epoch: p.Epoch, Index: p.Index} }
+
+// IsBefore reports whether a log that ends at id is less advanced than one that ends at other.
+func (id ID) IsBefore(other ID) bool {
+	return id.Epoch < other.Epoch || id.Epoch == other.Epoch && id.Index < other.Index
+}
+
 // Voter is one voter slot and the incarnation that is admitted in it, which is zero if there is none.
 type Voter struct {
 	Name        string      `json:"name"`
 	Region      string      `json:"region"`
 	Address     string      `json:"address"`
 	Incarnation Incarnation `json:"incarnation"`
+	// AdmissionIndex is the index of the record that admitted Incarnation.
+	AdmissionIndex uint64 `json:"admission_index,omitzero"`
+	// Disk is the last disk that was admitted in the slot.
+	Disk DiskID `json:"disk,omitzero"`
+	// Durable is a saved batch that Disk held at its admission. A copy that lacks it is older.
+	Durable ID `json:"durable,omitzero"`
 }
 
 // EpochCause says why an epoch began. Only an epoch-start batch carries one.
@@ -50,14 +76,21 @@ type Membership struct {
 	Voters []Voter `json:"voters"`
 	// Writer is the index in Voters of the epoch's writer.
 	Writer int `json:"writer"`
-	// ReplacementCount is the number of times that a slot has been given to another voter.
+	// ReplacementCount is the number of times that a slot has been given to another voter or disk.
 	ReplacementCount uint64 `json:"replacement_count,omitempty"`
+	// RetiredDisks are the latest disks that have lost their slots, oldest first. None is admitted again.
+	RetiredDisks []DiskID `json:"retired_disks,omitempty"`
 	// EpochCause is nil unless this batch starts its epoch.
 	EpochCause *EpochCause `json:"epoch_cause,omitempty"`
 }
 
 // GetWriter returns the epoch's writer.
 func (m *Membership) GetWriter() Voter { return m.Voters[m.Writer] }
+
+// IsRetired reports whether disk has lost its slot. m may be nil.
+func (m *Membership) IsRetired(disk DiskID) bool {
+	return m != nil && slices.Contains(m.RetiredDisks, disk)
+}
 
 // Encode returns the record as JSON, or nothing if m is nil.
 func (m *Membership) Encode() []byte {

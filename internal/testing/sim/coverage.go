@@ -36,6 +36,9 @@ const (
 	pathBitFlipped
 	pathDiskWiped
 	pathDiskRestored
+	pathDiskCloned
+	pathOldMachinesBooted
+	pathRetiredDiskHalted
 	pathTotalPowerLoss
 
 	// PathCount is the number of paths.
@@ -59,7 +62,7 @@ var pathNames = [PathCount]string{
 	pathPlannedHandover:     "planned handover",
 	pathColdStart:           "cold start after the first",
 	pathAdmission:           "admission",
-	pathReplacement:         "voter replaced",
+	pathReplacement:         "voter or disk replaced",
 	pathForcedQuorum:        "quorum forced",
 	pathEarlierEpochSaved:   "batch saved only by a later epoch",
 	pathTruncation:          "log truncated",
@@ -73,6 +76,9 @@ var pathNames = [PathCount]string{
 	pathSnapshotAbandoned:   "snapshot abandoned",
 	pathCrashInDiskCall:     "crash between two disk calls",
 	pathBitFlipped:          "bit flipped",
+	pathDiskCloned:          "voter's disk cloned",
+	pathOldMachinesBooted:   "old machines booted after a move",
+	pathRetiredDiskHalted:   "voter halted because its disk was retired",
 	pathDiskWiped:           "voter's disk wiped",
 	pathDiskRestored:        "voter's disk restored from a backup",
 	pathTotalPowerLoss:      "power loss on all nodes",

@@ -42,12 +42,15 @@ var (
 		{"wipe", (*simulation).wipeDisk},
 		{"restore", (*simulation).restoreDisk},
 		{"replace voter", (*simulation).replaceVoter},
+		{"move voters", (*simulation).moveVoters},
+		{"clone", (*simulation).cloneVoter},
 		{"join", (*simulation).joinReplica},
 	}
 )
 
 const (
-	maxMachineCount = 10
+	maxMachineCount  = 10
+	maxFaultDuration = 4 * time.Second
 	// forceQuorumHold outlasts the operator's permission and any delayed message.
 	forceQuorumHold = 15 * time.Second
 )
@@ -56,6 +59,8 @@ type faultInjector struct {
 	enabled []fault
 	// replaced is the voter that is to lose its slot to replacement, or nil.
 	replaced, replacement *machine
+	// isMoving is true while voters move to other machines.
+	isMoving bool
 	// forcedUntil is the end of a forced quorum's assumption that no disk is old.
 	forcedUntil time.Duration
 }
@@ -114,7 +119,7 @@ func (s *simulation) findWriter() (writer *process) {
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
-	return s.drawDuration(10*time.Millisecond, drawElement(s.random, time.Second, 2*time.Second, 4*time.Second))
+	return s.drawDuration(10*time.Millisecond, drawElement(s.random, time.Second, 2*time.Second, maxFaultDuration))
 }
 
 // stopProcess is a graceful shutdown, which a writer begins with a handover.

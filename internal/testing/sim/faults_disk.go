@@ -89,13 +89,24 @@ func (s *simulation) wipeDisk(m *machine) {
 // restoreDisk restores the machine's backup, which it takes a little earlier if there is none.
 func (s *simulation) restoreDisk(m *machine) {
 	if m.backup == nil || s.drawChance(0.3) {
-		m.backup = m.disk.Clone(s.random.Uint64())
+		s.backUpDisk(m)
 	}
 	s.scheduleEvent(s.drawDuration(0, drawElement(s.random, 100*time.Millisecond, 2*time.Second)), func() {
 		if s.hasFaults {
-			s.swapDisk(m, m.backup.Clone(s.random.Uint64()), pathDiskRestored)
+			s.restoreBackup(m)
 		}
 	})
+}
+
+func (s *simulation) backUpDisk(m *machine) {
+	m.backup, m.backupDiskID = m.disk.Clone(s.random.Uint64()), m.diskID
+}
+
+// restoreBackup skips the backup of a disk that was replaced since: it is retired, and needs an operator.
+func (s *simulation) restoreBackup(m *machine) {
+	if m.backupDiskID == m.diskID {
+		s.swapDisk(m, m.backup.Clone(s.random.Uint64()), pathDiskRestored)
+	}
 }
 
 func (s *simulation) swapDisk(m *machine, disk *faultfs.Memory, path Path) {

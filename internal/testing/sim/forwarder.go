@@ -38,7 +38,7 @@ func (p *process) runSession() {
 		return
 	}
 	// Without a connection nothing is sent, and so a request can still be refused.
-	if writer := p.sim.findMachine(head.Membership.GetWriter().Name); writer.process != nil {
+	if writer := p.sim.findMachine(head.Membership.GetWriter().Address); writer.process != nil {
 		if message := p.session.TakeMessage(p.GetElapsed()); message != nil {
 			p.sim.sendMessage(p.machine, writer, func(recipient *process) { recipient.receiveForwardRequest(message) })
 		}

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/voter"
@@ -14,9 +16,10 @@ import (
 // restartRetryDelay is how long a machine waits after its process failed to start.
 const restartRetryDelay = 500 * time.Millisecond
 
-// machine is what outlives a process. Its name is also its host name.
+// machine is what outlives a process. name is its host name. voterName
+// differs from that after a move.
 type machine struct {
-	name, region string
+	name, voterName, region string
 	// config is nil on a replica.
 	config *config.Voter
 	disk   *faultfs.Memory
@@ -27,13 +30,22 @@ type machine struct {
 	// servedCursor is the highest cursor that any of its processes has served.
 	servedCursor uint64
 	// heldUntil is the earliest time of the next start.
-	heldUntil time.Duration
-	// isRetired is true for a voter that has lost its slot.
+	heldUntil    time.Duration
+	isPoweredOff bool
+	// isRetired is true for a voter that has lost its slot, or is about to.
 	isRetired bool
+	// hasTwin is true while the machine that had the slot before may still be admitted.
+	hasTwin bool
 
 	// durableState is the last state that a disk task or a recovery made durable.
 	durableState consensus.State
 	backup       *faultfs.Memory
+	// diskID is that of the last recovery.
+	diskID, backupDiskID batch.DiskID
+	// lastIndex is the highest index that its processes have reported.
+	lastIndex uint64
+	// twinIndex is lastIndex of its twin when that was stopped.
+	twinIndex uint64
 	// hasLostData lasts from a wipe or restore until the voter holds the journal through its admission.
 	hasLostData bool
 	// hasFlippedBit lasts for good, because a flipped bit can stay unnoticed.
@@ -45,10 +57,12 @@ func (m *machine) String() string { return m.name }
 func (m *machine) isVoter() bool { return m.config != nil }
 
 func (m *machine) getSlot() config.Slot {
-	return config.Slot{Name: m.name, Region: m.region, Address: m.name + ":1"}
+	return config.Slot{Name: m.voterName, Region: m.region, Address: m.name + ":1"}
 }
 
-func (s *simulation) findMachine(name string) *machine {
+// findMachine takes a host name or an address.
+func (s *simulation) findMachine(address string) *machine {
+	name, _, _ := strings.Cut(address, ":")
 	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })]
 }
 
@@ -59,6 +73,7 @@ func (s *simulation) listVoters() []*machine {
 
 func (s *simulation) addMachine(kind, region string) *machine {
 	m := &machine{name: fmt.Sprint(kind, len(s.machines)), region: region, disk: faultfs.NewMemory(s.random.Uint64())}
+	m.voterName = m.name
 	s.machines = append(s.machines, m)
 	return m
 }
@@ -66,7 +81,7 @@ func (s *simulation) addMachine(kind, region string) *machine {
 func (s *simulation) configureVoter(m *machine, slots []config.Slot) {
 	m.config = &config.Voter{
 		Cluster:               "simulation",
-		Node:                  config.Node{Name: m.name, DataDirectory: "data"},
+		Node:                  config.Node{Name: m.voterName, DataDirectory: "data"},
 		PreferredWriterRegion: s.scenario.preferredRegion,
 		Voters:                slots,
 	}
@@ -98,7 +113,7 @@ func (s *simulation) addReplica() {
 func (s *simulation) scheduleStart(m *machine, delay time.Duration) {
 	s.scheduleEvent(delay, func() {
 		switch {
-		case m.process != nil:
+		case m.process != nil || m.isPoweredOff:
 		case s.now < m.heldUntil:
 			s.scheduleStart(m, m.heldUntil-s.now)
 		default:
@@ -120,7 +135,7 @@ func (s *simulation) killProcess(m *machine) {
 	}
 	if m.isVoter() && s.drawChance(0.5) {
 		for _, peer := range s.listVoters() {
-			s.sendMessage(m, peer, func(p *process) { p.voter.core.Disconnect(m.name) })
+			s.sendMessage(m, peer, func(p *process) { p.voter.core.Disconnect(m.voterName) })
 		}
 	}
 	s.scheduleStart(m, s.drawDuration(time.Millisecond, drawElement(s.random, 100*time.Millisecond, time.Second, 4*time.Second)))

@@ -43,9 +43,13 @@ func (s *simulation) handOver(successor *machine) {
 	}
 }
 
-// replaceVoter moves the target's slot to a blank machine. The old one keeps running.
+func (s *simulation) canReplace(target *machine) bool {
+	return target.isVoter() && s.faults.replaced == nil && !s.faults.isMoving && len(s.machines) < maxMachineCount && s.canLoseData(target)
+}
+
+// replaceVoter moves the target's slot to a blank machine.
 func (s *simulation) replaceVoter(target *machine) {
-	if !target.isVoter() || s.faults.replaced != nil || len(s.machines) >= maxMachineCount || !s.canLoseData(target) {
+	if !s.canReplace(target) {
 		return
 	}
 	// Until the replacement is admitted, its slot counts as having lost data.
@@ -74,7 +78,7 @@ func (s *simulation) requestReplacement() {
 	s.scheduleEvent(operatorInterval, s.requestReplacement)
 	if writer := s.findWriter(); writer != nil {
 		writer.runStep(func() {
-			s.writeTrace("replace %s: %v", replaced, writer.voter.core.ReplaceVoter(replaced.name, replacement.getSlot()))
+			s.writeTrace("replace %s: %v", replaced, writer.voter.core.ReplaceVoter(replaced.voterName, replacement.getSlot()))
 		})
 	}
 }

@@ -34,6 +34,9 @@ func (s *simulation) checkRecovery() {
 
 // findRecoveryProblem returns "" if the cluster has recovered. It submits the writes that savedBy records.
 func (s *simulation) findRecoveryProblem(savedBy map[*machine]bool) (problem string) {
+	if s.faults.isMoving {
+		return "a move has not completed"
+	}
 	for _, m := range s.machines {
 		if m.isRetired {
 			continue

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -62,6 +61,7 @@ func (p *process) startIncarnation() error {
 	s.writeTrace("%s recovers %+v, base %v, %d batches; store at %v",
 		p.name, recovered.State, recovered.Base, len(recovered.Batches), p.store.GetHead().Position)
 	s.checkRecovered(p, recovered)
+	p.diskID = recovered.Disk
 	p.replaceCore(disk, recovered)
 	return nil
 }
@@ -101,6 +101,11 @@ func (p *process) flushCore() {
 		return !errors.Is(err, voter.ErrBusy)
 	})
 	output := v.core.Flush()
+	if (p.isRetired || p.machine == s.faults.replaced) && errors.Is(output.Halt, consensus.ErrRetired) {
+		s.countPath(pathRetiredDiskHalted)
+		s.powerOff(p.machine)
+		return
+	}
 	s.requireNoError(output.Halt, p.name+" halts")
 	p.reportProblem(v.core.DescribeProblem())
 	for _, b := range output.Applied {
@@ -112,7 +117,7 @@ func (p *process) flushCore() {
 	for _, envelope := range output.Messages {
 		s.checkMessage(p, envelope.Message)
 		_, isReport := envelope.Message.(*consensus.Report)
-		s.sendOverLink(link{p.machine, s.findMachine(envelope.To)}, isReport, func(recipient *process) { recipient.voter.core.Receive(envelope.Message) })
+		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, isReport, func(recipient *process) { recipient.voter.core.Receive(envelope.Message) })
 	}
 	for _, refusal := range output.Refusals {
 		p.sendRefusal(refusal)
@@ -203,8 +208,7 @@ func (p *process) startCatchUp() {
 	}
 	// The best source is usually taken. Production takes a later one if that does not answer.
 	addresses := v.core.ListCatchUpSources()
-	name, _, _ := strings.Cut(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)), ":")
-	source := s.findMachine(name)
+	source := s.findMachine(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)))
 	p.catchUpSource = source
 	s.writeTrace("%s catches up from %s", p.name, source)
 	var pullUntilComplete func()
@@ -232,7 +236,8 @@ func (p *process) observeReport(report *consensus.Report) {
 	if report.Admitted && !previous.Admitted {
 		v.admissionIndex = max(s.journal.getLast().Index, report.Last.Index)
 	}
-	if p.hasLostData && report.Intact && report.Ack > v.admissionIndex && report.Watermark.Index > v.admissionIndex {
+	p.lastIndex = max(p.lastIndex, report.Last.Index)
+	if p.hasLostData && !p.hasTwin && report.Intact && min(report.Ack, report.Watermark.Index) > max(v.admissionIndex, p.twinIndex) {
 		s.countPath(pathLostDataRecovered)
 		p.hasLostData = false
 	}

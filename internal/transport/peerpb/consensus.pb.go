@@ -55,8 +55,14 @@ type VoterReport struct {
 	HandoverPlanned   bool   `protobuf:"varint,27,opt,name=handover_planned,json=handoverPlanned,proto3" json:"handover_planned,omitempty"`
 	HandoverReason    string `protobuf:"bytes,28,opt,name=handover_reason,json=handoverReason,proto3" json:"handover_reason,omitempty"`
 	HandoverPinned    bool   `protobuf:"varint,29,opt,name=handover_pinned,json=handoverPinned,proto3" json:"handover_pinned,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Release 0.1.0 neither sends nor reads the remaining fields.
+	Disk            uint64 `protobuf:"fixed64,30,opt,name=disk,proto3" json:"disk,omitempty"`
+	RetiredDisk     uint64 `protobuf:"fixed64,31,opt,name=retired_disk,json=retiredDisk,proto3" json:"retired_disk,omitempty"`
+	EchoIsDuplicate bool   `protobuf:"varint,32,opt,name=echo_is_duplicate,json=echoIsDuplicate,proto3" json:"echo_is_duplicate,omitempty"`
+	DurableEpoch    uint64 `protobuf:"varint,33,opt,name=durable_epoch,json=durableEpoch,proto3" json:"durable_epoch,omitempty"`
+	DurableIndex    uint64 `protobuf:"varint,34,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -292,6 +298,41 @@ func (x *VoterReport) GetHandoverPinned() bool {
 	return false
 }
 
+func (x *VoterReport) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *VoterReport) GetRetiredDisk() uint64 {
+	if x != nil {
+		return x.RetiredDisk
+	}
+	return 0
+}
+
+func (x *VoterReport) GetEchoIsDuplicate() bool {
+	if x != nil {
+		return x.EchoIsDuplicate
+	}
+	return false
+}
+
+func (x *VoterReport) GetDurableEpoch() uint64 {
+	if x != nil {
+		return x.DurableEpoch
+	}
+	return 0
+}
+
+func (x *VoterReport) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +426,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\x9d\a\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xca\b\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -418,7 +459,12 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\x0ehandover_index\x18\x1a \x01(\x04R\rhandoverIndex\x12)\n" +
 	"\x10handover_planned\x18\x1b \x01(\bR\x0fhandoverPlanned\x12'\n" +
 	"\x0fhandover_reason\x18\x1c \x01(\tR\x0ehandoverReason\x12'\n" +
-	"\x0fhandover_pinned\x18\x1d \x01(\bR\x0ehandoverPinned\"9\n" +
+	"\x0fhandover_pinned\x18\x1d \x01(\bR\x0ehandoverPinned\x12\x12\n" +
+	"\x04disk\x18\x1e \x01(\x06R\x04disk\x12!\n" +
+	"\fretired_disk\x18\x1f \x01(\x06R\vretiredDisk\x12*\n" +
+	"\x11echo_is_duplicate\x18  \x01(\bR\x0fechoIsDuplicate\x12#\n" +
+	"\rdurable_epoch\x18! \x01(\x04R\fdurableEpoch\x12#\n" +
+	"\rdurable_index\x18\" \x01(\x04R\fdurableIndex\"9\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\v\n" +

@@ -9,48 +9,31 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 )
 
-// admission is this incarnation's standing in the journal (I6). An incarnation
-// is admitted at most once. It keeps all that it has promised in memory, so
-// ordinary elections are safe whatever happens to disks between incarnations.
-type admission struct {
-	isActive bool
-	// position is a batch at or after the admission record.
-	position batch.Position
-}
-
 func (n *Node) isNamedBy(record membershipRecord) bool {
 	return record.Membership != nil &&
 		slices.ContainsFunc(record.Voters, func(voter batch.Voter) bool { return voter.Incarnation == n.options.Incarnation })
 }
 
-// isCounted reports whether this voter is part of its latest membership's quorums.
-func (n *Node) isCounted() bool { return n.admission.isActive && n.isNamedBy(n.log.getLatestRecord()) }
-
-func (n *Node) updateAdmission() {
-	if !n.admission.isActive {
-		n.findAdmission()
-		return
-	}
-	if n.disk.confirmed >= n.admission.position.Index && n.isCounted() {
-		n.state.LostData = false
-	}
-	if n.log.watermark.Epoch >= n.admission.position.Epoch && !n.isNamedBy(n.log.getSavedRecord()) {
-		n.stopParticipating(fmt.Errorf("the journal no longer admits this incarnation of voter %s", n.self.name))
-	}
+// isAdmitted reports whether this incarnation votes and acknowledges (I6). It
+// keeps all that it has promised, so ordinary elections are safe whatever
+// happens to disks between incarnations. Only those that a cold start names can save its record.
+func (n *Node) isAdmitted() bool {
+	return n.isNamedBy(n.log.getSavedRecord()) ||
+		slices.ContainsFunc(n.log.records[1:], func(record membershipRecord) bool { return record.isColdStart() && n.isNamedBy(record) })
 }
 
-// findAdmission activates the incarnation once its record is saved. Its slot
-// has then had no part in saving it, so a quorum of the other slots has stopped
-// counting the previous incarnation. A cold start has fenced those by itself.
-func (n *Node) findAdmission() {
-	if n.isNamedBy(n.log.getSavedRecord()) {
-		n.admission = admission{isActive: true, position: n.log.watermark}
-		return
-	}
-	for _, record := range n.log.records[1:] {
-		if record.isColdStart() && n.isNamedBy(record) {
-			n.admission = admission{isActive: true, position: n.log.getBatch(record.index).GetPosition()}
-		}
+// isCounted reports whether this voter is part of its latest membership's quorums.
+func (n *Node) isCounted() bool {
+	voter, isMember := findVoter(n.getVoters(), n.self.name)
+	return isMember && n.getCountedReport(voter) != nil
+}
+
+func (n *Node) updateAdmission() {
+	switch saved := n.log.getSavedRecord(); {
+	case n.state.Retired || saved.IsRetired(n.self.report.Disk):
+		n.state.Retired, n.state.LostData = true, true
+	case n.isNamedBy(saved) && n.disk.confirmed >= saved.index:
+		n.state.LostData = false
 	}
 }
 
@@ -63,25 +46,57 @@ func (n *Node) GetMembershipChange() *batch.Membership {
 		return nil
 	}
 	changeSlot := func(slot int, voter batch.Voter) *batch.Membership {
-		next := &batch.Membership{Voters: slices.Clone(current.Voters), Writer: current.Writer, ReplacementCount: current.ReplacementCount}
-		if next.Voters[slot] = voter; voter.Name != current.Voters[slot].Name {
-			next.ReplacementCount++
-		}
-		return next
+		voters := slices.Clone(current.Voters)
+		voters[slot] = voter
+		return buildMembership(current.Membership, voters, current.Writer)
 	}
 	if slot := findSlot(current.Voters, n.writing.replacedName); slot >= 0 {
 		return changeSlot(slot, n.writing.replacement)
 	}
 	for slot, voter := range current.Voters {
 		p := n.findPeer(voter.Name)
-		// A voter that has seen every record saved, and is not admitted, has caught up and never was admitted.
-		isWaiting := !p.report.Admitted && p.report.Watermark.Index >= current.index && p.report.Incarnation != voter.Incarnation
-		if isWaiting && n.isPresent(p) && p.report.canWrite() {
-			voter.Address, voter.Incarnation = p.address, p.report.Incarnation
-			return changeSlot(slot, voter)
+		report := &p.report
+		if !n.isPresent(p) || !report.canWrite() || current.IsRetired(report.Disk) {
+			continue
+		}
+		// A voter of release 0.1.0 reports neither a disk nor a durable batch, and as the writer it records none.
+		hasCaughtUp := report.Watermark.Index >= current.index && (report.Durable.Index > 0 || report.Disk == 0)
+		if hasCaughtUp && (report.Incarnation != voter.Incarnation || report.Disk != voter.Disk) {
+			voter.Durable = report.Durable
+			return changeSlot(slot, admitIncarnation(voter, report, n.log.getLastIndex()+1))
 		}
 	}
 	return nil
+}
+
+// admitIncarnation returns voter's slot as the record at index gives it to the sender of report.
+func admitIncarnation(voter batch.Voter, report *Report, index uint64) batch.Voter {
+	if voter.Incarnation != report.Incarnation {
+		voter.Incarnation, voter.AdmissionIndex = report.Incarnation, index
+	}
+	voter.Address, voter.Disk = report.Address, report.Disk
+	return voter
+}
+
+// buildMembership returns the record that follows previous, which is nil at index 0.
+// It retires each disk that loses its slot.
+func buildMembership(previous *batch.Membership, voters []batch.Voter, writerSlot int) *batch.Membership {
+	next := &batch.Membership{Voters: voters, Writer: writerSlot}
+	if previous == nil {
+		return next
+	}
+	next.ReplacementCount, next.RetiredDisks = previous.ReplacementCount, slices.Clone(previous.RetiredDisks)
+	for slot, old := range previous.Voters {
+		voter := voters[slot]
+		if voter.Name == old.Name && (voter.Disk == old.Disk || voter.Disk == 0 || old.Disk == 0) {
+			continue
+		}
+		if next.ReplacementCount++; old.Disk != 0 {
+			next.RetiredDisks = append(next.RetiredDisks, old.Disk)
+		}
+	}
+	next.RetiredDisks = next.RetiredDisks[max(len(next.RetiredDisks)-maxRetiredDiskCount, 0):]
+	return next
 }
 
 // ReplaceVoter makes the writer give the slot of the voter oldName to

@@ -40,6 +40,7 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 func TestIncarnationCountsOnlyAfterItsAdmissionIsSaved(t *testing.T) {
 	c := newCluster(t, 5)
 	backup := c.getVoter("C").disk.cloneDisk()
+	c.waitForPublication("ABCDE", c.saveBatch("A"))
 	c.setPaused("AD", true)
 	c.partitionNetwork("BCE")
 	c.saveBatch(c.waitForWriter("BCE").Name)
@@ -59,7 +60,7 @@ func TestIncarnationCountsOnlyAfterItsAdmissionIsSaved(t *testing.T) {
 
 func TestWriterAppendsOneAdmissionAtATime(t *testing.T) {
 	c := newCluster(t, 5)
-	c.dropUnless(func(p packet) bool { return !p.isAppend() })
+	c.dropUnless(func(p packet) bool { return !p.isAppend() || p.message.(*Append).Batch.GetMembership() == nil })
 	c.startVoters("DE")
 	c.advanceTime(time.Second)
 	require.Len(t, c.getNode("A").log.records, 2, "expected the saved record and one unsaved record")
@@ -80,11 +81,11 @@ func TestColdStartRejectsVoteOfVoterThatRestartedDuringIt(t *testing.T) {
 	c.setPaused("A", true)
 	c.partitionNetwork("BC")
 	c.waitForRole("B", RoleCandidate)
-	c.route = func(p packet) fate {
+	c.route = func(p packet) routing {
 		if p.isFrom("C") && p.isTo("B") {
 			return hold
 		}
-		return map[bool]fate{true: deliver, false: drop}[p.isWithin("BC")]
+		return map[bool]routing{true: deliver, false: drop}[p.isWithin("BC")]
 	}
 	c.advanceTime(heartbeatInterval)
 
@@ -118,16 +119,24 @@ func TestColdStartAdoptsMostAdvancedLogDespiteLostMinority(t *testing.T) {
 }
 
 func TestColdStartRefusesIfMajorityHasLostData(t *testing.T) {
-	c := newCluster(t, 3)
-	c.partitionNetwork("AB")
-	c.saveBatch("A")
-	c.wipeDisks("AB")
-	c.healNetwork()
-	c.startVoters("ABC")
-	c.requireNoNewEpoch()
-	require.Contains(t, c.getNode("C").GetStatus().Problem, "a majority of voters have lost their data")
-	_, _, err := c.getNode("C").ForceQuorum()
-	require.ErrorContains(t, err, "2 of 3 voters must be running with intact data, but only these are: [C]")
+	// A damaged disk keeps its ID, so only its own mark shows the loss.
+	for _, keepsDiskID := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.partitionNetwork("AB")
+		c.saveBatch("A")
+		for _, v := range c.getVoters("AB") {
+			id := v.disk.Disk
+			if c.wipeDisks(v.Name); keepsDiskID {
+				v.disk.Disk = id
+			}
+		}
+		c.healNetwork()
+		c.startVoters("ABC")
+		c.requireNoNewEpoch()
+		require.Contains(t, c.getNode("C").GetStatus().Problem, "a majority of voters have lost their data")
+		_, _, err := c.getNode("C").ForceQuorum()
+		require.ErrorContains(t, err, "2 of 3 voters must be running with intact data, but only these are: [C]")
+	}
 }
 
 func TestBlankVotersFormNoCluster(t *testing.T) {
@@ -187,17 +196,15 @@ func TestReplaceVoterRejectsBadInputAndChangesNothing(t *testing.T) {
 	require.Nil(t, c.getNode("A").GetMembershipChange())
 }
 
-func TestReplacedVoterStopsCountingButKeepsFollowing(t *testing.T) {
+func TestReplacedVoterStopsCountingAndHalts(t *testing.T) {
 	c := newCluster(t, 3)
+	c.dropUnless(func(p packet) bool { return !p.isTo("C") })
 	c.replaceVoter("C", "D")
-	c.advanceTime(5 * time.Second)
-	c.waitForPublication("C", c.saveBatch("A"))
-	require.Contains(t, c.getNode("C").GetStatus().Problem, "no voter slot")
-
 	c.partitionNetwork("AC")
 	b := c.proposeBatch("A")
 	c.requireNoNewEpoch()
 	require.False(t, c.isPublished(b))
+	require.ErrorIs(t, c.getVoter("C").halt, ErrRetired)
 }
 
 // returnReplacedVoters replaces B and C by D and E, then starts A, B and C on disks from before that.

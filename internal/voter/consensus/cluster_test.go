@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -25,6 +26,7 @@ var errInjected = errors.New("injected sync failure")
 // of the log and the store. It checks the safety properties at every step.
 //
 // A voter's name is one letter, so a string of letters is a set of voters.
+// A second machine with the name "A" is addressed as "a".
 type testCluster struct {
 	t        testing.TB
 	now      time.Duration
@@ -39,8 +41,8 @@ type testCluster struct {
 	// mayDiverge turns the safety checks off, for schedules outside the fault model.
 	mayDiverge bool
 
-	// route decides the fate of each message when it is sent. Nil delivers all.
-	route func(packet) fate
+	// route decides the routing of each message when it is sent. Nil delivers all.
+	route func(packet) routing
 	// getDelay returns the one-way delay of a message.
 	getDelay func(packet) time.Duration
 	held     []packet
@@ -57,10 +59,10 @@ type packet struct {
 	arrivalTime time.Duration
 }
 
-type fate int
+type routing int
 
 const (
-	deliver fate = iota
+	deliver routing = iota
 	drop
 	// hold keeps the message until releaseHeld.
 	hold
@@ -105,6 +107,8 @@ type testDisk struct {
 	// confirmedCount is the number of Recovered.Batches that recovery returns.
 	confirmedCount int
 	store          []batch.Batch
+	// restored is the head of an empty store, if that is a backup.
+	restored batch.Position
 }
 
 func (d testDisk) cloneDisk() testDisk {
@@ -113,7 +117,7 @@ func (d testDisk) cloneDisk() testDisk {
 }
 
 func (d *testDisk) getHead() Head {
-	head := Head{Position: batch.Genesis, Complete: true}
+	head := Head{Position: cmp.Or(d.restored, batch.Genesis), Complete: true}
 	for _, b := range d.store {
 		head.ClusterID, head.Position = b.GetClusterID(), b.GetPosition()
 		if membership := b.GetMembership(); membership != nil {
@@ -159,7 +163,7 @@ func newStoppedCluster(t testing.TB, voterCount int) *testCluster {
 		slots = append(slots, newSlot(string(rune('A'+i)), region))
 	}
 	for _, slot := range slots {
-		c.voters = append(c.voters, &testVoter{Slot: slot, slots: slots, disk: testDisk{Recovered: Recovered{Base: batch.Genesis}}})
+		c.voters = append(c.voters, &testVoter{Slot: slot, slots: slots, disk: testDisk{Recovered: Recovered{Disk: c.newDiskID(), Base: batch.Genesis}}})
 	}
 	return c
 }
@@ -204,13 +208,18 @@ func (c *testCluster) newID() (id [16]byte) {
 	return id
 }
 
+func (c *testCluster) newDiskID() batch.DiskID {
+	c.idCount++
+	return batch.DiskID(c.idCount)
+}
+
 // startVoters starts or restarts voters as new incarnations.
 func (c *testCluster) startVoters(names string) {
 	for _, v := range c.getVoters(names) {
 		v.disk.Batches = v.disk.Batches[:v.disk.confirmedCount]
 		v.task, v.applyTask, v.isCatchingUp = nil, nil, false
 		v.node = New(Options{
-			Name: v.Name, Slots: v.slots, PreferredRegion: c.preferredRegion, Limits: c.limits,
+			Name: strings.ToUpper(v.Name), Slots: v.slots, PreferredRegion: c.preferredRegion, Limits: c.limits,
 			Incarnation: c.newID(), NewClusterID: c.newID(),
 			Recovered: v.disk.cloneDisk().Recovered, Head: v.disk.getHead(), Now: c.now,
 		})
@@ -253,7 +262,7 @@ func (c *testCluster) stopVoters(names string) {
 func (c *testCluster) wipeDisks(names string) {
 	for _, v := range c.getVoters(names) {
 		v.node, v.hasLostDisk = nil, true
-		v.disk = testDisk{Recovered: Recovered{State: State{LostData: true}, Base: batch.Genesis}}
+		v.disk = testDisk{Recovered: Recovered{Disk: c.newDiskID(), State: State{LostData: true}, Base: batch.Genesis}}
 	}
 }
 
@@ -272,7 +281,7 @@ func (c *testCluster) partitionNetwork(groups ...string) {
 // dropUnless also applies to the messages in flight.
 func (c *testCluster) dropUnless(isDelivered func(packet) bool) {
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(p packet) bool { return !isDelivered(p) })
-	c.route = func(p packet) fate {
+	c.route = func(p packet) routing {
 		if isDelivered(p) {
 			return deliver
 		}

@@ -18,6 +18,10 @@ import (
 // slot's incarnation, and only that incarnation's vote counts. All of them were
 // then running when the election began, and any rival that holds the vote of an
 // earlier incarnation is one of them, and has either refused or given up.
+//
+// A retired disk takes no part, even as one that has lost data. Of the retired
+// disks that try, one was retired first, and a majority of the other slots saved
+// that record. So the winner's log has it, and replaced voters form no second cluster.
 type coldStart struct {
 	// participants are the incarnations that answered the pre-vote, and must all vote.
 	participants []batch.Voter
@@ -25,17 +29,11 @@ type coldStart struct {
 	voters []batch.Voter
 }
 
-// hasHeldSlot is false for a voter that was given its slot, or was absent from
-// a cold start, and has not been admitted since. Its disk proves nothing about the slot.
-func (n *Node) hasHeldSlot(name string) bool {
-	voters := n.getVoters()
-	slot := findSlot(voters, name)
-	return slot >= 0 && (n.log.getLastIndex() == 0 || !voters[slot].Incarnation.IsZero())
+func (n *Node) isIntact(p *peer) bool { return p.report.Intact && n.holdsSlot(&p.report) }
+
+func (n *Node) isAvailable(p *peer) bool {
+	return n.isPresent(p) && n.getClaim(&p.report) > claimFailed
 }
-
-func (n *Node) isIntact(p *peer) bool { return p.report.Intact && n.hasHeldSlot(p.name) }
-
-func (n *Node) isAvailable(p *peer) bool { return n.isPresent(p) && !p.report.Failed }
 
 // planColdStart returns nil unless the reports show that this voter would win a cold start.
 func (n *Node) planColdStart() *coldStart {
@@ -43,15 +41,15 @@ func (n *Node) planColdStart() *coldStart {
 	var plan coldStart
 	for _, voter := range n.getVoters() {
 		p := n.findPeer(voter.Name)
-		voter.Incarnation = batch.Incarnation{}
+		participant := admitIncarnation(voter, &p.report, n.log.getLastIndex()+1)
+		voter.Incarnation, voter.AdmissionIndex = batch.Incarnation{}, 0
 		if isForced && !n.isAvailable(p) {
 			plan.voters = append(plan.voters, voter)
 			continue
 		}
-		if !n.isPreVoting(p) || !n.wouldVote(&p.report, n.log.getLast(), true) {
+		if !n.isAvailable(p) || !n.isPreVoting(p) || !n.wouldVote(&p.report, n.log.getLast(), true) {
 			return nil
 		}
-		participant := batch.Voter{Name: voter.Name, Region: voter.Region, Address: p.address, Incarnation: p.report.Incarnation}
 		if n.isIntact(p) {
 			voter = participant
 		}

@@ -52,7 +52,7 @@ func (n *Node) wouldVote(voter *Report, last batch.Position, isColdStart bool) b
 		return false
 	}
 	// A voter that is not a member here may know of saved batches that every member has lost.
-	if slices.ContainsFunc(n.peers, func(p *peer) bool { return comparePositions(p.report.Watermark, last) > 0 }) {
+	if slices.ContainsFunc(n.peers, func(p *peer) bool { return p.hasSavedAfter(last) }) {
 		return false
 	}
 	// A voter that has lost data cannot be a candidate, so its unsaved batches must not block the others.

@@ -113,6 +113,10 @@ func (l *memoryLog) getSavedRecord() membershipRecord { return l.records[0] }
 
 func (l *memoryLog) getLatestRecord() membershipRecord { return l.records[len(l.records)-1] }
 
+func (l *memoryLog) isColdStartPending() bool {
+	return len(l.records) > 1 && l.getLatestRecord().isColdStart()
+}
+
 func (l *memoryLog) appendBatch(b batch.Batch) {
 	if err := b.CheckFollows(l.getLast()); err != nil {
 		panic(err)

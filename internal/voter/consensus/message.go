@@ -42,6 +42,7 @@ type Report struct {
 	Name        string
 	Address     string
 	Incarnation batch.Incarnation
+	Disk        batch.DiskID
 	// Timestamp increases with each report of an incarnation. It is near the
 	// sender's monotonic time, and no other voter compares it with a clock.
 	Timestamp time.Duration
@@ -74,6 +75,10 @@ type Report struct {
 type Echo struct {
 	Incarnation batch.Incarnation
 	Timestamp   time.Duration
+	// RetiredDisk is the recipient's disk if a saved record has retired it.
+	RetiredDisk batch.DiskID
+	// IsDuplicate is true if the sender ignores the recipient in favor of another process with its name.
+	IsDuplicate bool
 }
 
 // Progress describes a voter's log. Base.Index <= Watermark.Index <= Last.Index.
@@ -84,6 +89,9 @@ type Progress struct {
 	Watermark batch.Position
 	// Last includes batches that are still syncing.
 	Last batch.Position
+	// Durable is the last saved batch on the disk. It is zero until that is one
+	// which the disk lacked when the incarnation began, as any earlier copy does.
+	Durable batch.ID
 	// Matched is the index through which the log is known to equal that of the epoch's writer.
 	Matched uint64
 	// Lag is the time since the sender's store was last known to be at the head of the journal.

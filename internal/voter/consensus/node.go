@@ -34,8 +34,9 @@ type Node struct {
 	log       memoryLog
 	disk      diskTracker
 	apply     applyTracker
-	admission admission
 	freshness freshness
+	// recoveredLast is the end of the log when the incarnation began.
+	recoveredLast batch.ID
 	// peers holds self, every member, and any other voter that is present.
 	peers []*peer
 	self  *peer
@@ -95,7 +96,7 @@ func New(options Options) *Node {
 		n.configuredVoters = append(n.configuredVoters, batch.Voter{Name: slot.Name, Region: slot.Region, Address: slot.Address})
 	}
 	address := n.configuredVoters[findSlot(n.configuredVoters, options.Name)].Address
-	n.self = &peer{name: options.Name, address: address, report: Report{Name: options.Name, Address: address, Incarnation: options.Incarnation}}
+	n.self = &peer{name: options.Name, address: address, report: Report{Name: options.Name, Address: address, Incarnation: options.Incarnation, Disk: recovered.Disk}}
 	n.peers = []*peer{n.self}
 
 	lastIndex := n.log.getLastIndex()
@@ -104,6 +105,7 @@ func New(options Options) *Node {
 		n.state.LostData = true // The store has lost batches that the log was trimmed of.
 	}
 	n.adoptHead(head)
+	n.recoveredLast = n.log.getLast().GetID()
 	n.updatePeers()
 	n.updateOwnReport()
 	return n
@@ -173,6 +175,7 @@ func (n *Node) Flush() Output {
 	if n.failure != nil && n.role != RoleWriter && n.IsDiskIdle() && n.now >= n.restartTime {
 		n.output.Restart, n.restartTime = true, n.now+restartDelay
 	}
+	n.haltIfRetired()
 	output := n.output
 	n.output = Output{Halt: output.Halt}
 	return output

@@ -57,6 +57,8 @@ const (
 	maxTaskSize = 16 << 20
 	// maxPeerCount bounds the members and the other voters that a Node tracks.
 	maxPeerCount = 16
+	// maxRetiredDiskCount bounds the size of a membership record.
+	maxRetiredDiskCount = 256
 )
 
 // Limits bounds memory (I10). One batch may exceed a limit.
@@ -107,10 +109,14 @@ type State struct {
 	// LostData is set when the disk is found blank or damaged, and cleared once
 	// it holds the journal through this voter's next admission.
 	LostData bool
+	// Retired is set for good once the disk has lost its slot.
+	Retired bool
 }
 
 // Recovered is the confirmed content of the write-ahead log.
 type Recovered struct {
+	// Disk is 0 if the log could not be read.
+	Disk    batch.DiskID
 	State   State
 	Base    batch.Position
 	Batches []batch.Batch

@@ -25,6 +25,13 @@ type peer struct {
 	// rejection says why the peer's reports are ignored, if they are.
 	rejection error
 	shipment  shipment
+	// duplicate is the last other process that has reported with this name, or nil. It only receives reports.
+	duplicate *peer
+}
+
+// hasSavedAfter reports whether a process with p's name knows of a saved batch after last.
+func (p *peer) hasSavedAfter(last batch.Position) bool {
+	return comparePositions(p.report.Watermark, last) > 0 || p.duplicate != nil && p.duplicate.rejection == nil && p.duplicate.hasSavedAfter(last)
 }
 
 func (n *Node) findPeer(name string) *peer {
@@ -79,7 +86,16 @@ func (n *Node) receiveReport(report *Report) {
 	if isSameIncarnation && report.Timestamp < p.report.Timestamp {
 		return
 	}
-	if p.rejection = n.checkHistory(report); p.rejection != nil {
+	if report.Echo.RetiredDisk != 0 && report.Echo.RetiredDisk == n.self.report.Disk {
+		n.state.Retired = true
+		return
+	}
+	rejection := n.checkHistory(report)
+	if n.isDuplicate(p, report) {
+		p.duplicate = &peer{name: p.name, address: report.Address, report: *report, absentTime: n.now + ElectionTimeout, rejection: rejection}
+		return
+	}
+	if p.rejection = rejection; rejection != nil {
 		return
 	}
 	if !isSameIncarnation {
@@ -103,6 +119,9 @@ func (n *Node) checkHistory(report *Report) error {
 	if n.isForeign(report.ClusterID) {
 		return fmt.Errorf("voter %s has cluster ID %v, expected %v", report.Name, report.ClusterID, local.ClusterID)
 	}
+	if own, other := local.Last, report.Last; isRestored(own) && isRestored(other) && own.Digest != other.Digest {
+		return fmt.Errorf("voters %s and %s were restored from different backups", local.Name, report.Name)
+	}
 	if missesReplacement(local, report) {
 		n.output.Halt = fmt.Errorf("%w: this voter saved %v without a voter replacement that %s saved before %v; wipe its data directory",
 			ErrDiverged, local.Watermark, report.Name, report.Watermark)
@@ -115,6 +134,9 @@ func (n *Node) checkHistory(report *Report) error {
 	}
 	return nil
 }
+
+// isRestored reports whether a log that ends at last holds a backup and nothing else.
+func isRestored(last batch.Position) bool { return last.Index == 0 && last != batch.Genesis }
 
 func (n *Node) isForeign(clusterID batch.ClusterID) bool {
 	return !clusterID.IsZero() && !n.log.clusterID.IsZero() && clusterID != n.log.clusterID
@@ -155,9 +177,12 @@ func (n *Node) updateOwnReport() {
 		Base: n.log.base, Watermark: n.log.watermark, Last: n.log.getLast(),
 		Matched: n.following.matched, Lag: n.lastTick - n.freshness.provenTime,
 	}
+	if durable, found := n.log.getPosition(min(n.disk.confirmed, n.log.watermark.Index)); found && n.recoveredLast.IsBefore(durable.GetID()) {
+		report.Durable = durable.GetID()
+	}
 	report.Health = Health{
-		Admitted:   n.admission.isActive,
-		Intact:     !n.state.LostData && n.hasHeldSlot(n.self.name),
+		Admitted:   n.isAdmitted(),
+		Intact:     !n.state.LostData && n.holdsSlot(report),
 		Failed:     n.failure != nil,
 		SlowDisk:   n.disk.slowCount >= slowTaskCount,
 		Stalled:    n.isStorageStalled(),
@@ -177,12 +202,45 @@ func (n *Node) broadcastReport() {
 	n.self.report.Timestamp = max(n.self.report.Timestamp+1, n.lastTick)
 	n.sentReport, n.reportTime = n.self.report, n.now+ReportInterval
 	for _, p := range n.peers {
-		if p != n.self {
-			report := n.self.report
-			report.Echo = Echo{Incarnation: p.report.Incarnation, Timestamp: p.report.Timestamp}
-			n.sendMessage(p, &report)
+		if p == n.self {
+			continue
+		}
+		if p.duplicate != nil && !n.isPresent(p.duplicate) {
+			p.duplicate = nil
+		}
+		// A link keeps only its latest report, so the one that matters more goes last.
+		if !n.isPresent(p) {
+			for _, address := range n.listAddresses(p) {
+				n.sendReport(&peer{name: p.name, address: address, report: p.report}, false)
+			}
+		}
+		if p.duplicate != nil {
+			n.sendReport(p.duplicate, true)
+		}
+		if n.isPresent(p) {
+			n.sendReport(p, false)
 		}
 	}
+}
+
+// listAddresses returns p's last, configured and recorded addresses. Any may be that of a replaced machine.
+func (n *Node) listAddresses(p *peer) []string {
+	addresses := []string{p.address}
+	for _, voters := range [...][]batch.Voter{n.configuredVoters, n.getVoters()} {
+		if voter, found := findVoter(voters, p.name); found && !slices.Contains(addresses, voter.Address) {
+			addresses = append(addresses, voter.Address)
+		}
+	}
+	return addresses
+}
+
+func (n *Node) sendReport(p *peer, isDuplicate bool) {
+	report := n.self.report
+	report.Echo = Echo{Incarnation: p.report.Incarnation, Timestamp: p.report.Timestamp, IsDuplicate: isDuplicate}
+	if n.log.getSavedRecord().IsRetired(p.report.Disk) {
+		report.Echo.RetiredDisk = p.report.Disk
+	}
+	n.sendMessage(p, &report)
 }
 
 func (n *Node) sendMessage(p *peer, message Message) {

@@ -83,6 +83,7 @@ func (s *randomSchedule) injectFault() {
 			s.restoreDisk(lossy.Name, backups[s.random.IntN(len(backups))])
 		}
 	case 7:
+		delete(s.backups, lossy.Name) // They are copies of a disk that is about to be retired.
 		s.wipeDisks(lossy.Name)
 		s.startVoters(lossy.Name)
 	case 8, 9:

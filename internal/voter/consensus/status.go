@@ -19,6 +19,7 @@ const (
 	StateStopping   VoterState = "stopping"
 	StateFailed     VoterState = "storage failed"
 	StateMissing    VoterState = "missing"
+	StateRetired    VoterState = "replaced disk"
 	StateRejected   VoterState = "from another history"
 )
 
@@ -81,6 +82,8 @@ func (n *Node) getVoterState(voter batch.Voter) VoterState {
 		return StateRejected
 	case !n.isPresent(p):
 		return StateMissing
+	case n.getClaim(&p.report) == claimRetired:
+		return StateRetired
 	case p.report.Failed:
 		return StateFailed
 	case p.report.CatchingUp:
@@ -101,6 +104,10 @@ func (n *Node) DescribeProblem() string {
 		return n.failure.Error()
 	case !n.isMember(n.self):
 		return n.self.name + " has no voter slot: it was replaced, or replace-voter has not yet named it"
+	case (!n.isAdmitted() || !n.isFresh()) && slices.ContainsFunc(n.peers, func(p *peer) bool {
+		return n.isPresent(p) && p.report.Echo.IsDuplicate && p.report.Echo.Incarnation == n.options.Incarnation
+	}):
+		return "another process is running as voter " + n.self.name + ": stop one of the two"
 	case n.self.report.SeeksWriter:
 		return n.explainMissingWriter()
 	case !n.isFresh():

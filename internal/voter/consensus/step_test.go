@@ -88,7 +88,7 @@ func (c *testCluster) runCycle(v *testVoter) {
 	}
 	output := v.node.Flush()
 	for _, envelope := range output.Messages {
-		c.sendPacket(packet{from: v, to: c.getVoter(envelope.To), message: envelope.Message})
+		c.sendPacket(packet{from: v, to: c.getVoter(envelope.Address), message: envelope.Message})
 	}
 	for _, b := range output.Aborted {
 		require.False(c.t, c.isPublished(b), "%s aborted the published batch %v", v.Name, b.GetPosition())

@@ -11,14 +11,14 @@ import (
 // may have voted for a log that lacks the batch.
 func (n *Node) getAck() uint64 {
 	confirmed, found := n.log.getPosition(n.disk.confirmed)
-	if !found || confirmed.Epoch != n.state.Epoch || !n.admission.isActive || n.failure != nil {
+	if !found || confirmed.Epoch != n.state.Epoch || !n.isAdmitted() || n.failure != nil {
 		return 0
 	}
 	return confirmed.Index
 }
 
 func (n *Node) advanceWatermark() {
-	if index := max(n.findAcknowledgedIndex(), n.findReportedIndex()); index > n.log.watermark.Index {
+	if index := max(n.findAcknowledgedIndex(), n.findColdStartIndex(), n.findReportedIndex()); index > n.log.watermark.Index {
 		n.log.advanceWatermark(index)
 	}
 }
@@ -43,6 +43,22 @@ func (n *Node) findAcknowledgedIndex() uint64 {
 			return index
 		}
 		endIndex = record.index - 1
+	}
+	return 0
+}
+
+// findColdStartIndex returns the index of a cold start's record once every
+// incarnation that it names has acknowledged it. A quorum is not enough: the record
+// changes several slots, whose previous incarnations may still run on cloned
+// machines, and could form a quorum with the voters that lack it.
+func (n *Node) findColdStartIndex() uint64 {
+	record := n.log.getLatestRecord()
+	hasAcknowledged := func(voter batch.Voter) bool {
+		report := n.getAdmittedReport(voter)
+		return report != nil && report.Epoch == n.log.getLast().Epoch && report.Ack >= record.index
+	}
+	if n.log.isColdStartPending() && isUnanimous(record.Voters, hasAcknowledged) {
+		return record.index
 	}
 	return 0
 }

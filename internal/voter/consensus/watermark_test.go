@@ -167,7 +167,7 @@ func TestBatchOfEarlierEpochIsNotSavedByCountingCopies(t *testing.T) {
 
 func TestReorderedBatchesNeedNoRetransmission(t *testing.T) {
 	c := newQuietCluster(t, 3)
-	c.route = func(p packet) fate {
+	c.route = func(p packet) routing {
 		if p.isAppend() {
 			return hold
 		}

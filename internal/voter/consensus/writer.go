@@ -52,10 +52,8 @@ func (n *Node) becomeWriter(voters []batch.Voter) {
 	} else if last.Index > n.log.base.Index {
 		clusterID = n.log.getBatch(last.Index).GetClusterID()
 	}
-	membership := &batch.Membership{Voters: voters, Writer: findSlot(voters, n.self.name), EpochCause: &n.candidacy.cause}
-	if previous := n.log.getLatestRecord(); previous.Membership != nil {
-		membership.ReplacementCount = previous.ReplacementCount
-	}
+	membership := buildMembership(n.log.getLatestRecord().Membership, voters, findSlot(voters, n.self.name))
+	membership.EpochCause = &n.candidacy.cause
 	n.appendOwnBatch(batch.BuildControl(clusterID, last, n.state.Epoch, membership))
 
 	n.role, n.forceQuorumEndTime = RoleWriter, 0
@@ -81,13 +79,13 @@ func (n *Node) stepWriter() {
 }
 
 // hasPresentQuorum reports whether the voters that are present can save a batch.
-// Those that a cold start names become admitted as soon as they receive its record.
 func (n *Node) hasPresentQuorum() bool {
-	record := n.log.getLatestRecord()
-	return hasQuorum(record.Voters, func(voter batch.Voter) bool {
+	isRunning := func(voter batch.Voter) bool {
 		p := n.findPeer(voter.Name)
-		return n.isAvailable(p) && p.report.Incarnation == voter.Incarnation && (p.report.Admitted || record.isColdStart())
-	})
+		return n.isAvailable(p) && p.report.Incarnation == voter.Incarnation
+	}
+	return n.log.isColdStartPending() && isUnanimous(n.getVoters(), isRunning) ||
+		n.hasAdmittedQuorum(func(report *Report) bool { return n.isPresent(n.findPeer(report.Name)) })
 }
 
 // stepDown ends this voter's epoch as writer. It never writes in that epoch again.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -79,4 +81,11 @@ func parseIdentity(data []byte) (record identityRecord, err error) {
 		return record, fmt.Errorf("identity file: %w", err)
 	}
 	return record, nil
+}
+
+// GetDiskID derives the disk ID from the salt, which every log has had since
+// its creation. The hash keeps the salt from those who can read the journal.
+func (l *Log) GetDiskID() batch.DiskID {
+	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, l.salt))
+	return max(batch.DiskID(binary.LittleEndian.Uint64(hash[:])), 1)
 }

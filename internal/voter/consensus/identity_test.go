@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// cloneMachine adds a stopped machine with the name of a voter and a copy of its disk, and returns its letter.
+func (c *testCluster) cloneMachine(name string) string {
+	original := c.getVoter(name)
+	clone := &testVoter{Slot: newSlot(strings.ToLower(name), original.Region), slots: slices.Clone(original.slots), disk: original.disk.cloneDisk()}
+	c.voters = append(c.voters, clone)
+	for i, slot := range clone.slots {
+		for _, moved := range c.getVoters(strings.ToLower(slot.Name)) {
+			clone.slots[i].Address = moved.Address
+		}
+	}
+	return clone.Name
+}
+
+// moveVoters stops each voter in turn, and waits for the admission of another machine with its name.
+func (c *testCluster) moveVoters(names string, copiesDisk bool) {
+	for name := range strings.SplitSeq(names, "") {
+		c.stopVoters(name)
+		moved := c.cloneMachine(name)
+		if !copiesDisk {
+			c.wipeDisks(moved)
+		}
+		c.startVoters(moved)
+		c.waitForAdmission(moved)
+	}
+}
+
+func TestOldMachinesOfMovedVotersFormNoSecondCluster(t *testing.T) {
+	for _, copiesDisk := range []bool{false, true} {
+		c := newCluster(t, 5)
+		c.moveVoters("ABCDE", copiesDisk)
+		c.partitionNetwork("ABCDE", "abcde")
+		c.startVoters("ABCDE")
+		c.requireNoNewEpoch()
+		c.healNetwork()
+		c.requireNoNewEpoch()
+		c.waitForPublication("abcde", c.saveBatch(c.waitForWriter("abcde").Name))
+	}
+}
+
+func TestOldMachinesAndRestoredVoterFormNoSecondCluster(t *testing.T) {
+	c := newCluster(t, 3)
+	backup := c.getVoter("A").disk.cloneDisk()
+	c.moveVoters("BC", false)
+	c.partitionNetwork("ABC", "bc")
+	c.setPaused("bc", true)
+	c.restoreDisk("A", backup)
+	// C's store has lost the batch that retired B, so C does not know that it is saved.
+	c.getVoter("C").disk.store = slices.Clone(backup.store)
+	c.startVoters("BC")
+	c.requireNoNewEpoch()
+	require.Equal(t, StateRetired, c.getNode("C").GetStatus().Voters[1].State)
+}
+
+func TestRetiredDiskHaltsEvenIfItsSlotIsVacant(t *testing.T) {
+	c := newCluster(t, 3)
+	c.moveVoters("C", false)
+	c.stopVoters("c")
+	for range 2 {
+		c.startVoters("C")
+		c.advanceTime(time.Second)
+		require.ErrorIs(t, c.getVoter("C").halt, ErrRetired)
+		c.partitionNetwork("AB") // The second start has only the mark on the disk.
+	}
+}
+
+func TestSecondProcessWaitsWhileTheAdmittedOneIsPresent(t *testing.T) {
+	for _, isBlank := range []bool{false, true} {
+		c := newCluster(t, 3)
+		if c.cloneMachine("C"); isBlank {
+			c.wipeDisks("c")
+		}
+		c.startVoters("c")
+		c.advanceTime(5 * time.Second)
+		require.EqualValues(t, 1, c.getNode("A").log.getLatestRecord().index)
+		require.Contains(t, c.getNode("c").GetStatus().Problem, "another process is running as voter C")
+		c.stopVoters("C")
+		c.waitForAdmission("c")
+	}
+}
+
+func TestColdStartWithCloneLeavesOneQuorum(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	c.cloneMachine("A")
+	c.setPaused("A", true)
+	// B and C do not hear each other, so only the clone can stand. Its record does not reach C.
+	c.dropUnless(func(p packet) bool { return p.isWithin("aB") || p.isWithin("aC") && !p.isAppend() })
+	c.startVoters("a")
+	c.waitForRole("a", RoleWriter)
+
+	c.partitionNetwork("aB", "AC")
+	c.setPaused("A", false)
+	saved := c.saveBatch(c.waitUntilNewWriter("AC").Name)
+	c.advanceTime(5 * time.Second)
+	require.Nil(t, c.findWriter("aB"))
+	c.healNetwork()
+	c.waitForPublication("ABC", saved)
+}
+
+// waitUntilNewWriter waits for a writer among names whose epoch is higher than all so far.
+func (c *testCluster) waitUntilNewWriter(names string) *testVoter {
+	epochCount := len(c.writers)
+	c.waitUntil("an election is won", func() bool { return len(c.writers) > epochCount })
+	return c.waitForWriter(names)
+}
+
+// Release 0.1.0 reports no disk ID.
+func TestUpgradeAndDowngradeRetireNoDisk(t *testing.T) {
+	c := newCluster(t, 3)
+	disk := &c.getVoter("C").disk.Disk
+	for _, id := range []batch.DiskID{0, *disk} {
+		*disk = id
+		c.startVoters("C")
+		c.waitForAdmission("C")
+		record := c.getNode("A").log.getLatestRecord()
+		require.Equal(t, id, record.Voters[2].Disk)
+		require.Empty(t, record.RetiredDisks)
+	}
+}
+
+func TestVotersRestoredFromDifferentBackupsFormNoCluster(t *testing.T) {
+	c := newStoppedCluster(t, 3)
+	for i, digest := range []uint64{1, 1, 2} {
+		c.voters[i].disk.restored = batch.Position{Cursor: 100 + uint64(i), Digest: digest}
+	}
+	c.startVoters("ABC")
+	c.requireNoNewEpoch()
+	require.Equal(t, "no writer: voters A and C were restored from different backups", c.getNode("A").GetStatus().Problem)
+}
