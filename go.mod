@@ -32,6 +32,10 @@ require (
 	github.com/vishvananda/netns v0.0.5
 )
 
+require github.com/KimMachineGun/automemlimit v1.0.2
+
+require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
+
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect

@@ -16,6 +16,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		GetStore:         n.store.GetStats,
 		GetReplication:   n.replica.GetStatus,
 		GetPendingWrites: n.forwarder.GetPendingCount,
+		Admission:        n.admission,
 	}
 	if n.voter != nil {
 		sources.GetMissingVoters = func() []string { return n.voter.GetStatus().MissingVoters }

@@ -19,6 +19,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -51,6 +52,7 @@ type Node struct {
 	liveness  *liveness.Tracker
 	replica   *replica.Node
 	forwarder *forward.Forwarder
+	admission *admission.Controller
 	service   *service.Service
 	monitor   *monitoring.Monitor
 	voter     *voter.Voter // nil on a replica
@@ -110,7 +112,9 @@ func (n *Node) assembleParts(replication replica.Options) {
 
 	n.forwarder = forward.New(forward.Options{Store: n.store.Reader, Network: n.newNetwork(auth.RoleVoter), Clock: n.clock, Logger: n.logger})
 	n.monitor = monitoring.New()
+	n.admission = admission.NewController(admission.Limits{}, n.logger)
 	n.service = service.New(service.Options{
+		Admission:    n.admission,
 		Store:        n.store.Reader,
 		Forwarder:    n.monitor.MeasureWrites(n.forwarder),
 		Liveness:     n.liveness,

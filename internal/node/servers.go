@@ -17,8 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/etcd"
 	"github.com/dosmark/tidemark/internal/serving/httpapi"
@@ -89,7 +87,7 @@ type servers struct {
 }
 
 func (n *Node) newServers() (*servers, error) {
-	limiter := server.NewLimiter(n.service, server.Limits{ConnectionCount: n.settings.MaxConnections}, n.logger)
+	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize))
@@ -110,7 +108,7 @@ func (n *Node) newServers() (*servers, error) {
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
-	server.LimitHTTPConnections(httpServer, cmp.Or(n.settings.MaxConnections, config.DefaultMaxConnections), n.isClientRequest)
+	limiter.LimitHTTPConnections(httpServer, n.isClientRequest)
 	return &servers{node: n, grpc: grpcServer, http: httpServer}, err
 }
 
@@ -120,7 +118,7 @@ func (n *Node) isClientRequest(request *http.Request) bool {
 	return !isMonitoring && (n.credentials == nil || len(request.TLS.VerifiedChains) > 0)
 }
 
-func (n *Node) newHTTPHandler(nativeServer api.TidemarkServer, limiter *server.Limiter) (http.Handler, error) {
+func (n *Node) newHTTPHandler(nativeServer *native.Server, limiter *server.Limiter) (http.Handler, error) {
 	gateway, err := httpapi.NewHandler(nativeServer, limiter)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ type Reader struct {
 	changed syncutil.Signal
 	// batchSignals is a ring that is addressed by batch index.
 	batchSignals [32]syncutil.Signal
+	readPin      readPin
 
 	// mutex guards the fields below. It is never held across I/O, a page fault in
 	// a segment, or a caller's function.

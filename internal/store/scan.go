@@ -34,14 +34,14 @@ type scanEntry struct {
 // false. A record is valid only during the call. No lock is held meanwhile, so
 // trimming can overtake a slow scan, which then fails with ErrTrimmed.
 func (r *Reader) Scan(keys kv.Range, options ScanOptions, visit func(kv.Record) bool) error {
-	if keys.IsSingleKey() {
-		return r.scanSingleKey(keys.Key, options, visit)
-	}
 	return r.ScanWithSizes(keys, options, func(record kv.Record, _ int) bool { return visit(record) })
 }
 
 // ScanWithSizes is Scan that also gives the size of each value, which needs no read of the value.
 func (r *Reader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(record kv.Record, valueSize int) bool) (err error) {
+	if keys.IsSingleKey() {
+		return r.scanSingleKey(keys.Key, options, visit)
+	}
 	var page scanPage
 	var buffer []byte
 	interval := newInterval(keys)
@@ -66,15 +66,14 @@ func (r *Reader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(re
 }
 
 // scanSingleKey uses the hash table, which is several times faster than the ordered search.
-func (r *Reader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Record) bool) (err error) {
-	record := kv.Record{Key: key}
-	if options.WithValues {
-		record, err = r.Get(key, options.Cursor, nil)
-	} else {
-		record.Metadata, err = r.GetMetadata(key, options.Cursor)
+func (r *Reader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Record, int) bool) error {
+	source, err := r.findSource(key, options.Cursor)
+	record := kv.Record{Key: key, Metadata: source.Metadata}
+	if err == nil && source.IsLive() && options.WithValues {
+		record.Value, err = r.appendValue(nil, key, source, formDecoded)
 	}
-	if err == nil && record.Exists() {
-		visit(record)
+	if err == nil && source.IsLive() {
+		visit(record, int(source.ValueSize))
 	}
 	return err
 }

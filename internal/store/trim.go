@@ -51,20 +51,22 @@ func (s *Store) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) boo
 		return false
 	}
 	oldest := s.journal.getRecord(base.position.Index + 1)
-	exceedsLimits := func(factor int64) bool {
-		return (newest.totalBytes-base.totalBytes)/factor > retention.MaxBytes ||
-			(newest.totalChanges-base.totalChanges)/factor > retention.MaxChanges
+	exceedsLimits := func(bytesFactor, changesFactor int64) bool {
+		return (newest.totalBytes-base.totalBytes)/bytesFactor > retention.MaxBytes ||
+			(newest.totalChanges-base.totalChanges)/changesFactor > retention.MaxChanges
 	}
 	switch age := now - oldest.appliedAt; {
 	case oldest.position.Index <= s.corruptIndex:
 		return true
 	case age < retention.MinAge:
 		return false
+	case oldest.position.Cursor > s.readPin.getCursor(now):
+		return exceedsLimits(pinRetentionFactor, readPinChangesFactor)
 	case oldest.position.Index > pinnedIndex:
-		return exceedsLimits(pinRetentionFactor)
+		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)
 	default:
 		// A watch may start with the change at the compact cursor, so that one stays.
 		isCompacted := oldest.position.Cursor < newest.compactCursor
-		return isCompacted || age > retention.MaxAge || exceedsLimits(1)
+		return isCompacted || age > retention.MaxAge || exceedsLimits(1, 1)
 	}
 }

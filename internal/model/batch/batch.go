@@ -24,6 +24,7 @@
 package batch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -141,6 +142,9 @@ func (b Batch) validateBody() error {
 
 // GetBytes returns the encoding, which the caller must not modify.
 func (b Batch) GetBytes() []byte { return b.data }
+
+// Clone returns a batch that shares no memory with b.
+func (b Batch) Clone() Batch { return Batch{data: bytes.Clone(b.data)} }
 
 // GetSize returns the size of the encoding.
 func (b Batch) GetSize() int { return len(b.data) }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -16,6 +17,7 @@ type Sources struct {
 	GetStore         func() store.Stats
 	GetReplication   func() replica.Status
 	GetPendingWrites func() int
+	Admission        *admission.Controller
 	// GetMissingVoters is nil on a replica.
 	GetMissingVoters func() []string
 	// GetCertificateExpiry is nil without TLS.
@@ -29,6 +31,7 @@ func (Sources) Describe(chan<- *prometheus.Desc) {}
 func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	output, status := metricSink(metrics), s.GetService()
 	output.addService(status)
+	output.addAdmission(s.Admission)
 	output.addStore(s.GetStore())
 	output.addReplication(s.GetReplication())
 	output.addGauge("pending_writes", "Writes and read barriers that wait for an outcome on this node.", float64(s.GetPendingWrites()))

@@ -2,6 +2,7 @@ package monitoring
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
@@ -57,6 +59,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		GetService:           func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
 		GetStore:             func() store.Stats { return store.Stats{} },
 		GetReplication:       func() replica.Status { return replica.Status{} },
+		Admission:            admission.NewController(admission.Limits{}, slog.Default()),
 		GetPendingWrites:     func() int { return 0 },
 		GetMissingVoters:     func() []string { return []string{"a", "b"} },
 		GetCertificateExpiry: time.Now,

@@ -44,7 +44,7 @@ func (a *adapter) MemberList(ctx context.Context, request *pb.MemberListRequest)
 		return nil, err
 	}
 	node := a.service.GetStatus()
-	response := &pb.MemberListResponse{Header: header}
+	response := &pb.MemberListResponse{Header: a.convertHeader(header)}
 	for _, voter := range node.Membership.Voters {
 		response.Members = append(response.Members, newMember(ctx, voter.Name, voter.Address, false))
 	}
@@ -92,6 +92,6 @@ func (a *adapter) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.Ha
 	if err != nil {
 		return nil, err
 	}
-	response.Header = header
+	response.Header = a.convertHeader(header)
 	return response, nil
 }

@@ -3,78 +3,114 @@ package etcd
 import (
 	"context"
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-func (a *adapter) Range(ctx context.Context, request *pb.RangeRequest) (response *pb.RangeResponse, err error) {
+// appendResponse appends a response without its header.
+type appendResponse func(*responder, *server.Response) error
+
+// describeKVService returns etcd's KV service, in which the methods that show records return a server.Response.
+func (a *adapter) describeKVService() *grpc.ServiceDesc {
+	handlers := map[string]grpc.MethodHandler{
+		"Range":       newHandler(pb.KV_Range_FullMethodName, a.handleRange),
+		"Put":         newHandler(pb.KV_Put_FullMethodName, a.handlePut),
+		"DeleteRange": newHandler(pb.KV_DeleteRange_FullMethodName, a.handleDelete),
+		"Txn":         newHandler(pb.KV_Txn_FullMethodName, a.handleTxn),
+	}
+	description := pb.KV_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	for i, method := range description.Methods {
+		if handler := handlers[method.MethodName]; handler != nil {
+			description.Methods[i].Handler = handler
+		}
+	}
+	return &description
+}
+
+func newHandler[Request any](fullName string, handle func(context.Context, *Request) (*server.Response, error)) grpc.MethodHandler {
+	info := &grpc.UnaryServerInfo{FullMethod: fullName}
+	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
+	return func(_ any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		request := new(Request)
+		if err := receive(request); err != nil {
+			return nil, err
+		}
+		if interceptor == nil {
+			return handleAny(ctx, request)
+		}
+		return interceptor(ctx, request, info, handleAny)
+	}
+}
+
+func (a *adapter) handleRange(ctx context.Context, request *pb.RangeRequest) (*server.Response, error) {
 	if err := checkRangeRequest(request); err != nil {
 		return nil, err
 	}
-	header, err := a.readState(ctx, request.Serializable, func(view service.View) (err error) {
-		response, err = readRange(snapshot{view: view}, request)
-		return err
+	return a.readResponse(ctx, request.Serializable, func(r *responder, response *server.Response) error { return r.appendRange(response, request) })
+}
+
+func (a *adapter) handlePut(ctx context.Context, request *pb.PutRequest) (*server.Response, error) {
+	transaction := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: request}}}}
+	return a.runTxn(ctx, transaction, func(r *responder, response *server.Response) error {
+		if !request.PrevKv {
+			return nil
+		}
+		return r.appendPut(response, request)
 	})
-	if err != nil {
-		return nil, err
-	}
-	response.Header = header
-	return response, nil
 }
 
-func (a *adapter) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
-	response, err := a.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: request}}}})
-	if err != nil {
-		return nil, err
-	}
-	return &pb.PutResponse{Header: response.Header, PrevKv: response.Responses[0].GetResponsePut().PrevKv}, nil
+func (a *adapter) handleDelete(ctx context.Context, request *pb.DeleteRangeRequest) (*server.Response, error) {
+	transaction := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}}}
+	return a.runTxn(ctx, transaction, func(r *responder, response *server.Response) error { return r.appendDelete(response, request) })
 }
 
-func (a *adapter) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	response, err := a.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}}})
-	if err != nil {
-		return nil, err
-	}
-	deletion := response.Responses[0].GetResponseDeleteRange()
-	deletion.Header = response.Header
-	return deletion, nil
+func (a *adapter) handleTxn(ctx context.Context, request *pb.TxnRequest) (*server.Response, error) {
+	return a.runTxn(ctx, request, func(r *responder, response *server.Response) error { return r.appendTxn(response, request) })
 }
 
-func (a *adapter) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (a *adapter) runTxn(ctx context.Context, request *pb.TxnRequest, build appendResponse) (*server.Response, error) {
 	plan, err := translateTxn(request)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case plan.hasWrites:
+		return a.writeTxn(ctx, plan, build)
+	default:
+		return a.readResponse(ctx, plan.isSerializable(), build)
 	}
-	if plan.hasWrites {
-		return a.writeTxn(ctx, plan)
+}
+
+// bindTo returns a function that overwrites response from a view.
+func (build appendResponse) bindTo(response *server.Response) func(service.View) error {
+	return func(view service.View) error {
+		*response = server.Response{}
+		return build(newResponder(view), response)
 	}
-	var response *pb.TxnResponse
-	header, err := a.readState(ctx, plan.isSerializable(), func(view service.View) (err error) {
-		response, err = replayTxn(view, request)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	response.Header = header
-	return response, nil
+}
+
+func (a *adapter) readResponse(ctx context.Context, isSerializable bool, build appendResponse) (*server.Response, error) {
+	response := new(server.Response)
+	header, err := a.readState(ctx, isSerializable, build.bindTo(response))
+	response.Tail = a.appendHeader(response.Tail, header)
+	return response, err
 }
 
 // writeTxn saves a transaction, then builds the response from this node's copy
 // of the state before it. The writer therefore never serves a read.
-func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan) (*pb.TxnResponse, error) {
+func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendResponse) (*server.Response, error) {
 	request := service.WriteRequest{Request: forward.Request{Transaction: plan.transaction}, Reads: plan.reads, RequiresDistinctKeys: true}
-	var response *pb.TxnResponse
-	replay := func(view service.View) (err error) {
-		response, err = replayTxn(view, plan.request)
-		return err
-	}
+	response := new(server.Response)
+	replay := build.bindTo(response)
 	// A transaction that reads a compacted or future revision must have no effect,
 	// but the writer does not see its reads.
 	if plan.readsPastRevision {
@@ -90,7 +126,7 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan) (*pb.TxnResponse,
 		// Any other status would tell the client that the transaction had no effect.
 		return nil, status.Errorf(codes.Unavailable, "the transaction was saved at revision %d, but its response cannot be read: %v", result.Cursor, err)
 	}
-	response.Header = a.newHeader(result.Cursor)
+	response.Tail = a.appendHeader(response.Tail, a.getHeaderAt(result.Cursor))
 	return response, nil
 }
 
@@ -102,7 +138,7 @@ func (a *adapter) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.CompactionResponse{Header: a.newHeader(result.Cursor)}, nil
+	return &pb.CompactionResponse{Header: a.convertHeader(a.getHeaderAt(result.Cursor))}, nil
 }
 
 // saveRequest returns a gRPC status unless one of the request's branches was saved.

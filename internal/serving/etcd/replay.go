@@ -2,104 +2,98 @@ package etcd
 
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// replayTxn returns the response that request has if view is the state before
-// it. It changes nothing, and leaves the outermost header to the caller.
-func replayTxn(view service.View, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	state := snapshot{view: view}
-	return state.replayLevel(request)
-}
-
-func (s *snapshot) replayLevel(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+// appendTxn appends the response that request has if r is the state before
+// it. It changes no data, and like the other operations leaves the header to the caller.
+func (r *responder) appendTxn(response *server.Response, request *pb.TxnRequest) error {
 	conditions, err := translateCompares(request.GetCompare())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Conditions see the state before the transaction, at every level.
-	holds, err := txn.EvaluateConditions(s.view, conditions)
+	holds, err := txn.EvaluateConditions(r.view, conditions)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	branch := request.GetFailure()
 	if holds {
 		branch = request.GetSuccess()
 	}
-	response := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: holds, Responses: make([]*pb.ResponseOp, len(branch))}
-	for i, operation := range branch {
-		if response.Responses[i], err = s.replayOperation(operation); err != nil {
-			return nil, err
+	response.Tail = wire.AppendVarintField(response.Tail, txnSucceededField, protowire.EncodeBool(holds))
+	for _, operation := range branch {
+		var result, union server.Response
+		field, err := r.appendOperation(&result, operation)
+		if err != nil {
+			return err
 		}
+		revision := r.getRevision()
+		if field == txnOperationField {
+			revision = 0
+		}
+		result.Tail = appendOperationHeader(result.Tail, revision)
+		union.AppendField(field, &result)
+		response.AppendField(txnResponsesField, &union)
 	}
-	return response, nil
+	return nil
 }
 
-func (s *snapshot) replayOperation(operation *pb.RequestOp) (*pb.ResponseOp, error) {
+// appendOperation returns the field of a ResponseOp that holds response.
+func (r *responder) appendOperation(response *server.Response, operation *pb.RequestOp) (protowire.Number, error) {
 	switch request := operation.Request.(type) {
 	case *pb.RequestOp_RequestRange:
-		response, err := readRange(*s, request.RequestRange)
-		if err != nil {
-			return nil, err
-		}
-		response.Header = s.newOperationHeader()
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, nil
+		return rangeOperationField, r.appendRange(response, request.RequestRange)
 	case *pb.RequestOp_RequestPut:
-		response, err := s.replayPut(request.RequestPut)
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: response}}, err
+		return putOperationField, r.appendPut(response, request.RequestPut)
 	case *pb.RequestOp_RequestDeleteRange:
-		response, err := s.replayDelete(request.RequestDeleteRange)
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
+		return deleteOperationField, r.appendDelete(response, request.RequestDeleteRange)
 	default:
-		response, err := s.replayLevel(operation.GetRequestTxn())
-		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, err
+		return txnOperationField, r.appendTxn(response, operation.GetRequestTxn())
 	}
 }
 
-func (s *snapshot) replayPut(request *pb.PutRequest) (*pb.PutResponse, error) {
+func (r *responder) appendPut(response *server.Response, request *pb.PutRequest) error {
 	// No other operation writes the key, so the view has its previous record.
-	records, err := s.view.ListMetadata(kv.Range{Key: request.Key}, service.Ascending, 0)
-	if err == nil && (request.PrevKv || request.IgnoreValue) {
-		err = s.view.LoadValues(records)
+	var previous kv.Record
+	var previousSize int
+	err := r.view.ScanMetadata(kv.Range{Key: request.Key}, service.Ascending, func(record kv.Record, valueSize int) bool {
+		previous.Metadata, previousSize = record.Metadata, valueSize
+		return true
+	})
+	switch {
+	case err != nil:
+		return err
+	case !previous.Exists() && (request.IgnoreValue || request.IgnoreLease):
+		return forward.ErrKeyNotFound
+	case request.PrevKv:
+		_, _, err = r.appendSelection(response, selection{snapshot{view: r.view}, &pb.RangeRequest{Key: request.Key}, putPreviousField})
 	}
-	if err != nil {
-		return nil, err
-	}
-	response, previous, value := &pb.PutResponse{}, kv.Record{}, request.Value
-	if len(records) > 0 {
-		previous = records[0]
-	} else if request.IgnoreValue || request.IgnoreLease {
-		return nil, forward.ErrKeyNotFound
-	}
-	if request.IgnoreValue {
+	value := request.Value
+	if err == nil && request.IgnoreValue {
+		if err = r.view.ReserveMemory(1, previousSize); err == nil {
+			previous, err = r.view.Get(request.Key, nil)
+		}
 		value = previous.Value
 	}
-	if request.PrevKv && previous.Exists() {
-		response.PrevKv = convertRecord(previous)
-	}
-	if value == nil {
-		value = []byte{} // A nil value would mean that it is not loaded yet.
-	}
-	s.puts = append(s.puts, kv.Record{Key: request.Key, Value: value, Metadata: previous.ApplyPut(s.view.GetCursor()+1, value)})
-	response.Header = s.newOperationHeader()
-	return response, nil
+	// A response has no hash, so none is computed.
+	r.puts = append(r.puts, kv.Record{Key: request.Key, Value: value, Metadata: previous.ApplyPut(r.view.GetCursor()+1, nil)})
+	return err
 }
 
-func (s *snapshot) replayDelete(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	deleted, err := readRange(*s, &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv})
-	if err != nil {
-		return nil, err
+func (r *responder) appendDelete(response *server.Response, request *pb.DeleteRangeRequest) error {
+	deleted := &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv}
+	count, _, err := r.appendSelection(response, selection{r.snapshot, deleted, deletePreviousField})
+	if count > 0 {
+		r.deletes = append(r.deletes, getRange(request))
 	}
-	if deleted.Count > 0 {
-		s.deletes = append(s.deletes, getRange(request))
-	}
-	return &pb.DeleteRangeResponse{Header: s.newOperationHeader(), Deleted: deleted.Count, PrevKvs: deleted.Kvs}, nil
-}
-
-func (s *snapshot) newOperationHeader() *pb.ResponseHeader {
-	return &pb.ResponseHeader{Revision: s.getRevision()}
+	response.Tail = wire.AppendVarintField(response.Tail, deleteCountField, uint64(count))
+	return err
 }

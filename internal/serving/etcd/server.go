@@ -34,7 +34,7 @@ type adapter struct {
 // Register adds the etcd services of backend to registrar.
 func Register(registrar grpc.ServiceRegistrar, backend *service.Service) {
 	adapter := &adapter{service: backend, memberID: computeID(backend.GetStatus().Name)}
-	pb.RegisterKVServer(registrar, adapter)
+	registrar.RegisterService(adapter.describeKVService(), adapter)
 	pb.RegisterWatchServer(registrar, adapter)
 	pb.RegisterClusterServer(registrar, adapter)
 	pb.RegisterMaintenanceServer(registrar, adapter)
@@ -66,11 +66,11 @@ func (a *adapter) convertHeader(header service.Header) *pb.ResponseHeader {
 	}
 }
 
-// newHeader returns the header of a response at cursor.
-func (a *adapter) newHeader(cursor uint64) *pb.ResponseHeader {
+// getHeaderAt returns the header of a response at cursor.
+func (a *adapter) getHeaderAt(cursor uint64) service.Header {
 	header := a.service.GetHeader()
 	header.Cursor = cursor
-	return a.convertHeader(header)
+	return header
 }
 
 // isLeaderRequired reports whether the client used etcd's require-leader option.
@@ -79,21 +79,21 @@ func isLeaderRequired(ctx context.Context) bool {
 }
 
 // readState runs readView with the options of the call's metadata, and returns a gRPC status on failure.
-func (a *adapter) readState(ctx context.Context, isSerializable bool, readView func(service.View) error) (*pb.ResponseHeader, error) {
+func (a *adapter) readState(ctx context.Context, isSerializable bool, readView func(service.View) error) (service.Header, error) {
 	options := service.ReadOptions{Linearizable: !isSerializable}
 	for _, text := range metadata.ValueFromIncomingContext(ctx, minCursorKey) {
 		cursor, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "metadata %s is %q, expected a decimal cursor", minCursorKey, text)
+			return service.Header{}, status.Errorf(codes.InvalidArgument, "metadata %s is %q, expected a decimal cursor", minCursorKey, text)
 		}
 		options.MinCursor = max(options.MinCursor, cursor)
 	}
 	if a.service.GetHeader().IsStale() && isLeaderRequired(ctx) {
-		return nil, rpctypes.ErrGRPCNoLeader
+		return service.Header{}, rpctypes.ErrGRPCNoLeader
 	}
 	header, err := a.service.Read(ctx, options, readView)
 	if err != nil {
-		return nil, convertReadError(err)
+		return service.Header{}, convertReadError(err)
 	}
-	return a.convertHeader(header), nil
+	return header, nil
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// snapshot is the state that one operation of a transaction sees: a view, and
-// on top of it the writes of the earlier operations. No key is in both puts and deletes.
+// snapshot is the state that one operation of a transaction sees: a view, and on top of it the writes of the
+// earlier operations. No key is in both puts and deletes. Both only grow, so a copy stays valid.
 type snapshot struct {
 	view service.View
 	// puts have the version after the view's cursor, and their values.
@@ -18,51 +18,119 @@ type snapshot struct {
 	deletes []kv.Range
 }
 
-func (s snapshot) hasWrites() bool { return len(s.puts)+len(s.deletes) > 0 }
-
-func (s snapshot) getRevision() int64 {
-	if s.hasWrites() {
-		return int64(s.view.GetCursor() + 1)
+func (s snapshot) getRevision() uint64 {
+	if len(s.puts)+len(s.deletes) > 0 {
+		return s.view.GetCursor() + 1
 	}
-	return int64(s.view.GetCursor())
+	return s.view.GetCursor()
 }
 
-func (s snapshot) isOverwritten(key []byte) bool {
-	return slices.ContainsFunc(s.deletes, func(keys kv.Range) bool { return keys.ContainsKey(key) }) ||
-		slices.ContainsFunc(s.puts, func(put kv.Record) bool { return bytes.Equal(put.Key, key) })
+// isPut reports whether record is from s.puts, and so has its value.
+func (s snapshot) isPut(record *kv.Record) bool { return record.Version > s.view.GetCursor() }
+
+// listUndeletedRanges returns the parts of keys that s.deletes does not cover, in order.
+func (s snapshot) listUndeletedRanges(keys kv.Range) (ranges []kv.Range) {
+	if len(s.deletes) == 0 {
+		return []kv.Range{keys}
+	}
+	var overlapping []kv.Range
+	for _, deleted := range s.deletes {
+		if deleted.ContainsKey(keys.Key) || keys.ContainsKey(deleted.Key) {
+			overlapping = append(overlapping, deleted)
+		}
+	}
+	slices.SortFunc(overlapping, func(a, b kv.Range) int { return bytes.Compare(a.Key, b.Key) })
+	for _, deleted := range overlapping {
+		if bytes.Compare(deleted.Key, keys.Key) > 0 {
+			ranges = append(ranges, kv.Range{Key: keys.Key, End: deleted.Key})
+		}
+		if deleted.IsUnbounded() || keys.IsSingleKey() {
+			return ranges
+		}
+		if deleted.IsSingleKey() {
+			deleted.End = getSuccessor(deleted.Key)
+		}
+		if bytes.Compare(deleted.End, keys.Key) > 0 {
+			keys.Key = deleted.End
+		}
+	}
+	return append(ranges, keys)
 }
 
-// listRecords returns all records in keys, in key order. Call loadValues for their values.
-func (s snapshot) listRecords(keys kv.Range) ([]kv.Record, error) {
-	records, err := s.view.ListMetadata(keys, service.Ascending, 0)
-	if err != nil || !s.hasWrites() {
-		return records, err
+// getSuccessor returns the smallest key after key.
+func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+
+func (s snapshot) countRecords(keys kv.Range) (total int, err error) {
+	for _, part := range s.listUndeletedRanges(keys) {
+		count, err := s.view.Count(part)
+		if err != nil {
+			return 0, err
+		}
+		total += count
 	}
-	records = slices.DeleteFunc(records, func(record kv.Record) bool { return s.isOverwritten(record.Key) })
-	for _, put := range s.puts {
-		if keys.ContainsKey(put.Key) {
-			records = append(records, put)
+	for i := range s.puts {
+		if s.puts[i].PutCount == 1 && keys.ContainsKey(s.puts[i].Key) {
+			total++
 		}
 	}
-	slices.SortFunc(records, func(a, b kv.Record) int { return bytes.Compare(a.Key, b.Key) })
-	return records, nil
+	return total, nil
 }
 
-func (s snapshot) countRecords(keys kv.Range) (int, error) {
-	if !s.hasWrites() {
-		return s.view.Count(keys)
+// scanMetadata is View.ScanMetadata of the snapshot.
+func (s snapshot) scanMetadata(keys kv.Range, order service.Order, visit func(record kv.Record, valueSize int) bool) error {
+	ranges, compareKeys := s.listUndeletedRanges(keys), func(a, b kv.Record) int { return bytes.Compare(a.Key, b.Key) }
+	if order == service.Descending {
+		slices.Reverse(ranges)
+		compareKeys = func(a, b kv.Record) int { return bytes.Compare(b.Key, a.Key) }
 	}
-	count := 0
-	for _, put := range s.puts {
-		if keys.ContainsKey(put.Key) {
-			count++
+	var puts []kv.Record
+	for i := range s.puts {
+		if keys.ContainsKey(s.puts[i].Key) {
+			puts = append(puts, s.puts[i])
 		}
 	}
-	err := s.view.ScanRecords(keys, false, func(record kv.Record) bool {
-		if !s.isOverwritten(record.Key) {
-			count++
+	slices.SortFunc(puts, compareKeys)
+	isVisiting := true
+	visitFirstPut := func() { isVisiting, puts = visit(puts[0], len(puts[0].Value)), puts[1:] }
+	for _, part := range ranges {
+		err := s.view.ScanMetadata(part, order, func(record kv.Record, valueSize int) bool {
+			isReplaced := false
+			for isVisiting && len(puts) > 0 && compareKeys(puts[0], record) <= 0 {
+				isReplaced = bytes.Equal(puts[0].Key, record.Key)
+				visitFirstPut()
+			}
+			isVisiting = isVisiting && (isReplaced || visit(record, valueSize))
+			return isVisiting
+		})
+		if err != nil || !isVisiting {
+			return err
 		}
+	}
+	for isVisiting && len(puts) > 0 {
+		visitFirstPut()
+	}
+	return nil
+}
+
+// visitWithValues calls visit with each of records, which a scan returned, and its value.
+func (s snapshot) visitWithValues(records []kv.Record, visit func(*kv.Record)) error {
+	keys := make([][]byte, 0, len(records))
+	for i := range records {
+		if !s.isPut(&records[i]) {
+			keys = append(keys, records[i].Key)
+		}
+	}
+	visitLeadingPuts := func() {
+		for ; len(records) > 0 && s.isPut(&records[0]); records = records[1:] {
+			visit(&records[0])
+		}
+	}
+	visitLeadingPuts()
+	var loaded kv.Record
+	return s.view.VisitRecords(keys, func(record kv.Record) bool {
+		loaded, records = record, records[1:]
+		visit(&loaded)
+		visitLeadingPuts()
 		return true
 	})
-	return count, err
 }

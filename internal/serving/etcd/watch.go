@@ -33,6 +33,8 @@ type watchStream struct {
 	watchers         map[int64]*watcher
 	nextID           int64
 	hasReady         syncutil.Wakeup
+	// sentSize is the total size of the events that were sent.
+	sentSize int
 
 	mutex sync.Mutex
 	// ready holds the watchers to poll, each at most once.
@@ -103,7 +105,7 @@ func (s *watchStream) createWatcher(request *pb.WatchCreateRequest) error {
 	w := &watcher{id: request.WatchId, request: request}
 	// A client without a start revision resumes from the header of the created response.
 	header := s.service.GetHeader()
-	options := service.WatchOptions{Keys: keys, FirstCursor: uint64(request.StartRevision)}
+	options := service.WatchOptions{Keys: keys, FirstCursor: uint64(request.StartRevision), Format: getEventFormat(request)}
 	watch, err := s.service.OpenWatch(s.stream.Context(), options, func() { s.markReady(w) })
 	switch {
 	case errors.Is(err, service.ErrUnavailable):
@@ -153,24 +155,41 @@ func (s *watchStream) sendControl(response *pb.WatchResponse) error {
 }
 
 func (s *watchStream) markReady(w *watcher) {
+	if w.isReady.Swap(true) {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !w.isReady {
-		w.isReady, s.ready = true, append(s.ready, w)
+	if s.ready = append(s.ready, w); len(s.ready) == 1 {
 		s.hasReady.Notify()
 	}
 }
 
-func (s *watchStream) pollReadyWatchers() error {
+func (s *watchStream) takeReadyWatchers() (ready []*watcher) {
 	s.mutex.Lock()
-	ready := s.ready
-	for _, w := range ready {
-		w.isReady = false
+	defer s.mutex.Unlock()
+	ready, s.ready = s.ready, nil
+	return ready
+}
+
+// pollReadyWatchers lets newer events pass after each large response, which the remaining watchers may need too.
+func (s *watchStream) pollReadyWatchers() error {
+	for _, w := range s.takeReadyWatchers() {
+		previousSize := s.sentSize
+		err := s.pollWatchers(w)
+		if err == nil && s.sentSize-previousSize >= fragmentSize {
+			err = s.pollWatchers(s.takeReadyWatchers()...)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	s.ready = nil
-	s.mutex.Unlock()
-	for _, w := range ready {
-		if s.watchers[w.id] != w {
+	return nil
+}
+
+func (s *watchStream) pollWatchers(watchers ...*watcher) error {
+	for _, w := range watchers {
+		if w.isReady.Store(false); s.watchers[w.id] != w {
 			continue
 		}
 		if err := s.advanceWatcher(w, w.watch.Poll); err != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +16,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/httpapi/gateway"
+	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
-	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
 // PathPrefix starts the path of every route.
@@ -28,16 +27,14 @@ const (
 	watchPath = PathPrefix + "watch"
 	// maxBodySize admits the largest transaction in base64, or with some JSON escapes.
 	maxBodySize = 2 * kv.MaxTransactionSize
-	// maxBodyMemory bounds the bodies of all requests in progress. Decoding takes several times as much.
-	maxBodyMemory = 8 * maxBodySize
-	bodyTimeout   = 30 * time.Second
+	bodyTimeout = 30 * time.Second
 )
 
 // The generated code reads the query parser from a global variable.
 func init() { runtime.SetQueryParameterParser(queryParser{})(nil) }
 
 // NewHandler returns the handler for PathPrefix. Serve it behind RejectBrowserRequests.
-func NewHandler(backend api.TidemarkServer, limiter *server.Limiter) (http.Handler, error) {
+func NewHandler(backend *native.Server, limiter *server.Limiter) (http.Handler, error) {
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
 		runtime.WithForwardResponseOption(writeOutcomeStatus),
@@ -49,13 +46,12 @@ func NewHandler(backend api.TidemarkServer, limiter *server.Limiter) (http.Handl
 	if err := mux.HandlePath(http.MethodGet, watchPath, newWatchHandler(mux, backend)); err != nil {
 		return nil, err
 	}
-	return http.MaxBytesHandler(handler{mux: mux, limiter: limiter, bodyMemory: semaphore.NewWeighted(maxBodyMemory)}, maxBodySize), nil
+	return http.MaxBytesHandler(handler{mux: mux, limiter: limiter}, maxBodySize), nil
 }
 
 type handler struct {
-	mux        *runtime.ServeMux
-	limiter    *server.Limiter
-	bodyMemory *semaphore.Weighted
+	mux     *runtime.ServeMux
+	limiter *server.Limiter
 }
 
 func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -71,22 +67,20 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		refuseRequest(codes.InvalidArgument, "a POST takes no query parameters; put them in the JSON body")
 	case bodySize > maxBodySize:
 		refuseRequest(codes.InvalidArgument, "request body has %d bytes; the limit is %d", bodySize, maxBodySize)
-	case !h.bodyMemory.TryAcquire(bodySize):
-		refuseRequest(codes.ResourceExhausted, "node is overloaded: it has reached its limit of %d bytes of request bodies", maxBodyMemory)
 	default:
-		defer h.bodyMemory.Release(bodySize)
-		if bodySize > 0 { // A stalled upload must not keep its share. The error only means that deadlines are unsupported.
-			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
-		}
 		ctx := auth.WithIdentity(request.Context(), auth.GetConnectionIdentity(request.TLS))
-		kind := service.UnaryCall
-		if request.URL.Path == watchPath {
-			kind = service.StreamingCall
-		}
-		if err := h.limiter.ServeCall(h.mux, kind, writer, request.WithContext(ctx)); err != nil {
+		call := server.HTTPCall{IsStreaming: request.URL.Path == watchPath, BodySize: bodySize}
+		if err := h.limiter.ServeCall(http.HandlerFunc(h.serveAdmitted), call, writer, request.WithContext(ctx)); err != nil {
 			refuseRequest(codes.ResourceExhausted, "%v", err)
 		}
 	}
+}
+
+func (h handler) serveAdmitted(writer http.ResponseWriter, request *http.Request) {
+	if request.ContentLength != 0 { // A stalled upload must not keep its memory. The error only means that deadlines are unsupported.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	h.mux.ServeHTTP(writer, request)
 }
 
 // writeOutcomeStatus gives a write that was not saved an HTTP error status, so

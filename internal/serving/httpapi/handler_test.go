@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,7 +102,7 @@ func TestBadInputNamesTheCauseAndChangesNothing(t *testing.T) {
 func TestRequestBodiesShareAMemoryLimit(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	var uploads []net.Conn
-	for range 8 { // Each announces a body of the largest size, and the node agrees to receive it.
+	for range 9 { // Each announces a body of the largest size, and the node agrees to receive it.
 		connection, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
 		require.NoError(t, err)
 		defer connection.Close()
@@ -112,14 +113,14 @@ func TestRequestBodiesShareAMemoryLimit(t *testing.T) {
 		require.Contains(t, line, "100 Continue")
 		uploads = append(uploads, connection)
 	}
-	put := exchange{"/v1/put", `{"key": "a"}`, nil, 429, "bytes of request bodies"}
-	runExchanges(t, node, []exchange{put, {"/v1/get?key=a", "", nil, 200, `"version":0`}})
+	put := exchange{"/v1/put", `{"key": "a", "value": "` + strings.Repeat("v", 5000) + `"}`, nil, 200, `"saved"`}
+	var queued sync.WaitGroup
+	queued.Go(func() { runExchanges(t, node, []exchange{put}) })
+	node.WaitUntilQueued(t, "bytes of requests")
+	runExchanges(t, node, []exchange{{"/v1/put", `{"key": "small"}`, nil, 200, `"saved"`}, {"/v1/get?key=a", "", nil, 200, `"version":0`}})
 
 	require.NoError(t, uploads[0].Close())
-	testnode.WaitUntil(t, "a put is accepted", func() bool {
-		response := sendRequest(t, node, put)
-		return response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
+	queued.Wait()
 }
 
 func TestUnknownOutcomeIsAServerError(t *testing.T) {

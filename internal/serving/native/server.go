@@ -3,13 +3,10 @@ package native
 
 import (
 	"context"
-	"math"
 
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
@@ -60,23 +57,6 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		response.Writer = status.Membership.GetWriter().Name
 	}
 	return response, nil
-}
-
-// Watch implements api.TidemarkServer.
-func (s *Server) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServer) error {
-	options := service.WatchOptions{Keys: kv.NewPrefixRange(request.Prefix), ClusterID: request.ClusterId}
-	if request.AfterCursor != 0 {
-		options.FirstCursor = min(request.AfterCursor, math.MaxUint64-1) + 1
-	}
-	return server.ConvertReadError(s.service.RunWatch(stream.Context(), options, func(update service.Update) error {
-		events := make([]api.Event, len(update.Events))
-		response := &api.WatchResponse{Header: convertHeader(update.Header), Events: make([]*api.Event, len(events))}
-		for i, event := range update.Events {
-			events[i] = api.Event{Key: event.Key, Value: event.Value, Cursor: event.Cursor, Deleted: !event.Exists()}
-			response.Events[i] = &events[i]
-		}
-		return stream.Send(response)
-	}))
 }
 
 func convertHeader(header service.Header) *api.Header {

@@ -6,12 +6,13 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
 )
@@ -29,19 +30,21 @@ type meteringCredentials struct {
 }
 
 func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	m.limiter.slots.addSocket(socket)
+	m.limiter.grpcSlots.addSocket(socket)
 	secured, info, err := m.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
-		m.limiter.slots.removeSocket(socket)
+		m.limiter.grpcSlots.removeSocket(socket)
 		return nil, nil, err
 	}
 	secure, _ := info.(credentials.TLSInfo)
+	client := identifyClient(&secure.State, socket.RemoteAddr().String())
 	return &meteredConnection{
 		Conn:       secured,
 		socket:     socket,
-		slots:      m.limiter.slots,
+		limiter:    m.limiter,
+		client:     client,
 		isClient:   auth.GetConnectionIdentity(&secure.State).Role == auth.RoleClient,
-		account:    m.limiter.transit.openAccount(socket.RemoteAddr().String(), func() { socket.Close() }),
+		account:    m.limiter.controller.Transit.OpenAccount(client, func() { socket.Close() }),
 		reader:     bufio.NewReaderSize(secured, readBufferSize),
 		unreadSize: len(http2.ClientPreface),
 		calls:      map[uint32]*meteredCall{},
@@ -54,10 +57,13 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 type meteredConnection struct {
 	net.Conn
 	socket  net.Conn
-	slots   *connectionSlots
-	account *transitAccount
+	limiter *Limiter
+	client  admission.Client
+	account *admission.TransitAccount
 	// isClient is true if a certificate shows that the other end is a client.
 	isClient bool
+	// isPeer is true once the connection has carried a call between nodes.
+	isPeer atomic.Bool
 
 	// These belong to gRPC's reading goroutine, which also runs the tap handle.
 	reader       *bufio.Reader
@@ -71,7 +77,7 @@ type meteredConnection struct {
 	unwrittenSize int // The rest of the current frame's payload.
 
 	mutex sync.Mutex
-	// calls holds the clients' streams that gRPC has not ended. A stream outlives its handler while a response is queued.
+	// calls holds the clients' streams that gRPC has not ended. It is nil once the connection is closed.
 	calls map[uint32]*meteredCall
 }
 
@@ -111,8 +117,8 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 // Without a free one, a connection that may be a node's keeps its rank in the eviction order.
 func (c *meteredConnection) finishHandshake() {
 	c.hasPreface = true
-	if c.isClient || c.slots.getHolderCount() < c.slots.limit {
-		c.isAdmitted = c.slots.acquireSlot(c.socket)
+	if c.isClient || c.limiter.grpcSlots.hasFreeSlot() {
+		c.isAdmitted = c.limiter.grpcSlots.acquireSlot(c.socket, c.client) == nil
 	}
 }
 
@@ -121,14 +127,22 @@ func (c *meteredConnection) recordReceivedFrame(frame http2.FrameHeader) {
 	case http2.FrameData:
 		if call := c.getCall(frame.StreamID); call != nil {
 			call.addBytes(&call.receivedSize, int(frame.Length))
-			if !call.hasRequest {
-				call.hasRequest = true
-				call.requestSize <- c.peekMessageSize(frame)
+			if call.requestSize != nil && !call.hasRequest {
+				c.startUnaryCall(call, c.peekMessageSize(frame))
 			}
 		}
 	case http2.FrameRSTStream:
 		c.removeCall(frame.StreamID)
 	}
+}
+
+// startUnaryCall waits for the client's turn while too many calls wait for a CPU. The
+// connection is not read meanwhile, so a burst queues in its sockets and not in the run queue.
+func (c *meteredConnection) startUnaryCall(call *meteredCall, requestSize int) {
+	grant, _ := c.limiter.controller.StartingCalls.Acquire(context.Background(), c.client, 1) // Only the end of its context refuses.
+	call.replaceStartGrant(grant)
+	call.hasRequest = true
+	call.requestSize <- requestSize
 }
 
 // peekMessageSize returns an upper bound on the size of the message that starts in frame.
@@ -141,9 +155,19 @@ func (c *meteredConnection) peekMessageSize(frame http2.FrameHeader) int {
 	return transport.MaxRequestSize
 }
 
+// Write accounts for data first, so that a client that has seen the end of a call finds its resources free.
 func (c *meteredConnection) Write(data []byte) (int, error) {
-	writtenSize, err := c.Conn.Write(data)
-	for data = data[:writtenSize]; len(data) > c.unwrittenSize; {
+	work := c.limiter.controller.StartBulkWork(c.client)
+	defer work.Finish()
+	if !c.isPeer.Load() {
+		work.AddCost(len(data))
+	}
+	c.recordSentData(data)
+	return c.Conn.Write(data)
+}
+
+func (c *meteredConnection) recordSentData(data []byte) {
+	for len(data) > c.unwrittenSize {
 		data, c.unwrittenSize = data[c.unwrittenSize:], 0
 		size := min(len(data), frameHeaderSize-len(c.partialHeader))
 		if c.partialHeader, data = append(c.partialHeader, data[:size]...), data[size:]; len(c.partialHeader) == frameHeaderSize {
@@ -153,7 +177,6 @@ func (c *meteredConnection) Write(data []byte) (int, error) {
 		}
 	}
 	c.unwrittenSize -= len(data)
-	return writtenSize, err
 }
 
 func (c *meteredConnection) recordSentFrame(frame http2.FrameHeader) {
@@ -161,6 +184,7 @@ func (c *meteredConnection) recordSentFrame(frame http2.FrameHeader) {
 	case frame.Type == http2.FrameData:
 		if call := c.getCall(frame.StreamID); call != nil {
 			call.addBytes(&call.unsentSize, -int(frame.Length))
+			call.hasProgress.Store(true)
 		}
 	case frame.Type == http2.FrameRSTStream, frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream):
 		c.removeCall(frame.StreamID)
@@ -168,17 +192,37 @@ func (c *meteredConnection) recordSentFrame(frame http2.FrameHeader) {
 }
 
 func (c *meteredConnection) Close() error {
-	c.account.closeAccount()
-	c.slots.removeSocket(c.socket)
+	c.account.Close()
+	c.limiter.grpcSlots.removeSocket(c.socket)
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls = nil
+	c.mutex.Unlock()
+	for _, call := range calls {
+		call.endStream()
+	}
 	return c.Conn.Close()
 }
 
+func (c *meteredConnection) disconnectClient(reason string) {
+	if c.socket.Close() == nil {
+		c.limiter.logger.Warn("disconnecting a client", "client", c.client, "reason", reason)
+	}
+}
+
 // addCall must be called by the tap handle.
-func (c *meteredConnection) addCall() *meteredCall {
-	call := &meteredCall{account: c.account, admissionTime: time.Now(), requestSize: make(chan int, 1)}
+func (c *meteredConnection) addCall(admitted *admission.Call, isUnary bool) *meteredCall {
+	call := &meteredCall{connection: c, admitted: admitted}
+	if isUnary {
+		call.requestSize = make(chan int, 1)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.calls[c.lastStreamID] = call
+	if c.calls == nil {
+		call.endStream()
+	} else {
+		c.calls[c.lastStreamID] = call
+	}
 	return call
 }
 
@@ -188,19 +232,13 @@ func (c *meteredConnection) getCall(streamID uint32) *meteredCall {
 	return c.calls[streamID]
 }
 
-func (c *meteredConnection) getCallCount() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.calls)
-}
-
 func (c *meteredConnection) removeCall(streamID uint32) {
 	c.mutex.Lock()
 	call := c.calls[streamID]
 	delete(c.calls, streamID)
 	c.mutex.Unlock()
 	if call != nil {
-		call.releaseBytes()
+		call.endStream()
 	}
 }
 

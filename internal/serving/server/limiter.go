@@ -9,24 +9,21 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
 const (
-	defaultRequestMemorySize = 128 << 20
-	defaultTransitMemorySize = 256 << 20
 	// exemptMessageSize is small enough that the limit on calls bounds the memory
 	// of such messages. Large requests therefore cannot make small ones fail.
 	exemptMessageSize = 4 << 10
@@ -35,49 +32,39 @@ const (
 	etcdMethodPrefix = "/etcdserverpb."
 )
 
-// Limits bounds what clients hold outside the service (I10). A zero field selects its default.
-type Limits struct {
-	// ConnectionCount bounds the gRPC connections, except those of other nodes.
-	ConnectionCount int
-	// RequestMemorySize bounds the requests of the unary calls in progress. A
-	// call beyond it is refused when the first bytes of its request arrive.
-	RequestMemorySize int64
-	// TransitMemorySize bounds unread requests and unsent responses. Beyond it a client is disconnected.
-	TransitMemorySize int64
-	// MaxStartDelay is how long a unary call may wait for a CPU before the node admits fewer.
-	MaxStartDelay time.Duration
-}
-
-// Limiter bounds what clients cost outside the service: their connections, their
+// Limiter applies admission to what clients cost outside the service: their connections, their
 // goroutines, and their messages in transit and while they are decoded. Services
 // between nodes share the gRPC server, and are never refused because of clients.
 type Limiter struct {
-	service *service.Service
-	// callKinds holds the full name of each client method. It is complete before the server starts.
-	callKinds        map[string]service.CallKind
-	congestion       congestion
-	slots            *connectionSlots
-	transit          transitMemory
-	requestMemory    *semaphore.Weighted
-	errRequestMemory error
-	// errConnectionSlot is Unavailable, on which an etcd client retries a read or a watch elsewhere.
-	errConnectionSlot error
+	controller *admission.Controller
+	logger     *slog.Logger
+	// callPools holds the pool for the full name of each client method. It is complete before the server starts.
+	callPools            map[string]*admission.Pool
+	grpcSlots, httpSlots *connectionSlots
 }
 
-// NewLimiter returns a limiter that also counts against the limits of backend.
-func NewLimiter(backend *service.Service, limits Limits, logger *slog.Logger) *Limiter {
-	connectionCount := cmp.Or(limits.ConnectionCount, config.DefaultMaxConnections)
-	requestMemorySize := cmp.Or(limits.RequestMemorySize, defaultRequestMemorySize)
+// NewLimiter returns a limiter whose listeners each have at most maxConnectionCount client connections. 0 selects the default.
+func NewLimiter(controller *admission.Controller, maxConnectionCount int, logger *slog.Logger) *Limiter {
+	maxConnectionCount = cmp.Or(maxConnectionCount, config.DefaultMaxConnections)
 	return &Limiter{
-		service:           backend,
-		callKinds:         map[string]service.CallKind{},
-		congestion:        congestion{maxStartDelay: cmp.Or(limits.MaxStartDelay, defaultMaxStartDelay)},
-		slots:             newConnectionSlots(connectionCount),
-		transit:           transitMemory{limit: cmp.Or(limits.TransitMemorySize, defaultTransitMemorySize), logger: logger, accounts: map[*transitAccount]struct{}{}},
-		requestMemory:     semaphore.NewWeighted(requestMemorySize),
-		errRequestMemory:  fmt.Errorf("%w: it has reached its limit of %d bytes of requests", service.ErrOverloaded, requestMemorySize),
-		errConnectionSlot: status.Errorf(codes.Unavailable, "node has reached its limit of %d client connections", connectionCount),
+		controller: controller, logger: logger, callPools: map[string]*admission.Pool{},
+		grpcSlots: newConnectionSlots(controller.GRPCConnections, func() admission.SocketLimits {
+			limits, _ := admission.DivideDescriptors(maxConnectionCount)
+			return limits
+		}),
+		httpSlots: newConnectionSlots(controller.HTTPConnections, func() admission.SocketLimits {
+			_, limits := admission.DivideDescriptors(maxConnectionCount)
+			return limits
+		}),
 	}
+}
+
+// identifyClient returns the client on a connection. state is nil for plaintext.
+func identifyClient(state *tls.ConnectionState, remoteAddress string) admission.Client {
+	if identity := auth.GetConnectionIdentity(state); identity.Role != "" {
+		return admission.Client(string(identity.Role) + "/" + identity.Name)
+	}
+	return admission.Client(remoteAddress)
 }
 
 // NewServer returns a gRPC server, and the registrar for its client services. tlsConfig is nil for plaintext.
@@ -95,29 +82,22 @@ func (l *Limiter) NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption)
 // handler would let those goroutines pile up while they wait for a CPU.
 func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	connection, method := getConnection(ctx), info.FullMethodName
-	kind, isClientMethod := l.callKinds[method]
+	pool, isClientMethod := l.callPools[method]
 	if !isClientMethod {
 		return ctx, l.admitPeerCall(ctx, connection, method)
 	}
-	if err := l.beginCall(connection, kind); err != nil {
+	if !connection.isAdmitted {
+		if err := l.grpcSlots.acquireSlot(connection.socket, connection.client); err != nil {
+			return ctx, status.Error(codes.Unavailable, err.Error()) // An etcd client then retries a read or a watch elsewhere.
+		}
+		connection.isAdmitted = true
+	}
+	admitted, err := l.controller.BeginCall(pool, connection.client)
+	if err != nil {
 		return ctx, convertRefusal(method, err)
 	}
-	call := connection.addCall()
-	// gRPC can drop the call before its handler starts, so ctx owns the admission until claimCall.
-	call.stopRelease = context.AfterFunc(ctx, func() { l.service.EndCall(kind) })
-	return context.WithValue(ctx, callKey{}, call), nil
-}
-
-func (l *Limiter) beginCall(connection *meteredConnection, kind service.CallKind) error {
-	if connection.isAdmitted = connection.isAdmitted || l.slots.acquireSlot(connection.socket); !connection.isAdmitted {
-		return l.errConnectionSlot
-	}
-	if kind == service.UnaryCall {
-		if err := l.checkCongestion(connection); err != nil {
-			return err
-		}
-	}
-	return l.service.BeginCall(kind)
+	call := connection.addCall(admitted, pool == l.controller.UnaryCalls)
+	return context.WithValue(admission.WithCall(ctx, admitted), callKey{}, call), nil
 }
 
 // admitPeerCall exempts the connection of a node or an administrator from the
@@ -130,7 +110,8 @@ func (l *Limiter) admitPeerCall(ctx context.Context, connection *meteredConnecti
 		return ConvertReadError(fmt.Errorf("%w: %v may not call %s", auth.ErrPermissionDenied, identity, method))
 	}
 	connection.isAdmitted = true
-	l.slots.removeSocket(connection.socket)
+	connection.isPeer.Store(true)
+	l.grpcSlots.removeSocket(connection.socket)
 	return nil
 }
 
@@ -151,10 +132,10 @@ func (r limitingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 	limited.Methods = slices.Clone(limited.Methods)
 	for i, method := range description.Methods {
 		name := "/" + description.ServiceName + "/" + method.MethodName
-		r.callKinds[name], limited.Methods[i].Handler = service.UnaryCall, r.wrapMethod(name, method.Handler)
+		r.callPools[name], limited.Methods[i].Handler = r.controller.UnaryCalls, r.wrapMethod(name, method.Handler)
 	}
 	for _, method := range description.Streams {
-		r.callKinds["/"+description.ServiceName+"/"+method.StreamName] = service.StreamingCall
+		r.callPools["/"+description.ServiceName+"/"+method.StreamName] = r.controller.StreamingCalls
 	}
 	r.server.RegisterService(&limited, implementation)
 }
@@ -162,23 +143,23 @@ func (r limitingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 // wrapMethod is no interceptor, because gRPC runs those after it has decoded the request.
 func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		call, err := claimCall(ctx)
+		call, err := beginHandler(ctx)
 		if err != nil {
 			return nil, err
 		}
-		defer l.service.EndCall(service.UnaryCall)
-		l.congestion.recordStart(call.admissionTime)
+		defer call.endHandler()
 		var requestSize int
 		select {
 		case requestSize = <-call.requestSize:
+			call.replaceStartGrant(admission.Grant{})
 		case <-ctx.Done():
 			return nil, ConvertReadError(ctx.Err())
 		}
 		if requestSize > exemptMessageSize {
-			if !l.requestMemory.TryAcquire(int64(requestSize)) {
-				return nil, convertRefusal(name, l.errRequestMemory)
+			const canWait = false // gRPC goes on buffering the request.
+			if err := call.admitted.ReserveRequestMemory(ctx, int64(requestSize), canWait); err != nil {
+				return nil, convertRefusal(name, err)
 			}
-			defer l.requestMemory.Release(int64(requestSize))
 		}
 		response, err := handler(server, ctx, func(message any) error {
 			size, err := receiveWithinLimits(receive, message)
@@ -188,18 +169,18 @@ func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.Metho
 		if err != nil {
 			return nil, err
 		}
-		return encodeResponse(l.service, call, response)
+		return encodeUnaryResponse(call, response)
 	}
 }
 
 func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if _, isClientMethod := l.callKinds[info.FullMethod]; !isClientMethod {
+	if _, isClientMethod := l.callPools[info.FullMethod]; !isClientMethod {
 		return handler(server, stream)
 	}
-	call, err := claimCall(stream.Context())
+	call, err := beginHandler(stream.Context())
 	if err != nil {
 		return err
 	}
-	defer l.service.EndCall(service.StreamingCall)
+	defer call.endHandler()
 	return handler(server, &limitedStream{ServerStream: stream, call: call})
 }

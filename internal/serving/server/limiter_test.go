@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -18,8 +19,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/serving/server"
-	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -54,9 +54,8 @@ func TestRequestsPastALimitAreRefusedBeforeDecoding(t *testing.T) {
 }
 
 func TestCallsPastTheLimitAreRefusedUntilOneEnds(t *testing.T) {
-	limits := service.DefaultLimits
-	limits.CallCounts[service.UnaryCall], limits.CallCounts[service.StreamingCall] = 1, 1
-	node, ctx := testnode.Start(t, testnode.Options{Service: service.Options{Limits: limits}}), testnode.NewContext(t)
+	limits := admission.Limits{UnaryCallCount: 1, StreamingCallCount: 1}
+	node, ctx := testnode.Start(t, testnode.Options{Limits: limits}), testnode.NewContext(t)
 	connection := node.Connect(t, nil)
 	client, key := api.NewTidemarkClient(connection), []byte("key")
 	openWatch := func(ctx context.Context) error {
@@ -90,9 +89,8 @@ func TestCallsPastTheLimitAreRefusedUntilOneEnds(t *testing.T) {
 }
 
 func TestUnsentResponseCountsAsReadMemory(t *testing.T) {
-	limits := service.DefaultLimits
-	limits.ReadMemorySize = 3 * kv.MaxValueSize / 2
-	node, ctx := testnode.Start(t, testnode.Options{Service: service.Options{Limits: limits}}), testnode.NewContext(t)
+	limits := admission.Limits{ResponseMemorySize: 3 * kv.MaxValueSize / 2}
+	node, ctx := testnode.Start(t, testnode.Options{Limits: limits}), testnode.NewContext(t)
 	node.Put(t, "large", strings.Repeat("v", kv.MaxValueSize))
 	request := &api.GetRequest{Key: []byte("large")}
 	client := api.NewTidemarkClient(node.Connect(t, nil))
@@ -104,10 +102,13 @@ func TestUnsentResponseCountsAsReadMemory(t *testing.T) {
 	require.NoError(t, stream.SendMsg(request))
 	_, err = stream.Header()
 	require.NoError(t, err)
-	require.Equal(t, codes.ResourceExhausted, getCode())
+	queuedCode := make(chan codes.Code, 1)
+	go func() { queuedCode <- getCode() }()
+	node.WaitUntilQueued(t, "bytes of responses")
 
 	require.NoError(t, stream.RecvMsg(&api.GetResponse{}))
-	testnode.WaitUntil(t, "the memory is released", func() bool { return getCode() == codes.OK })
+	require.Equal(t, codes.OK, <-queuedCode)
+	node.WaitUntilReleased(t)
 }
 
 func TestLargestValidTransactionIsAccepted(t *testing.T) {
@@ -132,20 +133,32 @@ func TestMetadataPastTheLimitIsRefused(t *testing.T) {
 	require.ErrorContains(t, getWithMetadata(17<<10), "header list size")
 }
 
-func TestCongestedNodeRefusesOnlyItsBusiestConnections(t *testing.T) {
+func TestFullNodeRefusesOnlyItsBusiestClient(t *testing.T) {
 	const callCount = 2000
-	for maxStartDelay, expectedCode := range map[time.Duration]codes.Code{time.Nanosecond: codes.ResourceExhausted, time.Hour: codes.OK} {
-		node, ctx := testnode.Start(t, testnode.Options{Limits: server.Limits{MaxStartDelay: maxStartDelay}}), testnode.NewContext(t)
-		busyClient, otherClient := api.NewTidemarkClient(node.Connect(t, nil)), api.NewTidemarkClient(node.Connect(t, nil))
-		request := &api.GetRequest{Key: []byte("key")}
-		for range callCount {
-			go func() {
-				_, _ = busyClient.Get(ctx, &api.GetRequest{Key: request.Key, Options: &api.ReadOptions{MinCursor: 100}})
-			}()
-		}
-		testnode.WaitUntil(t, "all reads wait", func() bool { return node.Service.GetStatus().WaitingReadCount == callCount })
-		testnode.WaitUntil(t, "the busy client gets "+expectedCode.String(), func() bool {
-			return keepError(otherClient.Get(ctx, request)) == nil && status.Code(keepError(busyClient.Get(ctx, request))) == expectedCode
-		})
+	node, ctx := testnode.Start(t, testnode.Options{Limits: admission.Limits{UnaryCallCount: callCount * 9 / 8}}), testnode.NewContext(t)
+	busyClient, otherClient := api.NewTidemarkClient(node.Connect(t, nil)), api.NewTidemarkClient(node.Connect(t, nil))
+	request := &api.GetRequest{Key: []byte("key")}
+	for range callCount {
+		go func() {
+			_, _ = busyClient.Get(ctx, &api.GetRequest{Key: request.Key, Options: &api.ReadOptions{MinCursor: 100}})
+		}()
 	}
+	testnode.WaitUntil(t, "all reads wait", func() bool { return node.Service.GetStatus().WaitingReadCount == callCount })
+	require.Equal(t, codes.ResourceExhausted, status.Code(keepError(busyClient.Get(ctx, request))))
+	require.NoError(t, keepError(otherClient.Get(ctx, request)))
+}
+
+func TestCallsWaitWhileTooManyAreStarting(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	client, ctx := api.NewTidemarkClient(node.Connect(t, nil)), testnode.NewContext(t)
+	grant, err := node.Admission.StartingCalls.TryAcquire("other", node.Admission.StartingCalls.GetReport().Capacity)
+	require.NoError(t, err)
+	var callers errgroup.Group
+	for range 3000 {
+		callers.Go(func() error { return keepError(client.Get(ctx, &api.GetRequest{Key: []byte("key")})) })
+	}
+	node.WaitUntilQueued(t, "starting calls")
+	grant.Release()
+	require.NoError(t, callers.Wait())
+	node.WaitUntilReleased(t)
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"runtime"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -34,12 +32,12 @@ func (s *limitedStream) RecvMsg(message any) (err error) {
 }
 
 func (s *limitedStream) SendMsg(message any) error {
-	buffers, err := transport.EncodeMessage(message)
+	buffers, privateSize, err := encodeForCall(s.call, message)
 	if err != nil {
 		return err
 	}
 	handledSize := int(s.handledSize.Load())
-	s.call.addBytes(&s.call.unsentSize, messagePrefixSize+buffers.Len()+handledSize)
+	s.call.addBytes(&s.call.unsentSize, messagePrefixSize+privateSize+handledSize)
 	defer s.call.addBytes(&s.call.unsentSize, -handledSize)
 	return s.ServerStream.SendMsg(encodedResponse(buffers))
 }
@@ -80,25 +78,23 @@ type encodedResponse mem.BufferSlice
 // MarshalBuffers implements transport.BufferMarshaler.
 func (r encodedResponse) MarshalBuffers() mem.BufferSlice { return mem.BufferSlice(r) }
 
-// encodeResponse counts a large response as read memory until gRPC has sent it,
-// which is after its handler has returned. Otherwise reads would be admitted
-// faster than the network carries their results away.
-func encodeResponse(backend *service.Service, call *meteredCall, response any) (encodedResponse, error) {
-	data, err := proto.Marshal(response.(proto.Message))
-	if err != nil || len(data) <= service.ExemptReadSize {
-		call.addBytes(&call.unsentSize, messagePrefixSize+len(data))
-		return encodedResponse{mem.SliceBuffer(data)}, err
+// encodeForCall also returns the memory that the encoding holds apart from its segments.
+func encodeForCall(call *meteredCall, message any) (buffers mem.BufferSlice, privateSize int, err error) {
+	if response, isEncoded := message.(*Response); isEncoded {
+		buffers, privateSize = response.bindToCall(call)
+		return buffers, privateSize, nil
 	}
-	release := sync.OnceFunc(backend.HoldReadMemory(len(data)))
-	// gRPC does not free the buffers that are queued on a connection when it breaks.
-	runtime.AddCleanup(&data[0], func(struct{}) { release() }, struct{}{})
-	return encodedResponse{mem.NewBuffer(&data, releasingPool{release: release})}, nil
+	buffers, err = transport.EncodeMessage(message)
+	return buffers, buffers.Len(), err
 }
 
-// releasingPool is the owner of one buffer, and learns when gRPC frees it.
-type releasingPool struct {
-	mem.NopBufferPool
-	release func()
+// encodeUnaryResponse counts a small response as transit memory. The handler has reserved memory for a large one.
+func encodeUnaryResponse(call *meteredCall, response any) (encodedResponse, error) {
+	buffers, privateSize, err := encodeForCall(call, response)
+	if buffers.Len() <= service.ExemptReadSize {
+		call.addBytes(&call.unsentSize, messagePrefixSize+privateSize)
+	} else {
+		call.startStallTimer()
+	}
+	return encodedResponse(buffers), err
 }
-
-func (p releasingPool) Put(*[]byte) { p.release() }

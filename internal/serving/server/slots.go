@@ -3,25 +3,27 @@ package server
 import (
 	"container/list"
 	"io"
+	"net"
 	"sync"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/serving/admission"
 )
 
-const (
-	// pendingTimeout covers the TCP, TLS and HTTP/2 handshakes from any region.
-	pendingTimeout = 5 * time.Second
-	// spareSocketCount is the number of pending sockets that stay open while every slot is taken.
-	spareSocketCount = 1024
-)
+// pendingTimeout covers the TCP, TLS and HTTP/2 handshakes from any region.
+const pendingTimeout = 5 * time.Second
 
 // connectionSlots bounds the connections of clients without locking out other
 // nodes or probes. A new socket is pending, and holds no slot: it is closed unless,
 // within pendingTimeout, it finishes its handshakes and then gets a slot or an exemption.
 type connectionSlots struct {
-	limit int
+	pool *admission.Pool
+	// getLimits is called for each new socket, since the descriptor limit can change.
+	getLimits func() admission.SocketLimits
 
 	mutex   sync.Mutex
-	holders map[io.Closer]struct{}
+	limits  admission.SocketLimits
+	holders map[io.Closer]admission.Grant
 	// pending holds each pending socket's element of evictionOrder.
 	pending map[io.Closer]*list.Element
 	// evictionOrder holds pendingSocket values: known clients, then the others, oldest first.
@@ -33,53 +35,59 @@ type pendingSocket struct {
 	expiry *time.Timer
 }
 
-func newConnectionSlots(limit int) *connectionSlots {
-	return &connectionSlots{limit: limit, holders: map[io.Closer]struct{}{}, pending: map[io.Closer]*list.Element{}}
+func newConnectionSlots(pool *admission.Pool, getLimits func() admission.SocketLimits) *connectionSlots {
+	return &connectionSlots{pool: pool, getLimits: getLimits, holders: map[io.Closer]admission.Grant{}, pending: map[io.Closer]*list.Element{}}
 }
 
 func (s *connectionSlots) addSocket(socket io.Closer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.holders)+len(s.pending) >= s.limit+spareSocketCount {
+	s.limits = s.getLimits()
+	s.pool.SetCapacity(int64(s.limits.ConnectionCount))
+	s.pending[socket] = s.evictionOrder.PushBack(pendingSocket{socket, time.AfterFunc(pendingTimeout, func() { socket.Close() })})
+	if len(s.holders)+len(s.pending) > s.limits.ConnectionCount+s.limits.SpareCount {
 		evicted := s.evictionOrder.Front().Value.(pendingSocket)
 		s.removePending(evicted.socket)
 		evicted.expiry.Reset(0)
 	}
-	s.pending[socket] = s.evictionOrder.PushBack(pendingSocket{socket, time.AfterFunc(pendingTimeout, func() { socket.Close() })})
 }
 
-// acquireSlot reports whether socket has a slot, and takes a free one if it had none.
+// acquireSlot returns an error unless socket has a slot, or gets one now.
 // A pending socket that asks for one is a client's.
-func (s *connectionSlots) acquireSlot(socket io.Closer) bool {
+func (s *connectionSlots) acquireSlot(socket io.Closer, client admission.Client) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if _, hasSlot := s.holders[socket]; hasSlot {
+		return nil
+	}
 	element, isPending := s.pending[socket]
-	switch {
-	case !isPending:
-		_, hasSlot := s.holders[socket]
-		return hasSlot
-	case len(s.holders) == s.limit:
+	if !isPending {
+		return net.ErrClosed
+	}
+	grant, err := s.pool.TryAcquire(client, 1)
+	if err != nil {
 		// Otherwise nearby clients that keep reconnecting would evict a distant node during its handshake.
 		s.evictionOrder.MoveToFront(element)
-		return false
+		return err
 	}
-	s.holders[socket] = struct{}{}
+	s.holders[socket] = grant
 	s.removePending(socket)
-	return true
+	return nil
 }
 
 // removeSocket exempts socket from the limit, because it is closed or a node's.
 func (s *connectionSlots) removeSocket(socket io.Closer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.holders[socket].Release()
 	delete(s.holders, socket)
 	s.removePending(socket)
 }
 
-func (s *connectionSlots) getHolderCount() int {
+func (s *connectionSlots) hasFreeSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.holders)
+	return len(s.holders) < s.limits.ConnectionCount
 }
 
 func (s *connectionSlots) removePending(socket io.Closer) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/serving/admission"
 )
 
 type fakeSocket struct{ isClosed atomic.Bool }
@@ -18,12 +20,14 @@ func (s *fakeSocket) Close() error {
 
 func TestReconnectingClientsDoNotEvictAPendingNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots, node := newConnectionSlots(0), new(fakeSocket)
+		const spareSocketCount = 1024
+		getLimits := func() admission.SocketLimits { return admission.SocketLimits{SpareCount: spareSocketCount} }
+		slots, node := newConnectionSlots(admission.NewPool("connections", 0), getLimits), new(fakeSocket)
 		slots.addSocket(node)
 		clients := make([]fakeSocket, 3*spareSocketCount)
 		for i := range clients {
 			slots.addSocket(&clients[i])
-			require.False(t, slots.acquireSlot(&clients[i]))
+			require.Error(t, slots.acquireSlot(&clients[i], "client"))
 		}
 		countOpenClients := func(delay time.Duration) (count int) {
 			time.Sleep(delay)

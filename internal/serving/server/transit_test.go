@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -18,7 +19,9 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -33,13 +36,13 @@ var (
 )
 
 func startTransitNode(t *testing.T) *testnode.Node {
-	node := testnode.Start(t, testnode.Options{Limits: server.Limits{TransitMemorySize: transitLimit}})
+	node := testnode.Start(t, testnode.Options{Limits: admission.Limits{TransitMemorySize: transitLimit}})
 	node.Put(t, string(largeKey), string(largeValue))
 	return node
 }
 
 func TestUnaryRequestsAreBoundedInSum(t *testing.T) {
-	node := testnode.Start(t, testnode.Options{Limits: server.Limits{RequestMemorySize: 3 * kv.MaxValueSize / 2}})
+	node := testnode.Start(t, testnode.Options{Limits: admission.Limits{RequestMemorySize: 3 * kv.MaxValueSize / 2}})
 	connection, ctx := node.Connect(t, nil), testnode.NewContext(t)
 	client, request := api.NewTidemarkClient(connection), &api.PutRequest{Key: largeKey, Value: largeValue}
 	node.Writer.SetPaused(true)
@@ -59,24 +62,26 @@ func TestUnaryRequestsAreBoundedInSum(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
-	for name, fillStreams := range map[string]func(context.Context, *grpc.ClientConn){
-		"native responses": func(ctx context.Context, connection *grpc.ClientConn) {
+	for name, fillStreams := range map[string]func(context.Context, *testnode.Node, *grpc.ClientConn){
+		"native responses": func(ctx context.Context, _ *testnode.Node, connection *grpc.ClientConn) {
 			for range 2 * transitLimit / kv.MaxValueSize {
 				if stream, err := api.NewTidemarkClient(connection).StreamGets(ctx); err == nil {
 					_ = stream.Send(largeGet)
 				}
 			}
 		},
-		"native requests": func(ctx context.Context, connection *grpc.ClientConn) {
+		"native requests": func(ctx context.Context, _ *testnode.Node, connection *grpc.ClientConn) {
 			request := &api.GetBatch{Keys: append([]byte("large"), largeValue[:kv.MaxKeySize]...), KeySizes: []uint32{5, kv.MaxKeySize}}
 			stream, err := api.NewTidemarkClient(connection).StreamGets(ctx)
 			for err == nil {
 				err = stream.Send(request)
 			}
 		},
-		"etcd responses": func(ctx context.Context, connection *grpc.ClientConn) {
-			create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: largeKey, StartRevision: 1}}
-			for range 2 * transitLimit / kv.MaxValueSize {
+		"etcd responses": func(ctx context.Context, node *testnode.Node, connection *grpc.ClientConn) {
+			for i := range 2 * transitLimit / kv.MaxValueSize {
+				key := fmt.Append(nil, "unshared/", i)
+				node.Service.Write(ctx, service.WriteRequest{Request: forward.Request{Transaction: txn.New(txn.NewPut(key, largeValue))}})
+				create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key, StartRevision: 1}}
 				if stream, err := pb.NewWatchClient(connection).Watch(ctx); err == nil {
 					_ = stream.Send(&pb.WatchRequest{RequestUnion: create})
 				}
@@ -90,7 +95,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 			connection := connectWithSmallWindow(t, node)
 			require.NoError(t, keepError(api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})))
 
-			go fillStreams(ctx, connection)
+			go fillStreams(ctx, node, connection)
 			require.True(t, connection.WaitForStateChange(ctx, connectivity.Ready), "the connection stayed open")
 			require.NoError(t, otherStream.Send(largeGet))
 			require.NoError(t, keepError(otherStream.Recv()))
@@ -134,28 +139,28 @@ func TestEndedCallsReleaseTransitMemory(t *testing.T) {
 func TestUnsentHTTPResponsesAreBounded(t *testing.T) {
 	// JSON takes six bytes for each of these, so the response exceeds the sockets' buffers.
 	const keyCount, responseSize = 8, 8 * 6 * kv.MaxValueSize
-	limits := service.DefaultLimits
-	limits.ReadMemorySize = responseSize
-	node := testnode.Start(t, testnode.Options{Service: service.Options{Limits: limits}, Limits: server.Limits{TransitMemorySize: 3 * responseSize / 2}})
+	node := testnode.Start(t, testnode.Options{Limits: admission.Limits{ResponseMemorySize: (keyCount + 1) * kv.MaxValueSize, TransitMemorySize: 3 * responseSize / 2}})
 	node.Put(t, "large", strings.Repeat("\x01", kv.MaxValueSize))
-	sendRequest := func(path string) (*http.Response, error) {
+	sendRequest := func(path, timeout string) (*http.Response, error) {
 		request, err := http.NewRequestWithContext(testnode.NewContext(t), http.MethodGet, node.URL+path, nil)
 		require.NoError(t, err)
+		request.Header.Set("Grpc-Timeout", timeout)
 		return http.DefaultClient.Do(request)
 	}
 	multiGet := "/v1/multi-get?" + strings.Repeat("keys=large&", keyCount)
-	unread, err := sendRequest(multiGet)
+	unread, err := sendRequest(multiGet, "30S")
 	require.NoError(t, err)
 	defer unread.Body.Close()
-	refused, err := sendRequest(multiGet)
+	refused, err := sendRequest(multiGet, "1S")
 	require.NoError(t, err)
 	defer refused.Body.Close()
 	require.Equal(t, http.StatusTooManyRequests, refused.StatusCode)
 
 	// Responses of streams are never refused, so the largest holder is disconnected.
 	client := api.NewTidemarkClient(connectWithSmallWindow(t, node))
-	for range 2 * responseSize / 3 / kv.MaxValueSize {
-		stream, err := client.Watch(testnode.NewContext(t), &api.WatchRequest{AfterCursor: 1})
+	for i := range 2 * responseSize / 3 / kv.MaxValueSize {
+		key := fmt.Sprint("unshared/", i, "/")
+		stream, err := client.Watch(testnode.NewContext(t), &api.WatchRequest{Prefix: []byte(key), AfterCursor: node.Put(t, key, string(largeValue)) - 1})
 		require.NoError(t, err)
 		require.NoError(t, keepError(stream.Header()))
 	}

@@ -11,12 +11,15 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 )
 
+// maxDispatchChunkCount bounds the changes that are matched before their watches are notified.
+const maxDispatchChunkCount = 64
+
 // dispatcher reads the journal once for all watches, and tells each watch the
 // span of cursors in which its keys changed. A watch whose keys do not change is
 // not woken, and never falls behind the trim point.
 type dispatcher struct {
 	store    *store.Reader
-	history  *historyReader
+	events   *eventCache
 	liveness *liveness.Tracker
 	hasWork  syncutil.Wakeup
 	// cursor is the cursor through which all watches are marked. It is written under mutex.
@@ -73,6 +76,7 @@ func (d *dispatcher) dispatchChanges(ctx context.Context) {
 		case <-storeChanged:
 		case <-d.hasWork:
 		case <-heartbeats.C:
+			d.events.expireEntries()
 			d.notifyAll()
 		case <-livenessChanged:
 			livenessChanged = d.liveness.GetChangeChannel()
@@ -91,25 +95,15 @@ func (d *dispatcher) dispatchBatches() (hasWatches bool) {
 	if d.groups.isEmpty() || cursor == headCursor {
 		return !d.groups.isEmpty()
 	}
-	batches, _, err := d.history.readBatchesAfter(cursor)
-	if err != nil {
-		// The store skipped these changes by installing a snapshot, or cannot read
-		// them. Each watch that needs them gets the error from its own read.
-		for watch := range d.groups.getWatches() {
-			watch.markPending(cursorSpan{cursor + 1, headCursor})
-		}
-		d.cursor.Store(headCursor)
-		d.notifyAllLocked()
-		return true
-	}
 	var matched []*watchGroup
-	for _, b := range batches {
-		for entry := range b.GetEntries() {
-			for mutation := range entry.GetMutations() {
-				matched = d.groups.matchKey(matched, mutation.Key, entry.Cursor)
-			}
+	var err error
+	for chunkCount := 0; cursor < headCursor && chunkCount < maxDispatchChunkCount; {
+		var block *changeBlock
+		if block, err = d.events.getBlockAfter(cursor); err != nil {
+			break
 		}
-		cursor = b.GetPosition().Cursor
+		d.events.newest.Store(block)
+		matched, cursor, chunkCount = d.groups.matchBlock(matched, block), block.lastCursor, chunkCount+len(block.chunks)
 	}
 	for _, group := range matched {
 		group.markWatches()
@@ -118,8 +112,20 @@ func (d *dispatcher) dispatchBatches() (hasWatches bool) {
 	for _, group := range matched {
 		group.notifyWatches()
 	}
-	if cursor < headCursor {
+	if err != nil {
+		d.skipChanges(cursorSpan{cursor + 1, headCursor})
+	} else if cursor < headCursor {
 		d.hasWork.Notify()
 	}
 	return true
+}
+
+// skipChanges passes changes that the store skipped by installing a snapshot, or
+// cannot read. Each watch that needs them gets the error from its own read.
+func (d *dispatcher) skipChanges(skipped cursorSpan) {
+	for watch := range d.groups.getWatches() {
+		watch.markPending(skipped)
+	}
+	d.cursor.Store(skipped.last)
+	d.notifyAllLocked()
 }

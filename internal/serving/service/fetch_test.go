@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
@@ -68,6 +70,7 @@ func newJoiner(t *testing.T) *joiner {
 	}
 	j.Service = service.New(service.Options{
 		Store: j.Store.Reader, Liveness: liveness.NewTracker(clock.System{}), Clock: clock.System{}, FetchValues: fetchValues, ServeStale: true,
+		Admission: admission.NewController(admission.Limits{}, slog.Default()),
 	})
 	return j
 }

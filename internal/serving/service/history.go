@@ -11,14 +11,16 @@ import (
 const (
 	historyReadSize  = 1 << 20
 	historyCacheSize = 16
+	// maxCachedBatchSize covers a batch with one value of the largest size.
+	maxCachedBatchSize = 2 << 20
 )
 
-// historyReader reads batches for watches. Those on disk are read one request at
-// a time and cached, so that thousands of lagging watches share a few buffers
-// and one thread. A watch that keeps up reads from memory, and never waits for them.
+// historyReader reads batches for watches. Those on disk are read many at
+// once and one request at a time, so that thousands of lagging watches share a few
+// buffers and one thread. A watch that keeps up reads from memory, and never waits for them.
 type historyReader struct {
 	store *store.Reader
-	// readAheadIndexes holds the index after which a watch will soon need batches.
+	// readAheadIndexes holds the index of a batch that a watch will soon need.
 	readAheadIndexes chan uint64
 	// diskMutex is held during a read from disk.
 	diskMutex sync.Mutex
@@ -33,28 +35,33 @@ func newHistoryReader(reader *store.Reader) *historyReader {
 	return &historyReader{store: reader, readAheadIndexes: make(chan uint64, 1)}
 }
 
-// readBatchesAfter returns consecutive batches from the one that holds cursor + 1.
-func (h *historyReader) readBatchesAfter(cursor uint64) (batches []batch.Batch, isFromDisk bool, err error) {
-	index, err := h.store.FindIndex(cursor)
-	if err != nil {
-		return nil, false, err
+// readBatch returns the batch at index, which the store must have reached. A batch from disk keeps no other alive.
+func (h *historyReader) readBatch(index uint64) (batch.Batch, error) {
+	if h.store.IsInMemory(index - 1) {
+		batches, err := h.store.ReadBatches(index-1, 0)
+		if err != nil {
+			return batch.Batch{}, err
+		}
+		return batches[0], nil
 	}
-	if h.store.IsInMemory(index) {
-		batches, err = h.store.ReadBatches(index, historyReadSize)
-		return batches, false, err
-	}
-	if batches = h.findCachedBatches(index); batches == nil {
+	batches := h.findCachedBatches(index)
+	if batches == nil {
+		var err error
 		h.diskMutex.Lock()
 		batches, err = h.loadBatches(index)
 		h.diskMutex.Unlock()
-	}
-	if len(batches) > 0 {
-		select {
-		case h.readAheadIndexes <- batches[len(batches)-1].GetIndex():
-		default:
+		if err != nil {
+			return batch.Batch{}, err
 		}
 	}
-	return batches, true, err
+	if batches[0].GetSize() > maxCachedBatchSize {
+		return batches[0], nil
+	}
+	select {
+	case h.readAheadIndexes <- index + uint64(len(batches)):
+	default:
+	}
+	return batches[0].Clone(), nil
 }
 
 // runReadAhead reads the next batches while a watch sends the previous ones, unless another watch is using the disk.
@@ -62,7 +69,7 @@ func (h *historyReader) runReadAhead(ctx context.Context) {
 	for {
 		select {
 		case index := <-h.readAheadIndexes:
-			if !h.store.IsInMemory(index) && h.diskMutex.TryLock() {
+			if !h.store.IsInMemory(index-1) && h.diskMutex.TryLock() {
 				_, _ = h.loadBatches(index) // The watch's own read reports an error.
 				h.diskMutex.Unlock()
 			}
@@ -72,16 +79,18 @@ func (h *historyReader) runReadAhead(ctx context.Context) {
 	}
 }
 
-// loadBatches returns the batches after index, and caches them. The caller holds diskMutex.
+// loadBatches returns the batches from index on, and caches them unless they are large. The caller holds diskMutex.
 func (h *historyReader) loadBatches(index uint64) ([]batch.Batch, error) {
 	if batches := h.findCachedBatches(index); batches != nil {
 		return batches, nil
 	}
-	batches, err := h.store.ReadBatches(index, historyReadSize)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.cache[h.readCount%historyCacheSize] = batches
-	h.readCount++
+	batches, err := h.store.ReadBatches(index-1, historyReadSize)
+	if len(batches) > 0 && batches[0].GetSize() <= maxCachedBatchSize {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.cache[h.readCount%historyCacheSize] = batches
+		h.readCount++
+	}
 	return batches, err
 }
 
@@ -89,8 +98,8 @@ func (h *historyReader) findCachedBatches(index uint64) []batch.Batch {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, cached := range h.cache {
-		if len(cached) > 0 && cached[0].GetIndex() <= index+1 && index < cached[len(cached)-1].GetIndex() {
-			return cached[index+1-cached[0].GetIndex():]
+		if len(cached) > 0 && cached[0].GetIndex() <= index && index <= cached[len(cached)-1].GetIndex() {
+			return cached[index-cached[0].GetIndex():]
 		}
 	}
 	return nil

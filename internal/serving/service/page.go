@@ -3,12 +3,10 @@ package service
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/store"
 )
 
 const (
@@ -28,16 +26,23 @@ type Page struct {
 }
 
 // ListPage returns the first records in keys: at most limit unless that is 0, and about 2 MiB.
-func (v View) ListPage(keys kv.Range, limit int, withValues bool) (page Page, err error) {
-	var size int
-	page.NextKey, size, err = v.scanPage(keys, limit, withValues, func(record kv.Record) {
-		record.Key = bytes.Clone(record.Key)
-		page.Records = append(page.Records, record)
-	})
-	if err = cmp.Or(err, v.memory.addBytes(size+len(page.Records)*recordOverhead)); err != nil || !withValues {
-		return page, err
+func (v View) ListPage(keys kv.Range, limit int, withValues bool) (Page, error) {
+	recordCount := 0
+	nextKey, size, err := v.scanPage(keys, limit, withValues, func(kv.Record) { recordCount++ })
+	if err == nil {
+		err = v.ReserveMemory(recordCount, size)
 	}
-	return page, v.readValuesConcurrently(page.Records, size)
+	if err != nil {
+		return Page{}, err
+	}
+	if nextKey != nil {
+		v.RetainState()
+	}
+	list := RecordList{Records: make([]kv.Record, 0, recordCount)}
+	if _, _, err = v.scanPage(keys, limit, withValues, list.AddRecord); err == nil && withValues {
+		err = v.readConcurrently(list.Records, list.GetKeys(), size)
+	}
+	return Page{Records: list.Records, NextKey: nextKey}, err
 }
 
 // FindPageEnd returns the NextKey of ListPage. It reads no value.
@@ -48,11 +53,8 @@ func (v View) FindPageEnd(keys kv.Range, limit int, withValues bool) ([]byte, er
 
 // scanPage visits the records of a page without their values. size counts its keys, and with withValues its values.
 func (v View) scanPage(keys kv.Range, limit int, withValues bool, visit func(kv.Record)) (nextKey []byte, size int, err error) {
-	if err := checkReadable(v.access, keys); err != nil {
-		return nil, 0, err
-	}
 	remainingCount := min(cmp.Or(limit, maxPageRecordCount), maxPageRecordCount)
-	err = v.service.options.Store.ScanWithSizes(keys, store.ScanOptions{Cursor: v.cursor}, func(record kv.Record, valueSize int) bool {
+	err = v.ScanMetadata(keys, Ascending, func(record kv.Record, valueSize int) bool {
 		if remainingCount == 0 || size > pageSize {
 			nextKey = bytes.Clone(record.Key)
 			return false
@@ -67,23 +69,14 @@ func (v View) scanPage(keys kv.Range, limit int, withValues bool, visit func(kv.
 	return nextKey, size, err
 }
 
-// readValuesConcurrently sets the Value of scanned records that total size bytes. Values
-// outside the page cache cost one device read each, and a device serves many at once.
-func (v View) readValuesConcurrently(records []kv.Record, size int) error {
+// readConcurrently is readRecords for records that total size bytes. Values outside
+// the page cache cost one device read each, and a device serves many at once.
+func (v View) readConcurrently(records []kv.Record, keys [][]byte, size int) error {
 	readerCount := min(1+size/bytesPerPageReader, maxPageReaderCount)
 	var readers errgroup.Group
-	for part := range slices.Chunk(records, 1+max(len(records)-1, 0)/readerCount) {
-		readers.Go(func() error {
-			keys := getKeys(part)
-			for i := range part {
-				record, err := v.getAt(keys, i, nil)
-				if err != nil {
-					return err
-				}
-				part[i] = record
-			}
-			return nil
-		})
+	for i := range readerCount {
+		start, end := i*len(keys)/readerCount, (i+1)*len(keys)/readerCount
+		readers.Go(func() error { return v.readRecords(records[start:end], keys[start:end]) })
 	}
 	return readers.Wait()
 }

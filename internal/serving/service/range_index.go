@@ -99,6 +99,16 @@ func (x *rangeIndex) removeWatch(watch *Watch) {
 	}
 }
 
+// matchBlock is matchKey for each change in block.
+func (x *rangeIndex) matchBlock(matched []*watchGroup, block *changeBlock) []*watchGroup {
+	for _, chunk := range block.chunks {
+		for i := range chunk.changes {
+			matched = x.matchKey(matched, chunk.changes[i].Key, chunk.changes[i].cursor)
+		}
+	}
+	return matched
+}
+
 // matchKey records a change of key at cursor in the groups that contain key.
 // It appends those that had no change yet to matched.
 func (x *rangeIndex) matchKey(matched []*watchGroup, key []byte, cursor uint64) []*watchGroup {

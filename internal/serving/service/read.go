@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -76,8 +77,7 @@ var memoryAccounts = sync.Pool{New: func() any { return new(memoryAccount) }}
 func (s *Service) runView(ctx context.Context, access auth.Access, cursor uint64, readView func(View) error) error {
 	memory := memoryAccounts.Get().(*memoryAccount)
 	defer memoryAccounts.Put(memory)
-	*memory = memoryAccount{quota: &s.readMemory}
-	defer memory.releaseAll()
+	*memory = memoryAccount{}
 	return readView(View{ctx: ctx, service: s, access: access, cursor: cursor, memory: memory})
 }
 
@@ -104,10 +104,11 @@ func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) erro
 	case options.NoWait:
 		return errWouldWait
 	}
-	if err := s.waitingReads.acquireUnits(1); err != nil {
+	grant, err := s.options.Admission.WaitingReads.TryAcquire(admission.GetCall(ctx).GetClient(), 1)
+	if err != nil {
 		return err
 	}
-	defer s.waitingReads.releaseUnits(1)
+	defer grant.Release()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	if needsBarrier {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -37,10 +39,8 @@ func getValue(ctx context.Context, node *testnode.Node, key string, options serv
 	return string(record.Value), header, err
 }
 
-func startWithLimits(t *testing.T, change func(*service.Limits)) *testnode.Node {
-	limits := service.DefaultLimits
-	change(&limits)
-	return testnode.Start(t, testnode.Options{Service: service.Options{Limits: limits}})
+func startWithLimits(t *testing.T, limits admission.Limits) *testnode.Node {
+	return testnode.Start(t, testnode.Options{Limits: limits})
 }
 
 func TestNodeAnswersOnlyAfterABarrier(t *testing.T) {
@@ -184,7 +184,7 @@ func TestPagesCoverTheRangeWithinBothLimits(t *testing.T) {
 }
 
 func TestWaitingReadsAreLimited(t *testing.T) {
-	node := startWithLimits(t, func(limits *service.Limits) { limits.WaitingReadCount = 1 })
+	node := startWithLimits(t, admission.Limits{WaitingReadCount: 1})
 	waitError := make(chan error)
 	go func() {
 		_, _, err := getValue(testnode.NewContext(t), node, "key", service.ReadOptions{MinCursor: 100})
@@ -200,23 +200,32 @@ func TestWaitingReadsAreLimited(t *testing.T) {
 	require.ErrorIs(t, <-waitError, service.ErrUnavailable)
 }
 
-func TestLargeReadsShareAMemoryLimit(t *testing.T) {
-	node := startWithLimits(t, func(limits *service.Limits) { limits.ReadMemorySize = 3 << 20 })
-	key := []byte("large")
-	node.Write(t, txn.NewPut(key, bytes.Repeat([]byte("v"), kv.MaxValueSize)), txn.NewPut([]byte("small"), []byte("v")))
-	readCopies := func(count int, whileHolding func()) error {
-		_, err := node.Service.Read(t.Context(), service.ReadOptions{}, func(view service.View) error {
-			_, err := view.GetAll(bytes.Fields(bytes.Repeat([]byte("large "), count)))
-			whileHolding()
+func TestLargeReadsQueueForMemory(t *testing.T) {
+	node := startWithLimits(t, admission.Limits{ResponseMemorySize: 3 << 20})
+	node.Write(t, txn.NewPut([]byte("large"), bytes.Repeat([]byte("v"), kv.MaxValueSize)), txn.NewPut([]byte("small"), []byte("v")))
+	readCopies := func(ctx context.Context, key string, count int) (*admission.Call, error) {
+		call, _ := node.Admission.BeginCall(node.Admission.UnaryCalls, "client")
+		_, err := node.Service.Read(admission.WithCall(ctx, call), service.ReadOptions{}, func(view service.View) error {
+			_, err := view.GetAll(slices.Repeat([][]byte{[]byte(key)}, count))
 			return err
 		})
-		return err
+		return call, err
 	}
-	require.ErrorIs(t, readCopies(4, func() {}), service.ErrInvalid)
-	require.NoError(t, readCopies(2, func() {
-		require.ErrorIs(t, readCopies(2, func() {}), service.ErrOverloaded)
-		_, _, err := getValue(t.Context(), node, "small", service.ReadOptions{})
-		require.NoError(t, err)
-	}))
-	require.NoError(t, readCopies(2, func() {}), "finished reads release their memory")
+	_, err := readCopies(t.Context(), "large", service.MaxReadSize/kv.MaxValueSize+1)
+	require.ErrorIs(t, err, service.ErrInvalid)
+	holder, err := readCopies(t.Context(), "large", 2)
+	require.NoError(t, err)
+	_, err = readCopies(newShortContext(t), "large", 2)
+	require.ErrorIs(t, err, service.ErrOverloaded)
+
+	queuedError := make(chan error)
+	go func() {
+		_, err := readCopies(t.Context(), "large", 2)
+		queuedError <- err
+	}()
+	node.WaitUntilQueued(t, "bytes of responses")
+	_, err = readCopies(t.Context(), "small", 2)
+	require.NoError(t, err)
+	holder.End()
+	require.NoError(t, <-queuedError)
 }

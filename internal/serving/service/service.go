@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
@@ -23,7 +24,7 @@ import (
 // store.ErrTrimmed, store.ErrFutureCursor or the error of its context.
 var (
 	ErrInvalid        = errors.New("invalid request")
-	ErrOverloaded     = errors.New("node is overloaded")
+	ErrOverloaded     = admission.ErrOverloaded
 	ErrUnavailable    = errors.New("node is unavailable")
 	ErrClusterChanged = errors.New("cluster ID differs")
 )
@@ -41,6 +42,7 @@ type Options struct {
 	Forwarder Forwarder
 	Liveness  *liveness.Tracker
 	Clock     clock.Clock
+	Admission *admission.Controller
 	// FetchValues copies missing values from peers into Store.
 	FetchValues func(context.Context, []store.ValueRef) error
 	// DescribeNode returns what only the node knows about itself.
@@ -50,8 +52,6 @@ type Options struct {
 	// ServeStale answers from the recovered store before the first barrier, marked
 	// stale. The node's cursor may then be lower than before its restart, against I7.
 	ServeStale bool
-	// Limits is DefaultLimits if it is zero.
-	Limits Limits
 }
 
 // Service is safe for concurrent use. It answers only while Run is running.
@@ -65,37 +65,20 @@ type Service struct {
 
 	barriers      barrierHistory
 	cursorWaiters cursorWaiters
-	history       *historyReader
+	events        *eventCache
 	dispatcher    dispatcher
-
-	calls         [callKindCount]quota
-	waitingReads  quota
-	waitingWrites quota
-	readMemory    quota
-	watches       quota
 }
 
 // New returns a service that is unavailable until Run has passed a barrier.
 func New(options Options) *Service {
-	if options.Limits == (Limits{}) {
-		options.Limits = DefaultLimits
-	}
-	limits, history := options.Limits, newHistoryReader(options.Store)
+	events := newEventCache(options.Store, options.Admission.WatchCacheSize)
 	return &Service{
 		options:       options,
 		stopped:       make(chan struct{}),
 		barriers:      barrierHistory{refreshRequested: syncutil.NewWakeup()},
 		cursorWaiters: cursorWaiters{store: options.Store, added: syncutil.NewWakeup()},
-		history:       history,
-		dispatcher:    dispatcher{store: options.Store, history: history, liveness: options.Liveness, hasWork: syncutil.NewWakeup()},
-		calls: [...]quota{
-			UnaryCall:     {name: "unary calls", limit: limits.CallCounts[UnaryCall]},
-			StreamingCall: {name: "streaming calls", limit: limits.CallCounts[StreamingCall]},
-		},
-		waitingReads:  quota{name: "waiting reads", limit: limits.WaitingReadCount},
-		waitingWrites: quota{name: "waiting write calls", limit: limits.WaitingWriteCount},
-		readMemory:    quota{name: "bytes of reads in progress", limit: limits.ReadMemorySize},
-		watches:       quota{name: "watches", limit: limits.WatchCount},
+		events:        events,
+		dispatcher:    dispatcher{store: options.Store, events: events, liveness: options.Liveness, hasWork: syncutil.NewWakeup()},
 	}
 }
 
@@ -105,7 +88,7 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.runBarriers(ctx) })
 	tasks.Go(func() { s.cursorWaiters.releaseWaiters(ctx) })
 	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
-	tasks.Go(func() { s.history.runReadAhead(ctx) })
+	tasks.Go(func() { s.events.history.runReadAhead(ctx) })
 	<-ctx.Done()
 	err := fmt.Errorf("%w: it is stopping: %s", ErrUnavailable, context.Cause(ctx).Error())
 	s.stopError.Store(&err)

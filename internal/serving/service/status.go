@@ -87,8 +87,8 @@ func (s *Service) GetStatus() Status {
 		TrimCursor:       getTrimCursor(head),
 		KeyCount:         uint64(head.KeyCount),
 		DiskSize:         s.options.Store.GetStats().DiskBytes,
-		WatchCount:       s.watches.used.Load(),
-		WaitingReadCount: s.waitingReads.used.Load(),
+		WatchCount:       s.options.Admission.Watches.GetUsedCount(),
+		WaitingReadCount: s.options.Admission.WaitingReads.GetUsedCount(),
 	}
 }
 

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,20 +8,16 @@ import (
 	"sync"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
-// fetchWindow is the number of upcoming keys whose missing values are fetched together.
-const fetchWindow = 512
-
-// Order is the order of keys in a listing.
-type Order bool
-
-// The two orders.
 const (
-	Ascending  Order = false
-	Descending Order = true
+	// MaxMultiGetKeyCount bounds the keys of View.GetAll.
+	MaxMultiGetKeyCount = 1000
+	// fetchWindow is the number of upcoming keys whose missing values are fetched together.
+	fetchWindow = 512
 )
 
 // View is the state at one cursor, as far as one caller may read it. It fetches
@@ -47,6 +42,19 @@ func (v View) Rewind(cursor uint64) (View, error) {
 	v.cursor = cursor
 	return v, checkRetained(v.service.options.Store.GetHead(), cursor)
 }
+
+// RetainState keeps the state for the next step of a long read, as far as the store can.
+func (v View) RetainState() { v.service.options.Store.RetainCursor(v.cursor) }
+
+// Detach returns a view that stays valid after the call, for a response that streams.
+// It checks no permissions and reserves no memory, so the caller must have done both.
+func (v View) Detach() View {
+	v.RetainState()
+	return View{ctx: context.WithoutCancel(v.ctx), service: v.service, cursor: v.cursor, memory: new(*v.memory)}
+}
+
+// HasAllValues reports whether the node has finished copying values from its peers.
+func (v View) HasAllValues() bool { return v.service.options.Store.GetHead().IsComplete() }
 
 func checkReadable(access auth.Access, keys kv.Range) error {
 	if err := keys.Validate(); err != nil {
@@ -118,12 +126,14 @@ var valueBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (v View) VisitRecords(keys [][]byte, visit func(kv.Record) bool) error {
 	buffer := valueBuffers.Get().(*[]byte)
 	defer valueBuffers.Put(buffer)
+	work := admission.StartBulkWork(v.ctx)
+	defer work.Finish()
 	for i := range keys {
 		record, err := v.getAt(keys, i, *buffer)
 		if record.Value != nil {
 			*buffer = record.Value
 		}
-		if err != nil || !visit(record) {
+		if work.AddCost(recordCost + len(record.Value)); err != nil || !visit(record) {
 			return err
 		}
 	}
@@ -135,92 +145,31 @@ func (v View) GetAll(keys [][]byte) ([]kv.Record, error) {
 	if len(keys) > MaxMultiGetKeyCount {
 		return nil, fmt.Errorf("%w: it has %d keys; the limit is %d", ErrInvalid, len(keys), MaxMultiGetKeyCount)
 	}
-	return v.collectRecords(keys)
-}
-
-// collectRecords returns the records of keys, within the read's share of memory.
-func (v View) collectRecords(keys [][]byte) ([]kv.Record, error) {
-	records := make([]kv.Record, 0, len(keys))
-	for i := range keys {
-		record, err := v.getAt(keys, i, nil)
-		if err = cmp.Or(err, v.memory.addBytes(len(record.Key)+len(record.Value))); err != nil {
+	size := 0
+	for _, key := range keys {
+		size += len(key)
+		err := v.ScanMetadata(kv.Range{Key: key}, Ascending, func(_ kv.Record, valueSize int) bool {
+			size += valueSize
+			return true
+		})
+		if err != nil {
 			return nil, err
 		}
-		records = append(records, record)
 	}
-	return records, nil
+	if err := v.ReserveMemory(len(keys), size); err != nil {
+		return nil, err
+	}
+	records := make([]kv.Record, len(keys))
+	return records, v.readRecords(records, keys)
 }
 
-// LoadValues sets the Value of each record whose Value is nil. Those records must come from this view.
-func (v View) LoadValues(records []kv.Record) error {
-	var keys [][]byte
-	for _, record := range records {
-		if record.Value == nil {
-			keys = append(keys, record.Key)
-		}
-	}
-	loaded, err := v.collectRecords(keys)
-	for i := 0; len(loaded) > 0; i++ {
-		if records[i].Value == nil {
-			records[i].Value, loaded = loaded[0].Value, loaded[1:]
-		}
+// readRecords sets each element of records to the record of that element of keys.
+func (v View) readRecords(records []kv.Record, keys [][]byte) (err error) {
+	work := admission.StartBulkWork(v.ctx)
+	defer work.Finish()
+	for i := 0; i < len(keys) && err == nil; i++ {
+		records[i], err = v.getAt(keys, i, nil)
+		work.AddCost(recordCost + len(records[i].Value))
 	}
 	return err
-}
-
-// Count returns the number of records in keys.
-func (v View) Count(keys kv.Range) (int, error) {
-	if err := checkReadable(v.access, keys); err != nil {
-		return 0, err
-	}
-	count, err := v.service.options.Store.Count(keys, v.cursor)
-	return int(count), err
-}
-
-// ScanRecords implements txn.State. It visits the records in key order.
-func (v View) ScanRecords(keys kv.Range, withValues bool, visit func(kv.Record) bool) error {
-	if !withValues {
-		return v.scanMetadata(keys, Ascending, visit)
-	}
-	records, err := v.ListMetadata(keys, Ascending, 0)
-	if err != nil {
-		return err
-	}
-	return v.VisitRecords(getKeys(records), visit)
-}
-
-func (v View) scanMetadata(keys kv.Range, order Order, visit func(kv.Record) bool) error {
-	// One transaction can ask for a thousand scans, which should not outlast their caller.
-	if err := cmp.Or(checkReadable(v.access, keys), v.ctx.Err()); err != nil {
-		return err
-	}
-	return v.service.options.Store.Scan(keys, store.ScanOptions{Cursor: v.cursor, Descending: order == Descending}, visit)
-}
-
-// ListMetadata returns the first limit records in keys, or all if limit is 0, without their values.
-func (v View) ListMetadata(keys kv.Range, order Order, limit int) (records []kv.Record, err error) {
-	overhead := recordOverhead
-	if limit == 0 && !keys.IsSingleKey() {
-		// Counting is cheap, so a read that does not fit is refused before it has done any work.
-		count, err := v.Count(keys)
-		if err = cmp.Or(err, v.memory.addBytes(count*recordOverhead)); err != nil {
-			return nil, err
-		}
-		records, overhead = make([]kv.Record, 0, count), 0
-	}
-	var memoryError error
-	err = v.scanMetadata(keys, order, func(record kv.Record) bool {
-		records = append(records, kv.Record{Key: bytes.Clone(record.Key), Metadata: record.Metadata})
-		memoryError = v.memory.addBytes(len(record.Key) + overhead)
-		return memoryError == nil && len(records) != limit
-	})
-	return records, cmp.Or(err, memoryError)
-}
-
-func getKeys(records []kv.Record) [][]byte {
-	keys := make([][]byte, len(records))
-	for i, record := range records {
-		keys[i] = record.Key
-	}
-	return keys
 }

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -10,21 +9,13 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
-const (
-	// HeartbeatInterval is the longest time between two notifications of a watch.
-	HeartbeatInterval = 500 * time.Millisecond
-	// An Update ends at its watch's share of totalUpdateSize, within these bounds. A
-	// client that never reads holds two updates: one in gRPC's buffer, one in Send.
-	totalUpdateSize = 24 << 20
-	minUpdateSize   = 12 << 10
-	maxUpdateSize   = 240 << 10
-	// eventOverhead estimates the encoding of an event, without key and value.
-	eventOverhead = 32
-)
+// HeartbeatInterval is the longest time between two notifications of a watch.
+const HeartbeatInterval = 500 * time.Millisecond
 
 // WatchOptions selects the changes that a watch delivers.
 type WatchOptions struct {
@@ -34,37 +25,28 @@ type WatchOptions struct {
 	FirstCursor uint64
 	// ClusterID, if set, must be the node's.
 	ClusterID string
+	// Format, if set, makes the watch deliver encoded events.
+	Format *EventFormat
 	// IsEmbedded is as in ReadOptions.
 	IsEmbedded bool
-}
-
-// Event is the change of one key. It may refer to the journal, and must not be modified.
-type Event struct {
-	// Record is the key's new state, with zero Metadata for a delete.
-	kv.Record
-	Cursor uint64
-}
-
-// Update is the next part of a watch.
-type Update struct {
-	// Header.Cursor is the cursor through which every change has been delivered.
-	// If the last event has a greater one, its transaction continues in the next Update.
-	Header
-	Events []Event
 }
 
 // Watch is a position in the journal. It queues no events: Poll reads them from
 // the store, so a watch that is never polled costs nothing further (I10).
 // One goroutine at a time may call its methods.
 type Watch struct {
+	ctx     context.Context
 	service *Service
+	grant   admission.Grant
+	format  *EventFormat
 	access  auth.Access
 	keys    kv.Range
 	onReady func()
 	// cursor is the cursor through which every change has been delivered.
 	cursor uint64
-	// deliveredCount counts the delivered events of the transaction at cursor + 1.
-	deliveredCount int
+	// isPartial is true if the transaction at cursor + 1 is delivered up to position.
+	isPartial bool
+	position  changePosition
 	// staleCount is the liveness.State.StaleCount that has been reported.
 	staleCount uint64
 
@@ -114,7 +96,7 @@ func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady f
 	if err := cmp.Or(s.checkCluster(options.ClusterID), checkReadable(access, options.Keys)); err != nil {
 		return nil, err
 	}
-	watch := &Watch{service: s, access: access, keys: options.Keys, onReady: onReady}
+	watch := &Watch{ctx: ctx, service: s, format: options.Format, access: access, keys: options.Keys, onReady: onReady}
 	watch.staleCount = s.options.Liveness.GetState().StaleCount
 	head := s.options.Store.GetHead()
 	watch.cursor = head.Cursor
@@ -125,7 +107,8 @@ func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady f
 			return nil, &store.TrimmedError{TrimCursor: getTrimCursor(head)}
 		}
 	}
-	if err := s.watches.acquireUnits(1); err != nil {
+	var err error
+	if watch.grant, err = s.options.Admission.Watches.TryAcquire(admission.GetCall(ctx).GetClient(), 1); err != nil {
 		return nil, err
 	}
 	s.dispatcher.addWatch(watch)
@@ -141,7 +124,7 @@ func (s *Service) GetFirstWatchCursor() uint64 {
 // Close ends the watch. It must be called once.
 func (w *Watch) Close() {
 	w.service.dispatcher.removeWatch(w)
-	w.service.watches.releaseUnits(1)
+	w.grant.Release()
 }
 
 // GetCursor returns the cursor through which every change has been delivered.
@@ -176,7 +159,7 @@ func (w *Watch) PollThrough(targetCursor uint64) (Update, error) {
 	if w.trimPending() {
 		w.onReady()
 	}
-	update.Header = w.getHeader()
+	update.Header, update.IsPartial = w.getHeader(), w.isPartial
 	return update, nil
 }
 
@@ -203,73 +186,6 @@ func (w *Watch) trimPending() bool {
 		w.pending = cursorSpan{}
 	}
 	return !w.pending.isEmpty()
-}
-
-// readEvents advances the watch toward lastCursor, by at most one read of the journal.
-func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
-	batches, isFromDisk, err := w.service.history.readBatchesAfter(w.cursor)
-	builder := updateBuilder{Update: update, copiesEvents: isFromDisk}
-	builder.remainingSize = min(max(totalUpdateSize/int(w.service.watches.used.Load()), minUpdateSize), maxUpdateSize)
-	return cmp.Or(w.appendBatches(&builder, batches, lastCursor), err)
-}
-
-type updateBuilder struct {
-	*Update
-	remainingSize int
-	// copiesEvents is set for batches from disk: a client that stops reading must not keep their whole buffer alive.
-	copiesEvents bool
-}
-
-func (w *Watch) appendBatches(update *updateBuilder, batches []batch.Batch, lastCursor uint64) error {
-	for _, b := range batches {
-		for entry := range b.GetEntries() {
-			if !entry.HasMutations() || entry.Cursor <= w.cursor {
-				continue
-			}
-			// Only the first transaction of an update is ever split.
-			eventCount := len(update.Events)
-			if isComplete, err := w.appendEvents(update, &entry); !isComplete {
-				if eventCount > 0 {
-					update.Events, w.deliveredCount = update.Events[:eventCount], 0
-				}
-				return err
-			}
-			if w.cursor, w.deliveredCount = entry.Cursor, 0; w.cursor == lastCursor {
-				return nil
-			}
-		}
-	}
-	return nil
-}
-
-// appendEvents appends the undelivered events of entry. It returns false if update became full first.
-func (w *Watch) appendEvents(update *updateBuilder, entry *batch.Entry) (isComplete bool, _ error) {
-	dictionaries, matchCount := w.service.options.Store.GetHead().Dictionaries, 0
-	for mutation := range entry.GetMutations() {
-		if !w.keys.ContainsKey(mutation.Key) {
-			continue
-		}
-		if matchCount++; matchCount <= w.deliveredCount {
-			continue
-		}
-		if update.remainingSize <= 0 {
-			return false, nil
-		}
-		value, err := dictionaries.DecodeValue(mutation.Value)
-		if err != nil {
-			return false, err
-		}
-		key := mutation.Key
-		if update.copiesEvents {
-			if key = bytes.Clone(key); !mutation.Value.IsCompressed() {
-				value = bytes.Clone(value)
-			}
-		}
-		update.Events = append(update.Events, Event{Record: kv.Record{Key: key, Value: value, Metadata: mutation.Metadata}, Cursor: entry.Cursor})
-		update.remainingSize -= len(mutation.Key) + len(value) + eventOverhead
-		w.deliveredCount++
-	}
-	return true, nil
 }
 
 // getHeader reports every stale period, also one that ended between two polls (I9).

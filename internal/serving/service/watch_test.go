@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
@@ -259,7 +260,7 @@ func TestWritesDoNotWakeWatchesOfOtherKeys(t *testing.T) {
 }
 
 func TestWatchesAreLimitedAndEndWithTheService(t *testing.T) {
-	node := startWithLimits(t, func(limits *service.Limits) { limits.WatchCount = 1 })
+	node := startWithLimits(t, admission.Limits{WatchCount: 1})
 	watch := openWatch(t, node, service.WatchOptions{Keys: allKeys})
 	_, err := node.Service.OpenWatch(t.Context(), service.WatchOptions{Keys: allKeys}, func() {})
 	require.ErrorIs(t, err, service.ErrOverloaded)

@@ -5,10 +5,20 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+const (
+	// MaxRequestIDSize bounds a client's request ID, in bytes.
+	MaxRequestIDSize = 256
+	// minPendingWriteSize estimates the memory of a small write in the forwarder.
+	minPendingWriteSize = 1 << 10
 )
 
 // WriteRequest is a transaction or a compaction, as a client sent it.
@@ -26,25 +36,44 @@ type WriteRequest struct {
 // SubmitWrite starts a write, and calls onResult exactly once, possibly before
 // it returns. onResult must not block. ctx only identifies the caller.
 func (s *Service) SubmitWrite(ctx context.Context, request WriteRequest, onResult func(forward.Result)) {
-	if err := s.checkWrite(ctx, &request); err != nil {
+	grant, err := s.admitWrite(ctx, &request)
+	if err != nil {
 		onResult(newUnsentResult(&request, err))
 		return
 	}
-	s.options.Forwarder.Submit(request.Request, onResult)
+	s.options.Forwarder.Submit(request.Request, func(result forward.Result) {
+		grant.Release()
+		onResult(result)
+	})
 }
 
 // Write returns the result of a write. The outcome is unknown if ctx ends first (I4).
 func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Result {
-	if err := s.checkWrite(ctx, &request); err != nil {
+	memoryGrant, err := s.admitWrite(ctx, &request)
+	if err != nil {
 		return newUnsentResult(&request, err)
 	}
-	if err := s.waitingWrites.acquireUnits(1); err != nil {
+	defer memoryGrant.Release()
+	callGrant, err := s.options.Admission.WaitingWrites.TryAcquire(admission.GetCall(ctx).GetClient(), 1)
+	if err != nil {
 		return newUnsentResult(&request, err)
 	}
-	defer s.waitingWrites.releaseUnits(1)
+	defer callGrant.Release()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	return s.options.Forwarder.Write(ctx, request.Request)
+}
+
+// admitWrite returns the memory that request holds until it has a result.
+func (s *Service) admitWrite(ctx context.Context, request *WriteRequest) (admission.Grant, error) {
+	if err := s.checkWrite(ctx, request); err != nil {
+		return admission.Grant{}, err
+	}
+	client := admission.GetCall(ctx).GetClient()
+	if request.Client.Name == "" {
+		request.Client.Connection = xxh3.HashString(string(client))
+	}
+	return s.options.Admission.PendingWrites.TryAcquire(client, int64(max(request.Transaction.SizeVT(), minPendingWriteSize)))
 }
 
 // PreviewWrite checks request as Write does but, instead of sending it, calls

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -38,7 +39,7 @@ func TestUnsentWriteIsRefusedOnlyIfItIsTheOnlyAttempt(t *testing.T) {
 }
 
 func TestWaitingWritesAreLimited(t *testing.T) {
-	node := startWithLimits(t, func(limits *service.Limits) { limits.WaitingWriteCount = 1 })
+	node := startWithLimits(t, admission.Limits{WaitingWriteCount: 1})
 	node.Writer.SetPaused(true)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -21,6 +21,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/etcd"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -39,10 +40,9 @@ const Timeout = 30 * time.Second
 
 // Options configures a Node. The zero value is a plaintext node with the default limits.
 type Options struct {
-	// Service may set Clock, Permissions, Limits, ServeStale and FetchValues.
+	// Service may set Clock, Permissions, ServeStale and FetchValues.
 	Service service.Options
-	// Limits are those outside the service.
-	Limits server.Limits
+	Limits  admission.Limits
 	// Store may set FS, Retention and SegmentSize.
 	Store store.Options
 	// Credentials secure the two client listeners.
@@ -58,6 +58,7 @@ type Node struct {
 	Store     *store.Store
 	Liveness  *liveness.Tracker
 	Writer    *Writer
+	Admission *admission.Controller
 	// Address serves the native and etcd APIs, and URL serves HTTP/JSON.
 	Address string
 	URL     string
@@ -94,8 +95,10 @@ func Start(t testing.TB, options Options) *Node {
 	options.Service.Store, options.Service.Forwarder = saved.Reader, forwarder
 	options.Service.Liveness, options.Service.Clock = node.Liveness, cmp.Or[clock.Clock](options.Service.Clock, clock.System{})
 	options.Service.DescribeNode = func() service.Node { return service.Node{Name: "test-replica", Region: "test", Address: node.Address} }
+	node.Admission = admission.NewController(options.Limits, logger)
+	options.Service.Admission = node.Admission
 	node.Service = service.New(options.Service)
-	node.serveClients(t, server.NewLimiter(node.Service, options.Limits, logger), options.Credentials)
+	node.serveClients(t, server.NewLimiter(node.Admission, 0, logger), options.Credentials)
 
 	var serviceContext context.Context
 	serviceContext, node.StopService = context.WithCancel(t.Context())

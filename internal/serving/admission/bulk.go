@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// exemptBulkCost is the work that needs no slot, and bulkStepCost the work that
+	// one slot covers. The unit is the time to copy and encode a byte, about a nanosecond.
+	exemptBulkCost = 32 << 10
+	bulkStepCost   = 256 << 10
+	// bulkStepTimeout frees the slot of a step that blocks on a disk, a peer or a socket.
+	bulkStepTimeout = 2 * time.Millisecond
+)
+
+// BulkWork divides one goroutine's work for a client into short steps. Clients take
+// turns at a few slots, so that the journal and small calls never queue behind bulk work.
+type BulkWork struct {
+	// ctx, if set, holds the Call that gives slots and client.
+	ctx    context.Context
+	slots  *Pool
+	client Client
+	// cost is the work beyond what the slots so far have covered.
+	cost   int
+	slot   Grant
+	expiry *time.Timer
+}
+
+// StartBulkWork returns the work of the call in ctx. It needs one Finish.
+func StartBulkWork(ctx context.Context) BulkWork { return BulkWork{ctx: ctx} }
+
+// StartBulkWork returns work for client that belongs to no single call. It needs one Finish.
+func (c *Controller) StartBulkWork(client Client) BulkWork {
+	return BulkWork{slots: c.bulkSlots, client: client}
+}
+
+// AddCost accounts for work, and waits for the client's next turn when a step is complete.
+func (w *BulkWork) AddCost(cost int) {
+	if w.cost += cost; w.cost > exemptBulkCost {
+		w.beginStep()
+	}
+}
+
+func (w *BulkWork) beginStep() {
+	w.Finish()
+	w.cost = exemptBulkCost - bulkStepCost
+	if w.slots == nil {
+		call := GetCall(w.ctx)
+		if call == nil {
+			return
+		}
+		w.slots, w.client = call.controller.bulkSlots, call.client
+	}
+	w.slot, _ = w.slots.Acquire(context.Background(), w.client, 1) // Only the end of its context refuses.
+	w.expiry = time.AfterFunc(bulkStepTimeout, w.slot.Release)
+}
+
+// Finish releases the slot of the current step.
+func (w *BulkWork) Finish() {
+	if w.expiry != nil && w.expiry.Stop() {
+		w.slot.Release()
+	}
+}

@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// maxQueueTime bounds a call's wait for memory.
+const maxQueueTime = 15 * time.Second
+
+// Call is what one call of a remote client holds until its response is sent.
+// A nil *Call is a caller in the node's process, whose reads use its own memory and CPU time.
+type Call struct {
+	controller *Controller
+	client     Client
+
+	mutex             sync.Mutex
+	grants            []Grant
+	hasResponseMemory bool
+}
+
+// BeginCall admits a call into pool, which is UnaryCalls or StreamingCalls. The call needs one End.
+func (c *Controller) BeginCall(pool *Pool, client Client) (*Call, error) {
+	grant, err := pool.TryAcquire(client, 1)
+	if err != nil {
+		return nil, err
+	}
+	return &Call{controller: c, client: client, grants: []Grant{grant}}, nil
+}
+
+type callKey struct{}
+
+// WithCall returns the context for the handler of call.
+func WithCall(ctx context.Context, call *Call) context.Context {
+	return context.WithValue(ctx, callKey{}, call)
+}
+
+// GetCall returns the call that WithCall set, or nil.
+func GetCall(ctx context.Context) *Call {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	return call
+}
+
+// GetClient returns the client that made the call.
+func (c *Call) GetClient() Client {
+	if c == nil {
+		return "embedded"
+	}
+	return c.client
+}
+
+// ReserveRequestMemory takes size bytes until End. canWait is true if the unread request needs no memory meanwhile.
+func (c *Call) ReserveRequestMemory(ctx context.Context, size int64, canWait bool) error {
+	return c.reserveMemory(ctx, c.controller.RequestMemory, size, canWait)
+}
+
+// ReserveResponseMemory takes size bytes until End. Only the first reservation
+// of a call waits, since calls that wait while they hold memory could deadlock.
+func (c *Call) ReserveResponseMemory(ctx context.Context, size int64) error {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	isFirst := !c.hasResponseMemory
+	c.hasResponseMemory = true
+	c.mutex.Unlock()
+	return c.reserveMemory(ctx, c.controller.responseMemory, size, isFirst)
+}
+
+func (c *Call) reserveMemory(ctx context.Context, pool *Pool, size int64, canWait bool) error {
+	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	defer cancel()
+	if !canWait {
+		cancel()
+	}
+	grant, err := pool.Acquire(ctx, c.client, size)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.grants = append(c.grants, grant)
+	return err
+}
+
+// BeginScan waits until the call may hold the buffers of a large scan. The caller releases the grant.
+func (c *Call) BeginScan(ctx context.Context) (Grant, error) {
+	if c == nil {
+		return Grant{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	defer cancel()
+	return c.controller.scans.Acquire(ctx, c.client, 1)
+}
+
+// End releases all that the call holds. Its handler must have returned.
+func (c *Call) End() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, grant := range c.grants {
+		grant.Release()
+	}
+	c.grants = nil
+}

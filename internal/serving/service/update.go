@@ -1,0 +1,100 @@
+package service
+
+import "github.com/dosmark/tidemark/internal/serving/admission"
+
+const (
+	// An Update ends at its watch's share of totalUpdateSize, within these bounds. A
+	// client that never reads holds two updates: one in gRPC's buffer, one in Send.
+	totalUpdateSize = 24 << 20
+	minUpdateSize   = 12 << 10
+	maxUpdateSize   = 240 << 10
+	// maxUpdateStepCount ends an update whose changes are far apart.
+	maxUpdateStepCount = 256
+	// stepCost and matchCost are the bulk work of finding a run, and of each change that is passed on the way.
+	stepCost  = 1 << 10
+	matchCost = 16
+)
+
+// Update is the next part of a watch.
+type Update struct {
+	// Header.Cursor is the cursor through which every change has been delivered.
+	Header
+	// Encoded holds the events of a watch with a format, and Events those of any other.
+	Encoded []EncodedEvents
+	Events  []Event
+	// IsPartial is true if the next update continues the transaction after Header.Cursor. It ends no later than that transaction.
+	IsPartial bool
+}
+
+// readEvents advances the watch toward lastCursor by one update. It takes time in
+// proportion to that update, however large the transaction that it is a part of.
+func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
+	if w.isPartial {
+		lastCursor = w.cursor + 1
+	}
+	work := admission.StartBulkWork(w.ctx)
+	defer work.Finish()
+	remainingSize := min(max(totalUpdateSize/int(w.service.options.Admission.Watches.GetUsedCount()), minUpdateSize), maxUpdateSize)
+	var block *changeBlock
+	for stepCount := 0; w.cursor < lastCursor && remainingSize > 0 && stepCount < maxUpdateStepCount; stepCount++ {
+		if block == nil || w.cursor == block.lastCursor {
+			var err error
+			if block, err = w.service.events.getBlockAfter(w.cursor); err != nil {
+				return err
+			}
+			if !w.isPartial {
+				w.position = block.findPosition(w.cursor)
+			}
+		}
+		chunk := &block.chunks[w.position.chunkIndex]
+		start, end := chunk.findRun(w.keys, w.position.changeIndex, chunk.countThrough(lastCursor))
+		work.AddCost(stepCost + matchCost*(start-w.position.changeIndex))
+		changeCount, size, err := w.appendRun(update, block, start, end)
+		if err != nil {
+			return err
+		}
+		work.AddCost(size)
+		remainingSize -= size
+		w.moveTo(block, start+changeCount)
+	}
+	return nil
+}
+
+// appendRun appends a prefix of the changes from start to end in the current chunk, and returns its length and size.
+func (w *Watch) appendRun(update *Update, block *changeBlock, start, end int) (changeCount, size int, err error) {
+	changes := block.chunks[w.position.chunkIndex].changes[start:end]
+	if w.format == nil || len(changes) == 0 {
+		for i := range changes {
+			event, err := w.service.decodeChange(&changes[i])
+			if err != nil {
+				return 0, 0, err
+			}
+			update.Events, size = append(update.Events, event), size+len(event.Key)+len(event.Value)+eventOverhead
+		}
+		return len(changes), size, nil
+	}
+	source := EventSource{w, eventRun{format: w.format, batchIndex: block.batchIndex, start: changePosition{w.position.chunkIndex, start}, endIndex: end}}
+	if trimCursor := getTrimCursor(w.service.options.Store.GetHead()); w.format.WithPrevious && trimCursor >= changes[0].cursor {
+		source.run.trimCursor = trimCursor
+	}
+	encoded, err := source.getEncodedRun()
+	if err != nil {
+		return 0, 0, err
+	}
+	if len(encoded.buffer.Data) > 0 {
+		update.Encoded = append(update.Encoded, EncodedEvents{&encoded.buffer, source})
+	}
+	return encoded.changeCount, len(encoded.buffer.Data), nil
+}
+
+// moveTo records that the changes before changeIndex in the current chunk are delivered.
+func (w *Watch) moveTo(block *changeBlock, changeIndex int) {
+	changes := block.chunks[w.position.chunkIndex].changes
+	if w.position.changeIndex = changeIndex; changeIndex == len(changes) {
+		w.position = changePosition{chunkIndex: w.position.chunkIndex + 1}
+	}
+	if w.cursor = block.lastCursor; w.position.chunkIndex < len(block.chunks) {
+		w.cursor = block.chunks[w.position.chunkIndex].changes[w.position.changeIndex].cursor - 1
+	}
+	w.isPartial = changes[changeIndex-1].cursor > w.cursor
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// readPinInterval is the least time for which RetainCursor holds.
+	readPinInterval = 30 * time.Second
+	// readPinChangesFactor is how far a read may stretch Retention.MaxChanges. With the
+	// defaults it gives a list 200 s at 20,000 writes/s, as pinRetentionFactor does for MaxBytes.
+	readPinChangesFactor = 4
+)
+
+// readPin holds the oldest cursor that a long read has used in each of the last two intervals.
+type readPin struct {
+	mutex     sync.Mutex
+	intervals [2]struct {
+		endTime time.Duration
+		cursor  uint64
+	}
+}
+
+// RetainCursor keeps the state at cursor for the next step of a long read. It yields at a multiple of the retention limits (I10).
+func (r *Reader) RetainCursor(cursor uint64) {
+	number := r.options.Clock.GetElapsed() / readPinInterval
+	r.readPin.mutex.Lock()
+	defer r.readPin.mutex.Unlock()
+	if interval, endTime := &r.readPin.intervals[number%2], (number+2)*readPinInterval; interval.endTime != endTime || cursor < interval.cursor {
+		interval.endTime, interval.cursor = endTime, cursor
+	}
+}
+
+func (p *readPin) getCursor(now time.Duration) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cursor := uint64(math.MaxUint64)
+	for _, interval := range p.intervals {
+		if now < interval.endTime {
+			cursor = min(cursor, interval.cursor)
+		}
+	}
+	return cursor
+}
