@@ -30,6 +30,13 @@ const (
 // Import writes every key once, through the gateway in the writer's region, and waits until every
 // gateway serves the data and the disk is quiet.
 func (r *Run) Import(ctx context.Context) error {
+	if err := r.importDataset(ctx); err != nil {
+		return err
+	}
+	return r.waitForQuietDisk(ctx)
+}
+
+func (r *Run) importDataset(ctx context.Context) error {
 	slog.Info("importing", "records", r.KeyCount)
 	client := r.GetHomeGateway().Client
 	startedAt := time.Now()
@@ -48,7 +55,7 @@ func (r *Run) Import(ctx context.Context) error {
 		}
 	}
 	r.Report.AddFigure("import_s", time.Since(startedAt).Seconds())
-	return r.waitForQuietDisk(ctx)
+	return nil
 }
 
 func (r *Run) importRange(ctx context.Context, client Client, firstKeyIndex, count int) error {

@@ -25,12 +25,32 @@ type Load struct {
 	MeasuredFrom time.Duration
 
 	run       *Run
+	shape     loadShape
 	senders   []*sender
 	cancel    context.CancelFunc
 	sending   sync.WaitGroup
 	pending   sync.WaitGroup
 	stoppedAt time.Duration
 	logError  sync.Once
+}
+
+// loadShape returns the rate, at most the run's, at a time since the end of the warm-up. nil is the run's rate throughout.
+type loadShape func(elapsed time.Duration) int
+
+func (l *Load) getRate(at time.Duration) int {
+	if l.shape == nil {
+		return l.run.Rate
+	}
+	return l.shape(at - l.MeasuredFrom)
+}
+
+// getMeanRate returns the rate that a stopped load has offered.
+func (l *Load) getMeanRate() float64 {
+	var sum, count float64
+	for at := l.MeasuredFrom; at < l.stoppedAt; at += pollInterval {
+		sum, count = sum+float64(l.getRate(at)), count+1
+	}
+	return sum / count
 }
 
 // sender is the part of a Load that one region sends.
@@ -45,9 +65,20 @@ type sender struct {
 // StartLoad starts writes at the run's rate, and returns after the warm-up. Each region keeps at
 // most maxBacklog of its writes in flight. Later writes wait, and the wait counts as latency.
 func (r *Run) StartLoad(ctx context.Context, maxBacklog time.Duration) *Load {
+	return r.startShapedLoad(ctx, maxBacklog, nil)
+}
+
+// getStartDelay returns the time until the warm-up has to begin for StartTime.
+func (r *Run) getStartDelay() time.Duration { return max(time.Until(r.StartTime), warmUp) - warmUp }
+
+func (r *Run) startShapedLoad(ctx context.Context, maxBacklog time.Duration, shape loadShape) *Load {
+	if !r.StartTime.IsZero() && r.getStartDelay() == 0 {
+		slog.Warn("the load starts late", "start_time", r.StartTime)
+	}
+	_ = waitForDuration(ctx, r.getStartDelay()) // The caller's next wait reports the end of ctx.
 	slog.Info("starting load", "rate", r.Rate)
 	ctx, cancel := context.WithCancel(ctx)
-	load := &Load{MeasuredFrom: workload.GetTime() + warmUp, run: r, cancel: cancel}
+	load := &Load{MeasuredFrom: workload.GetTime() + warmUp, run: r, shape: shape, cancel: cancel}
 	rate := float64(r.Rate) / float64(len(r.Gateways))
 	for _, gateway := range r.Gateways {
 		sender := &sender{gateway: gateway, slots: make(chan struct{}, int(rate*maxBacklog.Seconds())+1), lateness: NewHistogram()}
@@ -55,13 +86,16 @@ func (r *Run) StartLoad(ctx context.Context, maxBacklog time.Duration) *Load {
 		random := r.NewRandom()
 		load.sending.Go(func() { load.sendWrites(ctx, sender, rate, random) })
 	}
-	_ = waitForDuration(ctx, warmUp) // The caller's next wait reports the end of ctx.
+	_ = waitForDuration(ctx, warmUp)
 	return load
 }
 
 func (l *Load) sendWrites(ctx context.Context, sender *sender, rate float64, random *rand.Rand) {
 	ledger := l.run.Ledger
 	for scheduledAt := range workload.ScheduleArrivals(ctx, rate, random) {
+		if random.IntN(l.run.Rate) >= l.getRate(scheduledAt) { // A thinned Poisson process is one too.
+			continue
+		}
 		select {
 		case sender.slots <- struct{}{}:
 		case <-ctx.Done():
@@ -130,6 +164,21 @@ func (l *Load) GetLatencies(from, until time.Duration) Histogram {
 	return latencies
 }
 
+// getWorstExcess returns the worst gateway's p99 of the reply latency over its floor, in milliseconds, for the same writes as GetLatencies.
+func (l *Load) getWorstExcess(from, until time.Duration) float64 {
+	worst := 0.0
+	for index, sender := range l.senders {
+		floor := l.run.floors[sender.gateway.RegionIndex][sender.gateway.RegionIndex]
+		worst = max(worst, l.selectSender(index).GetLatencies(from, until).GetPercentile(99)-convertToMilliseconds(floor))
+	}
+	return worst
+}
+
+// selectSender returns the part of a stopped load that one sender sent.
+func (l *Load) selectSender(index int) *Load {
+	return &Load{run: l.run, senders: l.senders[index : index+1]}
+}
+
 // AddFigures reports the throughput, outcomes and reply latency of a stopped load.
 func (l *Load) AddFigures() {
 	var savedCount, refusedCount, unknownCount float64
@@ -151,7 +200,7 @@ func (l *Load) AddFigures() {
 	latencies := l.GetLatencies(l.MeasuredFrom, l.stoppedAt)
 
 	report := l.run.Report
-	report.IsSaturated = savedRate < sustainedFraction*float64(l.run.Rate)
+	report.IsSaturated = savedRate < sustainedFraction*l.getMeanRate()
 	report.AddFigure("saved_per_s", savedRate)
 	report.AddFigure("refused_writes", refusedCount)
 	report.AddFigure("unknown_writes", unknownCount)

@@ -11,6 +11,9 @@ const minReportedPathRate = 0.5
 
 // collectPathStatistics returns the statistics of each of the network's paths during measure.
 func (r *Run) collectPathStatistics(measure func() error) ([]packetnet.Statistics, error) {
+	if r.Network == nil {
+		return nil, measure()
+	}
 	statistics := make([]packetnet.Statistics, len(r.Network.Paths))
 	takeStatistics := func() (err error) {
 		for index := 0; index < len(statistics) && err == nil; index++ {

@@ -20,6 +20,8 @@ const (
 	probeWindow    = 1 << 16
 	// seriesInterval is the resolution of the time series in a report.
 	seriesInterval = 100 * time.Millisecond
+	// minSeriesValue tells an interval whose writes were below the floor of an outage from one without writes.
+	minSeriesValue = time.Millisecond
 	// watchRetryDelay separates the attempts to resume a failed watch.
 	watchRetryDelay = 100 * time.Millisecond
 )
@@ -32,8 +34,6 @@ type Observer struct {
 	run     *Run
 	random  *rand.Rand
 	reader  *Reader
-	// floors holds the write-to-visible floor by index of the sending region.
-	floors []time.Duration
 	// Only writes that were scheduled at or after measuredFrom are timed.
 	measuredFrom time.Duration
 	cancel       context.CancelFunc
@@ -43,8 +43,9 @@ type Observer struct {
 	afterVersion uint64
 	lastVersion  atomic.Uint64
 	eventCount   int
-	// excess holds write-to-visible time minus the floor.
-	excess Histogram
+	// excess holds write-to-visible time minus the floor, and recoveredExcess
+	// that of the writes sent at least recoveryTime after the start of an outage.
+	excess, recoveredExcess Histogram
 	// peakExcess holds the highest excess by seriesInterval of the scheduled send.
 	peakExcess map[int]time.Duration
 }
@@ -65,10 +66,7 @@ func (r *Run) startObserverAfter(ctx context.Context, gateway Gateway, afterVers
 	observer := &Observer{
 		gateway: gateway, run: r, random: r.NewRandom(), reader: r.NewReader(gateway.Client, probeWindow),
 		measuredFrom: measuredFrom, cancel: cancel, afterVersion: afterVersion,
-		excess: NewHistogram(), peakExcess: map[int]time.Duration{},
-	}
-	for _, origin := range r.Topology.Regions {
-		observer.floors = append(observer.floors, r.Topology.GetFloor(origin, gateway.Region))
+		excess: NewHistogram(), recoveredExcess: NewHistogram(), peakExcess: map[int]time.Duration{},
 	}
 	observer.lastVersion.Store(afterVersion)
 	observer.watching.Go(func() {
@@ -84,9 +82,13 @@ func (r *Run) startObserverAfter(ctx context.Context, gateway Gateway, afterVers
 
 // ObserveGateways starts an observer on every gateway, for a load that starts next.
 func (r *Run) ObserveGateways(ctx context.Context) ([]*Observer, error) {
+	return r.observeNodes(ctx, r.Gateways)
+}
+
+func (r *Run) observeNodes(ctx context.Context, gateways []Gateway) ([]*Observer, error) {
 	var observers []*Observer
-	for _, gateway := range r.Gateways {
-		observer, err := r.StartObserver(ctx, gateway, warmUp)
+	for _, gateway := range gateways {
+		observer, err := r.StartObserver(ctx, gateway, r.getStartDelay()+warmUp)
 		if err != nil {
 			return nil, err
 		}
@@ -104,11 +106,8 @@ func (o *Observer) handleEvent(record workload.Record) {
 	if write == nil {
 		return
 	}
-	if write.ScheduledAt >= o.measuredFrom && !slices.Contains(o.run.untimedRegionIndexes, int(write.RegionIndex)) {
-		excess := visibleAt - write.ScheduledAt - o.floors[write.RegionIndex]
-		o.excess.Record(excess)
-		interval := int(write.ScheduledAt / seriesInterval)
-		o.peakExcess[interval] = max(o.peakExcess[interval], excess)
+	if write.ScheduledAt >= o.measuredFrom {
+		o.recordLatency(write, visibleAt)
 	}
 	if o.eventCount++; o.eventCount%eventsPerProbe == 0 {
 		knownCursor := record.Version
@@ -118,6 +117,20 @@ func (o *Observer) handleEvent(record workload.Record) {
 		o.reader.Read(write.KeyIndex, knownCursor, nil)
 		o.reader.Read(o.random.Uint32N(uint32(o.run.KeyCount)), knownCursor, nil)
 	}
+}
+
+func (o *Observer) recordLatency(write *workload.Write, visibleAt time.Duration) {
+	floors, outage := o.run.floors, o.run.outage.Load()
+	if outage != nil && write.ScheduledAt < outage.endsAt {
+		floors = outage.floors
+	}
+	excess := visibleAt - write.ScheduledAt - floors[write.RegionIndex][o.gateway.RegionIndex]
+	o.excess.Record(excess)
+	if outage != nil && write.ScheduledAt >= outage.startsAt+recoveryTime {
+		o.recoveredExcess.Record(excess)
+	}
+	interval := int(write.ScheduledAt / seriesInterval)
+	o.peakExcess[interval] = max(o.peakExcess[interval], excess, minSeriesValue)
 }
 
 func (o *Observer) waitForVersion(ctx context.Context, savedVersion uint64) error {
@@ -131,13 +144,16 @@ func (o *Observer) waitForVersion(ctx context.Context, savedVersion uint64) erro
 
 // Stop waits until the node has delivered every write that is saved by now, and ends the watch.
 func (o *Observer) Stop(ctx context.Context) error {
-	err := o.waitForVersion(ctx, o.run.Ledger.GetSavedVersion())
+	defer o.endWatch()
+	return o.waitForVersion(ctx, o.run.Ledger.GetSavedVersion())
+}
+
+func (o *Observer) endWatch() {
 	o.cancel()
 	o.watching.Wait()
 	if readErr := o.reader.Wait(); readErr != nil {
 		slog.Warn("failed reads", "node", o.gateway.Name, "error", readErr)
 	}
-	return err
 }
 
 // FinishObservers stops observers after the load has stopped, and checks that none missed a write.

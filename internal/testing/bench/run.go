@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,12 @@ type Settings struct {
 	FleetOptions
 	// NetworkOptions describes the emulated network. It is nil for nodes that are already running.
 	NetworkOptions *packetnet.Options `json:",omitempty"`
+	// DarkPath holds the two regions whose path the scenario main-dark interrupts.
+	DarkPath []string `json:",omitempty"`
+	// StartTime, if set, is when the measured load begins. It aligns a run with joins and faults on other machines.
+	StartTime time.Time `json:",omitzero"`
+	// FailedNodeNames, if set, are the nodes that something else fails in a fault scenario, faultDelay after StartTime.
+	FailedNodeNames []string `json:",omitempty"`
 	// IsPlaintext turns off TLS.
 	IsPlaintext bool `json:",omitempty"`
 	// ArtifactDirectory, if set, receives the nodes' logs and metrics and, if SavesProfiles is set, their profiles.
@@ -50,6 +57,15 @@ type Settings struct {
 	Topology          topology.Topology `json:"-"`
 	// Directory is the parent of the run's temporary directory.
 	Directory string `json:"-"`
+}
+
+// NewReport returns the report, still without figures, of a run with these settings.
+func (s Settings) NewReport(scenario Scenario, system System) *report.Report {
+	result := &report.Report{Scenario: scenario.Name, System: system.Name, Rate: s.Rate, Settings: s}
+	if s.NetworkOptions != nil {
+		result.Network, result.LossPercent = s.NetworkOptions.String(), s.NetworkOptions.LossPercent
+	}
+	return result
 }
 
 // Gateway is a node with a client connected to it.
@@ -78,8 +94,9 @@ type Run struct {
 	runDirectory string
 	// settleTime is the total of the waits for a quiet disk.
 	settleTime time.Duration
-	// untimedRegionIndexes are the regions whose writes observers check but do not time.
-	untimedRegionIndexes []int
+	floors     floorTable
+	// outage is the latest one that has started, or nil.
+	outage atomic.Pointer[outage]
 }
 
 // Execute runs scenario on a fresh cluster of system. A wrong answer ends the run at once, with
@@ -130,9 +147,10 @@ func Execute(ctx context.Context, scenario Scenario, system System, settings Set
 		Network:  options.Network,
 		Ledger:   ledger,
 		Zipf:     workload.NewZipf(settings.KeyCount),
-		Report:   &report.Report{Scenario: scenario.Name, System: system.Name, Rate: settings.Rate, Settings: settings},
+		Report:   settings.NewReport(scenario, system),
 
 		runDirectory: directory,
+		floors:       newFloorTable(settings.Topology),
 	}
 	err = run.measureAndVerify(ctx, scenario)
 	if ctx.Err() != nil {
@@ -169,7 +187,7 @@ func (r *Run) measureAndVerify(ctx context.Context, scenario Scenario) error {
 }
 
 // connectGateways selects one node in each region: a replica if there is one, and otherwise a
-// voter other than the writer, which the failover scenarios stop.
+// voter other than the writer, which fault scenarios stop.
 func (r *Run) connectGateways(ctx context.Context) error {
 	writer, err := r.Cluster.GetWriter(ctx)
 	if err != nil {
@@ -178,7 +196,8 @@ func (r *Run) connectGateways(ctx context.Context) error {
 	for regionIndex, region := range r.Topology.Regions {
 		var selected Node
 		for _, node := range r.Cluster.GetNodes() {
-			if node.Region == region && (selected.Name == "" || selected.Name == writer.Name || selected.IsVoter && !node.IsVoter) {
+			isBetter := selected.Name == "" || selected.Name == writer.Name || selected.IsVoter && !node.IsVoter
+			if node.Region == region && isBetter && !slices.Contains(r.FailedNodeNames, node.Name) {
 				selected = node
 			}
 		}
@@ -192,6 +211,36 @@ func (r *Run) connectGateways(ctx context.Context) error {
 		r.Gateways = append(r.Gateways, Gateway{Node: selected, Client: client, RegionIndex: regionIndex})
 	}
 	return nil
+}
+
+func (r *Run) isGateway(node Node) bool {
+	return slices.ContainsFunc(r.Gateways, func(gateway Gateway) bool { return gateway.Name == node.Name })
+}
+
+// removeGateway leaves region without clients, and returns the node that they used.
+func (r *Run) removeGateway(region string) (node Node, isFound bool) {
+	index := slices.IndexFunc(r.Gateways, func(gateway Gateway) bool { return gateway.Region == region })
+	if index < 0 {
+		return Node{}, false
+	}
+	gateway := r.Gateways[index]
+	_ = gateway.Client.Close()
+	r.Gateways = slices.Delete(r.Gateways, index, index+1)
+	return gateway.Node, true
+}
+
+// countElections runs measure, and reports the epochs that began meanwhile.
+func (r *Run) countElections(ctx context.Context, measure func() error) error {
+	before, err := r.Gateways[0].Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := measure(); err != nil {
+		return err
+	}
+	after, err := r.Gateways[0].Client.GetStatus(ctx)
+	r.Report.AddFigure("new_epochs", float64(after.Epoch-before.Epoch))
+	return err
 }
 
 // NewRandom returns a generator for one goroutine, derived from the run's seed.

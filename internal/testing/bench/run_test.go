@@ -37,7 +37,7 @@ func TestCorrectStoreGetsFigures(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for scenarioName, figureName := range map[string]string{
-		"main": "joins", "throughput": "saved_per_s", "replica": "reads_per_s", "failover-region": "first_saved_s",
+		"main": "joins", "throughput": "saved_per_s", "replica": "reads_per_s", "region-pause": "first_saved_s",
 		"contention": "successes_per_s", "watch-behind": "events_behind",
 	} {
 		runConcurrently(t, &group, scenarioName, func(t *testing.T) {

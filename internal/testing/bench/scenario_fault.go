@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
@@ -13,37 +17,63 @@ import (
 const (
 	// faultDelay is the measured time before the fault.
 	faultDelay = 2 * time.Second
-	// subtreeReplicaCount more replicas give a region, which has two relays, at least one child of a relay.
-	subtreeReplicaCount = 4
+	// recoveryTime is the time after a fault from which latency should be as low as before it.
+	recoveryTime = 2 * time.Second
+	// affectedReplicaCount replicas run in the region of a fault.
+	affectedReplicaCount = 8
 )
 
-// faultMeasurement injects one fault under load, and times the writes before and after it.
-type faultMeasurement struct {
-	fault Fault
-	// selectTargets runs before the load starts, and may replace the run's gateways.
-	selectTargets func(context.Context, *Run) ([]Node, error)
+var faultSummaries = map[Fault]string{
+	Kill:          "is killed",
+	Pause:         "is paused",
+	FailSync:      "fails a sync",
+	SlowDisk:      "needs 100 ms more for each write and sync",
+	FillDisk:      "has a full disk",
+	BlockOutbound: "cannot send to other nodes",
+	BlockInbound:  "cannot receive from other nodes",
+	ThrottleCPU:   "gets a tenth of a core",
 }
 
-func newFaultScenario(name, summary string, fault Fault, selectTargets func(context.Context, *Run) ([]Node, error)) Scenario {
+// listFaultScenarios returns a scenario named TARGET-FAULT for each combination.
+func listFaultScenarios() (scenarios []Scenario) {
+	for _, target := range []faultTarget{targetWriter, targetLocalVoter, targetRemoteVoter, targetRelay, targetReplica} {
+		for _, fault := range []Fault{Kill, Pause, SlowDisk, FillDisk, BlockOutbound, BlockInbound, ThrottleCPU} {
+			scenarios = append(scenarios, newFaultScenario(target, fault))
+		}
+	}
+	return append(scenarios, newFaultScenario(targetWriter, FailSync), newFaultScenario(targetRegion, Kill), newFaultScenario(targetRegion, Pause))
+}
+
+func newFaultScenario(target faultTarget, fault Fault) Scenario {
+	hasFaultLayer := fault == SlowDisk || fault == FailSync
 	return Scenario{
-		Name: name, Summary: summary, Dataset: smallDataset, Rates: peakRates, Duration: 10 * time.Second,
-		HasFaultLayer: fault == SlowDisk || fault == FailSync,
-		Measure:       faultMeasurement{fault, selectTargets}.measureRecovery,
+		Name: target.name + "-" + string(fault), Summary: target.summary + " " + faultSummaries[fault],
+		RequiresTidemark: target.requiresTidemark || hasFaultLayer, HasFaultLayer: hasFaultLayer,
+		Dataset: smallDataset, Rates: peakRates, Duration: 6 * time.Second,
+		Measure: func(ctx context.Context, run *Run) error { return measureFault(ctx, run, target, fault) },
 	}
 }
 
-func (f faultMeasurement) measureRecovery(ctx context.Context, run *Run) error {
-	targets, err := f.selectTargets(ctx, run)
+// measureFault injects one fault under load, and times the writes on every healthy replica, before and after it.
+// No failed node is a gateway, because nothing could hide its failure from its own clients.
+func measureFault(ctx context.Context, run *Run, target faultTarget, fault Fault) error {
+	nodes, err := run.populateRegion(ctx, target)
 	if err != nil {
 		return err
 	}
-	for _, gateway := range run.Gateways {
-		// A paused gateway forwards its writes only when it resumes, so they are late on every replica.
-		if f.fault == Pause && slices.Contains(targets, gateway.Node) {
-			run.untimedRegionIndexes = append(run.untimedRegionIndexes, gateway.RegionIndex)
+	observed := slices.Clone(run.Gateways)
+	for _, node := range nodes {
+		if node.IsVoter || run.isGateway(node) {
+			continue
 		}
+		client, err := run.Cluster.Connect(node)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		observed = append(observed, Gateway{Node: node, Client: client, RegionIndex: slices.Index(run.Topology.Regions, node.Region)})
 	}
-	observers, err := run.ObserveGateways(ctx)
+	observers, err := run.observeNodes(ctx, observed)
 	if err != nil {
 		return err
 	}
@@ -52,116 +82,83 @@ func (f faultMeasurement) measureRecovery(ctx context.Context, run *Run) error {
 	if err := waitForDuration(ctx, faultDelay); err != nil {
 		return err
 	}
-	requestedAt := workload.GetTime()
-	endFault, err := injectFault(ctx, run.Cluster, f.fault, targets)
+	failed, err := run.selectFailedNodes(ctx, target, nodes)
 	if err != nil {
 		return err
 	}
-	injectedAt := workload.GetTime()
-	if err := waitForDuration(ctx, run.Duration); err != nil {
+	observers = slices.DeleteFunc(observers, func(observer *Observer) bool {
+		isFailed := slices.Contains(failed, observer.gateway.Node)
+		if isFailed {
+			observer.endWatch()
+		}
+		return isFailed
+	})
+	var injectedAt time.Duration
+	err = run.countElections(ctx, func() (err error) {
+		injectedAt, err = run.holdFault(ctx, fault, failed)
 		return err
-	}
-	if err := endFault(); err != nil { // The checks below cover the targets too.
+	})
+	if err != nil {
 		return err
 	}
 	load.Stop()
 	if err := run.FinishObservers(ctx, observers); err != nil {
 		return err
 	}
-
-	// The interval starts before the injection, and ends with a write that was sent after it.
-	recoveredAt := findFirstSavedReply(load, injectedAt)
-	if recoveredAt > injectedAt+run.Duration {
-		return fmt.Errorf("no write was saved within %v of the fault", run.Duration)
-	}
-	run.Report.AddFigure("first_saved_s", (recoveredAt - requestedAt).Seconds())
-	load.AddFigures()
-	if f.fault == Pause {
-		observers = slices.DeleteFunc(observers, func(observer *Observer) bool { return slices.Contains(targets, observer.gateway.Node) })
-	}
-	run.AddVisibilityFigures(observers)
-	run.AddVisibilitySeries(observers, load, requestedAt)
-	return nil
+	return run.addFaultFigures(load, observers, injectedAt)
 }
 
-func injectFault(ctx context.Context, cluster Cluster, fault Fault, targets []Node) (Recovery, error) {
-	var recoveries []Recovery
-	for _, node := range targets {
-		recovery, err := cluster.InjectFault(ctx, fault, node)
-		if err != nil {
-			return nil, err
+// holdFault keeps fault on the nodes for the run's duration. It returns the time at which the fault was in place on all.
+func (r *Run) holdFault(ctx context.Context, fault Fault, nodes []Node) (injectedAt time.Duration, err error) {
+	remaining := r.Topology
+	for _, node := range nodes {
+		slog.Info("fault begins", "fault", fault, "node", node.Name)
+		if node.IsVoter {
+			remaining = remaining.RemoveVoter(node.Region)
 		}
-		recoveries = append(recoveries, recovery)
 	}
-	return func() (err error) {
-		for _, endFault := range recoveries {
-			err = errors.Join(err, endFault())
-		}
-		return err
-	}, nil
+	r.outage.Store(&outage{floors: newFloorTable(remaining), startsAt: workload.GetTime(), endsAt: math.MaxInt64})
+	if len(r.FailedNodeNames) > 0 {
+		return workload.GetTime(), waitForDuration(ctx, r.Duration)
+	}
+	recoveries := make([]Recovery, len(nodes))
+	var injections errgroup.Group
+	for index, node := range nodes {
+		injections.Go(func() (err error) {
+			recoveries[index], err = r.Cluster.InjectFault(ctx, fault, node)
+			return err
+		})
+	}
+	if err := injections.Wait(); err != nil {
+		return 0, err
+	}
+	injectedAt = workload.GetTime()
+	err = r.trackNetwork(func() error { return waitForDuration(ctx, r.Duration) })
+	for _, endFault := range recoveries {
+		err = errors.Join(err, endFault())
+	}
+	return injectedAt, err
 }
 
-// findFirstSavedReply returns the time of the first saved reply to a write that was scheduled after
-// scheduledAfter, or maxLatency later if there is none.
-func findFirstSavedReply(load *Load, scheduledAfter time.Duration) time.Duration {
-	first := scheduledAfter + maxLatency
+func (r *Run) addFaultFigures(load *Load, observers []*Observer, injectedAt time.Duration) error {
+	// The interval starts before the injection, and ends with the reply to a write that was sent after it.
+	requestedAt, recoveredAt := r.outage.Load().startsAt, injectedAt+maxLatency
 	for write := range load.GetWrites() {
-		if write.Outcome == workload.Saved && write.ScheduledAt > scheduledAfter {
-			first = min(first, write.CompletedAt)
+		if write.Outcome == workload.Saved && write.ScheduledAt > injectedAt {
+			recoveredAt = min(recoveredAt, write.CompletedAt)
 		}
 	}
-	return first
-}
-
-func selectWriter(ctx context.Context, run *Run) ([]Node, error) {
-	writer, err := run.Cluster.GetWriter(ctx)
-	return []Node{writer}, err
-}
-
-func selectWriterRegion(ctx context.Context, run *Run) ([]Node, error) {
-	writer, err := run.Cluster.GetWriter(ctx)
-	return slices.DeleteFunc(slices.Clone(run.Cluster.GetNodes()), func(node Node) bool { return node.Region != writer.Region }), err
-}
-
-// selectRemoteVoter returns the first voter outside the writer's region. The replicas of its region
-// may receive the journal from it.
-func selectRemoteVoter(ctx context.Context, run *Run) ([]Node, error) {
-	writer, err := run.Cluster.GetWriter(ctx)
-	nodes := run.Cluster.GetNodes()
-	index := slices.IndexFunc(nodes, func(node Node) bool { return node.IsVoter && node.Region != writer.Region })
-	return nodes[index : index+1], err
-}
-
-// selectRelay adds replicas to the last gateway's region, and returns a relay there. A child of
-// that relay becomes the region's gateway.
-func selectRelay(ctx context.Context, run *Run) ([]Node, error) {
-	gateway := &run.Gateways[len(run.Gateways)-1]
-	replicas := map[string]Node{gateway.Name: gateway.Node}
-	for range subtreeReplicaCount {
-		joiner, err := run.StartJoiner(ctx, gateway.Region)
-		if err != nil {
-			return nil, err
-		}
-		_ = joiner.Client.Close()
-		replicas[joiner.Name] = joiner.Node
+	if recoveredAt > injectedAt+r.Duration {
+		return fmt.Errorf("no write was saved within %v of the fault", r.Duration)
 	}
-	inspector := run.newInspector()
-	defer inspector.pool.Close()
-	for _, replica := range replicas {
-		status, err := inspector.probeNode(ctx, replica)
-		if err != nil {
-			return nil, err
-		}
-		if len(status.Path) != 2 { // The path of a relay's child is a voter and the relay.
-			continue
-		}
-		client, err := run.Cluster.Connect(replica)
-		if err != nil {
-			return nil, err
-		}
-		_ = gateway.Client.Close()
-		gateway.Node, gateway.Client = replica, client
-		return []Node{replicas[status.Path[1].Name]}, nil
+	r.Report.AddFigure("first_saved_s", (recoveredAt - requestedAt).Seconds())
+	load.AddFigures()
+	r.AddVisibilityFigures(observers)
+	worstExcess := 0.0
+	for _, observer := range observers {
+		worstExcess = max(worstExcess, observer.recoveredExcess.GetPercentile(99))
 	}
-	return nil, fmt.Errorf("none of the %d replicas in %s is the child of a relay", len(replicas), gateway.Region)
+	r.Report.AddFigure("recovered_over_floor_p99_ms", worstExcess)
+	r.AddVisibilitySeries(observers, load, requestedAt)
+	return nil
 }

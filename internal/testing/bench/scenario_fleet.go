@@ -75,7 +75,7 @@ func summarizeTree(replicas []*peerpb.NodeStatus) []float64 {
 func addWindowLatencies(run *Run, load *Load, table *report.Table) {
 	for senderIndex, sender := range load.senders {
 		table.Columns = append(table.Columns, sender.gateway.Region+"_p99_ms")
-		ofGateway := Load{run: run, senders: load.senders[senderIndex : senderIndex+1]}
+		ofGateway := load.selectSender(senderIndex)
 		for index := range table.Rows {
 			from := load.MeasuredFrom + time.Duration(index)*fleetWindow
 			table.Rows[index].Values = append(table.Rows[index].Values, ofGateway.GetLatencies(from, from+fleetWindow).GetPercentile(99))

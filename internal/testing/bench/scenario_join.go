@@ -138,6 +138,9 @@ func (r *Run) readEveryKey(ctx context.Context, node Node) error {
 				return err
 			}
 			defer client.Close()
+			if err := r.waitForSavedWrites(ctx, Gateway{Node: node, Client: client}); err != nil {
+				return err
+			}
 			reader := r.NewReader(client, window)
 			for keyIndex := first; keyIndex < r.KeyCount && ctx.Err() == nil; keyIndex += readerCount {
 				reader.Read(uint32(keyIndex), r.Ledger.GetSavedVersion(), nil)

@@ -2,35 +2,58 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
+	"github.com/dosmark/tidemark/internal/testing/netfault"
 )
 
 // peakBacklog is the most load that a scenario keeps in flight unless it injects faults. It is five
 // times the highest floor, and keeps an overloaded peer from collapsing under its queue.
 const peakBacklog = time.Second
 
+const (
+	idleRate   = 100
+	stepPeriod = 20 * time.Second
+	darkTime   = 50 * time.Millisecond
+	darkPeriod = 2 * time.Second
+)
+
 // measureMainJob imports the data set, then times every write on every replica while the fleet
 // autoscales. The fleet is one permanent replica in each region and one that is being replaced.
 func measureMainJob(ctx context.Context, run *Run) error {
+	return measureShapedMainJob(ctx, run, nil, nil)
+}
+
+// measureShapedMainJob runs disturbNetwork, unless it is nil, throughout the measured interval.
+func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, disturbNetwork func(context.Context)) error {
 	if err := run.Import(ctx); err != nil {
-		return err
-	}
-	initialStatus, err := run.GetHomeGateway().Client.GetStatus(ctx)
-	if err != nil {
 		return err
 	}
 	observers, err := run.ObserveGateways(ctx)
 	if err != nil {
 		return err
 	}
-	load := run.StartLoad(ctx, peakBacklog)
+	load := run.startShapedLoad(ctx, peakBacklog, shape)
 	defer load.Stop()
 
 	fleet := autoscaler{run: run}
 	defer fleet.closeClients()
-	if err := run.trackUsage(ctx, func() error { return fleet.replaceReplicasUntil(ctx, load.MeasuredFrom+run.Duration) }); err != nil {
+	measuring, endMeasurement := context.WithCancel(ctx)
+	var disturbance sync.WaitGroup
+	if disturbNetwork != nil {
+		disturbance.Go(func() { disturbNetwork(measuring) })
+	}
+	err = run.countElections(ctx, func() error {
+		return run.trackUsage(ctx, func() error { return fleet.replaceReplicasUntil(ctx, load.MeasuredFrom+run.Duration) })
+	})
+	endMeasurement()
+	disturbance.Wait()
+	if err != nil {
 		return err
 	}
 	load.Stop()
@@ -46,9 +69,41 @@ func measureMainJob(ctx context.Context, run *Run) error {
 	run.AddVisibilitySeries(observers, load, load.MeasuredFrom)
 	run.AddJoinFigures(fleet.joiners)
 	load.AddFigures()
-	finalStatus, err := run.GetHomeGateway().Client.GetStatus(ctx)
-	run.Report.AddFigure("new_epochs", float64(finalStatus.Epoch-initialStatus.Epoch))
-	return err
+	return nil
+}
+
+// measureSteps alternates between idleRate and the run's rate.
+func measureSteps(ctx context.Context, run *Run) error {
+	return measureShapedMainJob(ctx, run, func(elapsed time.Duration) int {
+		if elapsed%stepPeriod < stepPeriod/2 {
+			return min(idleRate, run.Rate)
+		}
+		return run.Rate
+	}, nil)
+}
+
+// measureDarkPath drops all packets between two regions, in both directions, for darkTime in every darkPeriod.
+func measureDarkPath(ctx context.Context, run *Run) error {
+	if run.Network == nil {
+		return fmt.Errorf("%w: a dark path needs the emulated network", errors.ErrUnsupported)
+	}
+	source, target := getWriterRegion(run.Topology), getRemoteVoterRegion(run.Topology)
+	if run.DarkPath != nil {
+		source, target = run.DarkPath[0], run.DarkPath[1]
+	}
+	setConditions := func(conditions netfault.Conditions) {
+		run.Network.GetPath(source, target).SetConditions(conditions)
+		run.Network.GetPath(target, source).SetConditions(conditions)
+	}
+	floors := newFloorTable(run.Topology.RemovePath(source, target))
+	return measureShapedMainJob(ctx, run, nil, func(ctx context.Context) {
+		for clock.Sleep(ctx, darkPeriod-darkTime) {
+			run.outage.Store(&outage{floors: floors, startsAt: workload.GetTime(), endsAt: workload.GetTime() + darkTime})
+			setConditions(netfault.Conditions{LossPercent: 100})
+			time.Sleep(darkTime)
+			setConditions(run.NetworkOptions.Conditions)
+		}
+	})
 }
 
 // autoscaler starts replicas one at a time, in each region in turn. A joiner's writes are timed
@@ -128,5 +183,6 @@ func measureThroughput(ctx context.Context, run *Run) error {
 	}
 	load.Stop()
 	load.AddFigures()
+	run.Report.AddFigure("ack_over_floor_p99_ms", load.getWorstExcess(load.MeasuredFrom, load.stoppedAt))
 	return nil
 }

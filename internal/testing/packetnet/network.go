@@ -18,6 +18,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/vishvananda/netlink"
@@ -51,6 +52,29 @@ type Options struct {
 	BlocksUDP bool `json:"blocks_udp,omitempty"`
 	// CongestionControl is the TCP algorithm with which the hosts' connections start, such as cubic or bbr.
 	CongestionControl string `json:"congestion_control"`
+}
+
+// DefaultCongestionControl is the default of most Linux distributions.
+const DefaultCongestionControl = "cubic"
+
+// String lists the options that differ from a clean path with DefaultCongestionControl.
+func (o Options) String() string {
+	var parts []string
+	for name, value := range map[string]float64{
+		"loss": o.LossPercent, "loss-burst": o.MeanBurstLength, "reorder": o.ReorderPercent, "duplicate": o.DuplicatePercent, "bandwidth": o.BandwidthMbit,
+	} {
+		if value != 0 {
+			parts = append(parts, fmt.Sprintf("%s=%g", name, value))
+		}
+	}
+	slices.Sort(parts)
+	if o.BlocksUDP {
+		parts = append(parts, "block-udp")
+	}
+	if o.CongestionControl != DefaultCongestionControl {
+		parts = append(parts, o.CongestionControl)
+	}
+	return strings.Join(parts, ",")
 }
 
 // Network is a running emulation. A process has at most one at a time.

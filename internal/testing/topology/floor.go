@@ -16,7 +16,7 @@ func (t Topology) GetFloor(origin, target string) time.Duration {
 	}
 	// No region holds a majority, so the earliest majority spans two regions.
 	slices.Sort(arrivals)
-	return t.GetDelay(origin, writer) + arrivals[len(arrivals)/2]
+	return t.GetDelay(origin, writer) + arrivals[(len(arrivals)+t.removedVoterCount)/2]
 }
 
 // GetFloorViaWriter is GetFloor for a protocol in which only the writer counts
@@ -24,4 +24,32 @@ func (t Topology) GetFloor(origin, target string) time.Duration {
 func (t Topology) GetFloorViaWriter(origin, target string) time.Duration {
 	writer := t.PreferredWriterRegion
 	return t.GetFloor(origin, writer) + t.GetDelay(writer, target)
+}
+
+// RemoveVoter returns the topology whose floors apply while one voter in region has failed. A majority
+// keeps its size. Without a voter in the preferred region, the first remaining voter is the writer.
+func (t Topology) RemoveVoter(region string) Topology {
+	index := slices.Index(t.Voters, region)
+	t.Voters = slices.Delete(slices.Clone(t.Voters), index, index+1)
+	t.removedVoterCount++
+	if !slices.Contains(t.Voters, t.PreferredWriterRegion) {
+		t.PreferredWriterRegion = t.Voters[0]
+	}
+	return t
+}
+
+// RemovePath returns the topology whose floors apply while two regions reach each other only through a third.
+func (t Topology) RemovePath(source, target string) Topology {
+	t.removedPath = [2]string{source, target}
+	return t
+}
+
+func (t Topology) getDetourDelay(source, target string) time.Duration {
+	var delays []time.Duration
+	for _, region := range t.Regions {
+		if region != source && region != target {
+			delays = append(delays, t.GetDelay(source, region)+t.GetDelay(region, target))
+		}
+	}
+	return slices.Min(delays)
 }

@@ -34,6 +34,10 @@ type Topology struct {
 	PreferredWriterRegion string   `json:"preferred_writer_region"`
 	// RoundTripMS holds each pair of distinct regions, in either order. A pointer tells null from 0.
 	RoundTripMS map[string]map[string]*float64 `json:"round_trip_ms"`
+
+	// RemoveVoter and RemovePath set these.
+	removedVoterCount int
+	removedPath       [2]string
 }
 
 // GetDefault returns the built-in topology: six regions that are 80 to 200 ms
@@ -141,6 +145,9 @@ func (t Topology) CheckRegion(region string) error {
 
 // GetDelay returns the one-way delay between two regions; 0 within a region.
 func (t Topology) GetDelay(source, target string) time.Duration {
+	if source != target && (t.removedPath == [2]string{source, target} || t.removedPath == [2]string{target, source}) {
+		return t.getDetourDelay(source, target)
+	}
 	roundTripMS := t.findRoundTripMS(source, target)
 	if roundTripMS == nil {
 		return 0

@@ -47,3 +47,20 @@ func TestParseNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, test.expectedError)
 	}
 }
+
+func TestFloorsWithoutVotersOrAPath(t *testing.T) {
+	full := GetDefault()
+	for name, test := range map[string]struct {
+		remaining  Topology
+		expectedMS []int64
+	}{
+		"one voter in us-east": {full.RemoveVoter("us-east"), []int64{80, 40, 110, 125, 90, 140}},
+		"one voter in us-west": {full.RemoveVoter("us-west"), []int64{80, 40, 40, 125, 90, 100}},
+		"both in us-east":      {full.RemoveVoter("us-east").RemoveVoter("us-east"), []int64{150, 180, 110, 200, 210, 170}},
+		"us-east to us-west":   {full.RemovePath("us-west", "us-east"), []int64{80, 110, 40, 130, 140, 100}},
+	} {
+		for index, region := range full.Regions {
+			require.Equal(t, test.expectedMS[index], test.remaining.GetFloor("us-east", region).Milliseconds(), "%s without %s", region, name)
+		}
+	}
+}

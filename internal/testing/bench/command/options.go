@@ -28,8 +28,6 @@ const (
 	formatTable = "table"
 	formatJSON  = "json"
 
-	defaultCongestionControl = "cubic"
-
 	minRecordCount = 100
 	maxRecordCount = 1 << 30
 )
@@ -52,6 +50,9 @@ type options struct {
 	fleet                      bench.FleetOptions
 	network                    packetnet.Options
 	isPlaintext, savesProfiles bool
+	lossPercents               []float64
+	darkPath, failedNodeNames  []string
+	startTime                  time.Time
 	tls                        config.TLS
 	artifactDirectory          string
 
@@ -85,35 +86,50 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tls.CAFile, "tls-ca", "", "CA certificate of a --cluster")
 	flags.StringVar(&o.tls.CertificateFile, "tls-cert", "", "an administrator's certificate for a --cluster")
 	flags.StringVar(&o.tls.KeyFile, "tls-key", "", "its private key")
+	flags.TimeVar(&o.startTime, "start-at", time.Time{}, []string{time.RFC3339}, "time at which the measured load on a --cluster begins, in RFC 3339")
+	flags.StringSliceVar(&o.failedNodeNames, "failed-nodes", nil, "nodes of a --cluster that you fail yourself, 2 s after --start-at")
 	flags.BoolVar(&o.isPlaintext, "plaintext", false, "start the nodes without TLS")
 	flags.StringVar(&o.artifactDirectory, "artifacts", "", "directory that receives the logs and metrics of each run's nodes")
 	flags.BoolVar(&o.savesProfiles, "profile", false, "also save each Tidemark node's profiles and execution trace in --artifacts")
 
-	flags.Float64Var(&o.network.LossPercent, "loss", 0, "percent of the packets between regions that are lost, each way")
+	flags.Float64SliceVar(&o.lossPercents, "loss", nil, "percent of the packets between regions that are lost each way, one run for each (default 0)")
 	flags.Float64Var(&o.network.MeanBurstLength, "loss-burst", 0, "mean number of consecutive lost packets (default: independent losses)")
 	flags.Float64Var(&o.network.ReorderPercent, "reorder", 0, "percent of those packets that arrive 10 ms late")
 	flags.Float64Var(&o.network.DuplicatePercent, "duplicate", 0, "percent of those packets that arrive twice")
 	flags.Float64Var(&o.network.BandwidthMbit, "bandwidth", 0, "Mbit/s from each region to each other, with a queue of 100 ms (default: no limit)")
+	flags.StringSliceVar(&o.darkPath, "dark-path", nil, "the two regions whose path main-dark interrupts (default: the first two with voters)")
 	flags.BoolVar(&o.network.BlocksUDP, "block-udp", false, "drop all UDP between regions")
-	flags.StringVar(&o.network.CongestionControl, "congestion-control", defaultCongestionControl, "the hosts' default TCP algorithm, such as cubic or bbr")
+	flags.StringVar(&o.network.CongestionControl, "congestion-control", packetnet.DefaultCongestionControl, "the hosts' default TCP algorithm, such as cubic or bbr")
 }
 
 func (o *options) chooseSeed() uint64 { return cmp.Or(o.seed, uint64(rand.Uint32())) }
 
-func (o options) buildPlan(scenarioNames []string) (_ *plan, err error) {
+func (o options) buildPlan(scenarioPatterns []string) (_ *plan, err error) {
 	if err := o.validateFlags(); err != nil {
 		return nil, err
 	}
 	if o.topology, err = topology.Load(o.topologyPath); err != nil {
 		return nil, err
 	}
-	plan := &plan{options: o, emulatesNetwork: o.manifestPath == ""}
-	for _, name := range scenarioNames {
-		index := slices.IndexFunc(bench.Scenarios, func(scenario bench.Scenario) bool { return scenario.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("unknown scenario %q; --help lists them", name)
+	for _, region := range o.darkPath {
+		if err := o.topology.CheckRegion(region); err != nil {
+			return nil, fmt.Errorf("--dark-path: %w", err)
 		}
-		plan.scenarios = append(plan.scenarios, o.overrideDefaults(bench.Scenarios[index]))
+	}
+	plan := &plan{options: o}
+	if plan.networks, err = o.listNetworks(); err != nil {
+		return nil, err
+	}
+	for _, pattern := range scenarioPatterns {
+		previousCount := len(plan.scenarios)
+		for _, scenario := range bench.Scenarios {
+			if isMatch, _ := filepath.Match(pattern, scenario.Name); isMatch {
+				plan.scenarios = append(plan.scenarios, o.overrideDefaults(scenario))
+			}
+		}
+		if len(plan.scenarios) == previousCount {
+			return nil, fmt.Errorf("unknown scenario %q; --help lists them", pattern)
+		}
 	}
 	for _, name := range o.systemNames {
 		system, err := o.buildSystem(name)
@@ -147,10 +163,30 @@ func (o *options) validateFlags() error {
 		return errors.New("--profile needs --artifacts")
 	case o.manifestPath == "" && o.tls.IsEnabled():
 		return errors.New("--tls-ca, --tls-cert and --tls-key need --cluster; a local cluster has certificates of its own")
-	case o.manifestPath != "" && o.network != packetnet.Options{CongestionControl: defaultCongestionControl}:
+	case o.manifestPath != "" && (o.network.String() != "" || o.lossPercents != nil):
 		return errors.New("the flags of the emulated network, such as --loss, do not apply to a --cluster")
+	case o.failedNodeNames != nil && (o.manifestPath == "" || o.startTime.IsZero()):
+		return errors.New("--failed-nodes needs --cluster and --start-at")
+	case o.darkPath != nil && (len(o.darkPath) != 2 || o.darkPath[0] == o.darkPath[1]):
+		return fmt.Errorf("--dark-path is %q; expected two different regions", o.darkPath)
 	}
-	return o.network.Validate()
+	return nil
+}
+
+// listNetworks returns the options of each emulated network to measure on, or only nil for a --cluster.
+func (o *options) listNetworks() (networks []*packetnet.Options, err error) {
+	if o.manifestPath != "" {
+		return []*packetnet.Options{nil}, nil
+	}
+	if o.lossPercents == nil {
+		return []*packetnet.Options{&o.network}, o.network.Validate()
+	}
+	for _, lossPercent := range o.lossPercents {
+		network := o.network
+		network.LossPercent = lossPercent
+		networks, err = append(networks, &network), cmp.Or(err, network.Validate())
+	}
+	return networks, err
 }
 
 func (o *options) overrideDefaults(scenario bench.Scenario) bench.Scenario {

@@ -8,18 +8,20 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
 // plan is a validated command line.
 type plan struct {
 	options
-	scenarios       []bench.Scenario
-	systems         []bench.System
-	emulatesNetwork bool
-	reports         []*report.Report
+	scenarios []bench.Scenario
+	systems   []bench.System
+	networks  []*packetnet.Options
+	reports   []*report.Report
 }
 
 // executeRuns alternates the systems within each repeat, so that a drift of the machine affects all
@@ -27,14 +29,14 @@ type plan struct {
 func (p *plan) executeRuns(ctx context.Context, output io.Writer) error {
 	var failures error
 	for _, scenario := range p.scenarios {
-		for range p.repeatCount {
+		for _, network := range slices.Repeat(p.networks, p.repeatCount) {
 			seed := p.chooseSeed()
 			for _, system := range p.systems {
-				err := p.executeRates(ctx, output, scenario, system, seed)
+				err := p.executeRates(ctx, output, scenario, system, network, seed)
 				switch {
 				case ctx.Err() != nil:
 					return ctx.Err()
-				case errors.Is(err, errors.ErrUnsupported) && len(p.systems) > 1:
+				case errors.Is(err, errors.ErrUnsupported) && len(p.systems)*len(p.scenarios) > 1:
 					slog.Warn("skipped", "error", err)
 				case err != nil:
 					failures = errors.Join(failures, err)
@@ -49,17 +51,16 @@ func (p *plan) executeRuns(ctx context.Context, output io.Writer) error {
 }
 
 // executeRates runs scenario at each of its rates, up to the first at which system saturates or fails.
-func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario bench.Scenario, system bench.System, seed uint64) error {
+func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario bench.Scenario, system bench.System, network *packetnet.Options, seed uint64) error {
 	for _, rate := range scenario.Rates {
 		settings := bench.Settings{
 			FleetOptions: p.fleet, WatcherCount: p.watcherCount, CaseNames: p.caseNames, Scale: p.scale,
 			Dataset: scenario.Dataset, Rate: rate, Duration: scenario.Duration,
 			JoinInterval: p.joinInterval, SettleTimeout: p.settleTimeout, Topology: p.topology, Directory: p.directory,
+			NetworkOptions: network, DarkPath: p.darkPath, StartTime: p.startTime, FailedNodeNames: p.failedNodeNames,
+			IsPlaintext: p.isPlaintext, SavesProfiles: p.savesProfiles,
 		}
-		settings.Seed, settings.IsPlaintext, settings.SavesProfiles = seed, p.isPlaintext, p.savesProfiles
-		if p.emulatesNetwork {
-			settings.NetworkOptions = &p.network
-		}
+		settings.Seed = seed
 		if p.artifactDirectory != "" {
 			settings.ArtifactDirectory = filepath.Join(p.artifactDirectory, fmt.Sprintf("%s-%s-%d-%d", scenario.Name, system.Name, rate, seed))
 		}
@@ -68,7 +69,8 @@ func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario benc
 			return err
 		}
 		if err != nil {
-			result = &report.Report{Scenario: scenario.Name, System: system.Name, Rate: rate, Settings: settings, Failure: err.Error()}
+			result = settings.NewReport(scenario, system)
+			result.Failure = err.Error()
 			if system.IsPeer { // A peer's failure is a result of the comparison.
 				err = nil
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/testing/bench"
+	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
 func executePlan(t *testing.T, systems ...bench.System) (string, error) {
@@ -17,6 +18,7 @@ func executePlan(t *testing.T, systems ...bench.System) (string, error) {
 		options:   options{repeatCount: 2, outputFormat: formatJSON, peerTimeout: time.Millisecond, directory: t.TempDir()},
 		scenarios: []bench.Scenario{{Name: "main", Rates: []int{1000, 2000}}},
 		systems:   systems,
+		networks:  []*packetnet.Options{nil},
 	}
 	var output strings.Builder
 	err := plan.executeRuns(t.Context(), &output)

@@ -12,7 +12,18 @@ import (
 
 // newResultCommands returns the commands that process the output of --output json.
 func newResultCommands() []*cobra.Command {
+	var figureNames []string
+	tabulate := newResultCommand("tabulate", "Print the median and the worst of --figures as a Markdown table", func(reports []*report.Report, output io.Writer) error {
+		return report.WriteMarkdown(output, reports, figureNames)
+	})
+	tabulate.Flags().StringSliceVar(&figureNames, "figures", []string{
+		"saved_per_s", "worst_over_floor_p50_ms", "worst_over_floor_p99_ms", "worst_over_floor_p99.9_ms", "worst_over_floor_max_ms", "refused_writes", "failed_reads",
+	}, "names of the figures")
 	return []*cobra.Command{
+		tabulate,
+		newResultCommand("plot-loss", "Plot latency against packet loss as SVG", func(reports []*report.Report, output io.Writer) error {
+			return report.PlotLatencyAgainstLoss(reports).WriteSVG(output)
+		}),
 		newResultCommand("summarize", "Print the median and range of each figure", func(reports []*report.Report, output io.Writer) error {
 			return report.Summarize(reports).WriteText(output)
 		}),

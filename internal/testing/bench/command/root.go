@@ -16,14 +16,14 @@ import (
 func NewRoot() *cobra.Command {
 	var options options
 	var help strings.Builder
-	help.WriteString("Runs each scenario on a fresh cluster in network namespaces, and checks every answer. Scenarios:\n\n")
+	help.WriteString("Runs each scenario on a fresh cluster in network namespaces, and checks every answer.\nSCENARIO is one of these, or a pattern such as 'writer-*':\n\n")
 	for _, scenario := range bench.Scenarios {
-		fmt.Fprintf(&help, "  %-21s%s\n", scenario.Name, scenario.Summary)
+		fmt.Fprintf(&help, "  %-28s%s\n", scenario.Name, scenario.Summary)
 	}
 	root := &cobra.Command{
 		Use:  "tidemark-bench SCENARIO...",
 		Long: help.String(),
-		Example: "  tidemark-bench main\n" +
+		Example: "  tidemark-bench main --loss 0,0.1,1\n" +
 			"  tidemark-bench throughput contention --system tidemark,etcd,nats --repeats 3 --output json > results.jsonl",
 		Args:              cobra.MinimumNArgs(1),
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
@@ -33,7 +33,7 @@ func NewRoot() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if plan.emulatesNetwork {
+			if options.manifestPath == "" {
 				if err := packetnet.IsolateProcess(); err != nil {
 					return err
 				}

@@ -32,7 +32,9 @@ type point struct {
 type Plot struct {
 	xLabel, yLabel string
 	isXLogarithmic bool
-	curves         map[string][]point
+	// xNames, if set, labels the positions 0, 1 and so on of the horizontal axis.
+	xNames []string
+	curves map[string][]point
 }
 
 // PlotLatencyAgainstLoad plots, for each system, the median p99 reply latency at each offered rate
@@ -51,6 +53,26 @@ func PlotLatencyAgainstLoad(reports []*Report) Plot {
 	plot := Plot{xLabel: "saved writes per second", yLabel: "p99 time to the reply, ms", isXLogarithmic: true, curves: map[string][]point{}}
 	for _, key := range slices.SortedFunc(maps.Keys(rates), func(a, b load) int { return cmp.Compare(a.rate, b.rate) }) {
 		plot.curves[key.system] = append(plot.curves[key.system], point{x: ComputeMedian(rates[key]), y: ComputeMedian(latencies[key])})
+	}
+	return plot
+}
+
+// PlotLatencyAgainstLoss plots, for each system and rate, the median of the worst replica's p99 over the floor at each loss rate.
+func PlotLatencyAgainstLoss(reports []*Report) Plot {
+	latencies := map[float64]map[string][]float64{}
+	for _, report := range omitFailures(reports) {
+		if latencies[report.LossPercent] == nil {
+			latencies[report.LossPercent] = map[string][]float64{}
+		}
+		curves, name := latencies[report.LossPercent], fmt.Sprintf("%s, %d/s", report.System, report.Rate)
+		curves[name] = append(curves[name], report.GetFigure("worst_over_floor_p99_ms"))
+	}
+	plot := Plot{xLabel: "packet loss between regions", yLabel: "p99 write-to-visible over the floor, ms", curves: map[string][]point{}}
+	for index, lossPercent := range slices.Sorted(maps.Keys(latencies)) {
+		plot.xNames = append(plot.xNames, fmt.Sprintf("%g%%", lossPercent))
+		for name, values := range latencies[lossPercent] {
+			plot.curves[name] = append(plot.curves[name], point{x: float64(index), y: ComputeMedian(values)})
+		}
 	}
 	return plot
 }
@@ -142,7 +164,11 @@ func (p Plot) WriteSVG(output io.Writer) error {
 	svg.WriteString(`<rect width="760" height="380" fill="white"/>` + "\n")
 	for _, tick := range x.listTicks() {
 		fmt.Fprintf(&svg, `<path d="M%.0f %gV%g" stroke="#ddd"/>`+"\n", x.getPixel(tick), plotTop, plotBottom)
-		addText(x.getPixel(tick), plotBottom+18, `text-anchor="middle"`, formatNumber(tick))
+		label := formatNumber(tick)
+		if p.xNames != nil {
+			label = p.xNames[int(tick)]
+		}
+		addText(x.getPixel(tick), plotBottom+18, `text-anchor="middle"`, label)
 	}
 	for _, tick := range y.listTicks() {
 		fmt.Fprintf(&svg, `<path d="M%g %.0fH%g" stroke="#ddd"/>`+"\n", plotLeft, y.getPixel(tick), plotRight)

@@ -17,6 +17,9 @@ type Report struct {
 	System   string `json:"system"`
 	// Rate is the offered load in writes per second.
 	Rate int `json:"rate"`
+	// Network describes how the emulated network differs from its defaults.
+	Network     string  `json:"network,omitempty"`
+	LossPercent float64 `json:"loss_percent,omitempty"`
 	// IsSaturated is set if the system saved clearly fewer writes per second than Rate.
 	IsSaturated bool `json:"is_saturated"`
 	// Failure, if set, is the error that ended the run, which then has no figures.
@@ -86,7 +89,9 @@ func (t *Table) GetColumn(name string) []float64 {
 	return values
 }
 
-func (r *Report) getTitle() string { return fmt.Sprintf("%s %s@%d", r.Scenario, r.System, r.Rate) }
+func (r *Report) getTitle() string {
+	return strings.TrimSpace(fmt.Sprintf("%s %s@%d %s", r.Scenario, r.System, r.Rate, r.Network))
+}
 
 // TabulateFigures returns the figures as a table with name.
 func (r *Report) TabulateFigures(name string) *Table {
