@@ -1,0 +1,125 @@
+package compression
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/dosmark/tidemark/internal/model/wire"
+)
+
+// A message that crosses regions is compressed with Zstandard, each client's part by itself.
+// Otherwise a client that sees the packets could guess another's values from their sizes.
+// v is a variable-length integer.
+//
+//	v  number of spans; then for each, v number of its group, from 0 in order of first use, and v size
+//	   for each group, v size and its concatenated spans: as a Zstandard frame if that is smaller
+
+// minGroupSize spares the groups that a frame cannot shrink.
+const minGroupSize = 256
+
+// Span is a part of a message that holds the data of one client at most.
+type Span struct {
+	Client string
+	Size   int
+}
+
+// The constructors fail only for invalid options.
+var (
+	frameEncoders = sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+		return encoder
+	}}
+	frameDecoders = sync.Pool{New: func() any {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+		return decoder
+	}}
+)
+
+// AppendCompressedMessage appends the compressed form of message, which consists of spans, to output.
+func AppendCompressedMessage(output, message []byte, spans []Span) []byte {
+	var groups [][][]byte
+	groupNumbers := map[string]int{}
+	output = binary.AppendUvarint(slices.Grow(output, len(message)), uint64(len(spans)))
+	for _, span := range spans {
+		number, exists := groupNumbers[span.Client]
+		if !exists {
+			number, groups = len(groups), append(groups, nil)
+			groupNumbers[span.Client] = number
+		}
+		groups[number], message = append(groups[number], message[:span.Size]), message[span.Size:]
+		output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(number)), uint64(span.Size))
+	}
+	if len(message) > 0 {
+		panic(fmt.Sprintf("%d bytes of the message are in no span", len(message)))
+	}
+	encoder := frameEncoders.Get().(*zstd.Encoder)
+	defer frameEncoders.Put(encoder)
+	for _, group := range groups {
+		data := slices.Concat(group...)
+		if len(data) >= minGroupSize {
+			if frame := encoder.EncodeAll(data, nil); len(frame) < len(data) {
+				data = frame
+			}
+		}
+		output = wire.AppendSized(output, data)
+	}
+	return output
+}
+
+// DecompressMessage reverses AppendCompressedMessage. data is untrusted, and the message may have maxSize bytes.
+func DecompressMessage(data []byte, maxSize int) ([]byte, error) {
+	input := wire.NewDecoder(data, 0)
+	spanCount := input.ReadUvarint()
+	spans := input
+	var groupSizes []uint64
+	var messageSize uint64
+	for range spanCount {
+		number, size := input.ReadUvarint(), input.ReadUvarint()
+		if number > uint64(len(groupSizes)) || size == 0 || size > uint64(maxSize)-messageSize {
+			return nil, fmt.Errorf("compressed message has a span of %d bytes in group %d after %d bytes; the limit is %d", size, number, messageSize, maxSize)
+		}
+		if number == uint64(len(groupSizes)) {
+			groupSizes = append(groupSizes, 0)
+		}
+		groupSizes[number], messageSize = groupSizes[number]+size, messageSize+size
+	}
+	var groups [][]byte
+	for number, size := range groupSizes {
+		group, err := decompressGroup(input.ReadSized(), int(size))
+		if err != nil {
+			return nil, fmt.Errorf("group %d of a compressed message: %w", number, err)
+		}
+		groups = append(groups, group)
+	}
+	if len(groups) == 1 {
+		return groups[0], nil
+	}
+	message := make([]byte, 0, messageSize)
+	for range spanCount {
+		number, size := spans.ReadUvarint(), spans.ReadUvarint()
+		message, groups[number] = append(message, groups[number][:size]...), groups[number][size:]
+	}
+	return message, input.GetError()
+}
+
+func decompressGroup(data []byte, size int) ([]byte, error) {
+	if len(data) == size {
+		return data, nil
+	}
+	decoder := frameDecoders.Get().(*zstd.Decoder)
+	defer frameDecoders.Put(decoder)
+	group, err := decoder.DecodeAll(data, make([]byte, 0, size))
+	if err != nil || len(group) != size {
+		return nil, errors.Join(fmt.Errorf("it does not decode to %d bytes", size), err)
+	}
+	return group, nil
+}
+
+// IsWorthwhile reports whether compressing size bytes to compressedSize saves enough to pay for decoding.
+func IsWorthwhile(size, compressedSize int) bool { return compressedSize <= size-size/minSavingDivisor }
