@@ -11,7 +11,7 @@ type historyID uint64
 // revisions, and the links find any of them in logarithmic time.
 type historyEntry struct {
 	revision Revision
-	slot     slotID
+	item     itemID
 	// Links are distances back from this entry's own ID; 0 means none.
 	previousDistance uint32
 	jumpDistance     uint32
@@ -25,18 +25,18 @@ func (x *Index) GetHistoryEnd() uint64 { return x.history.GetEnd() }
 // TrimHistory forgets the revisions before end, and the keys of which only a
 // tombstone then remains. It reports false if it must be called again.
 func (x *Index) TrimHistory(end uint64) (done bool) {
-	var ids [GroupLength]slotID
+	var ids [GroupLength]itemID
 	start := x.history.GetStart()
 	group := ids[:min(GroupLength, max(start, end)-start)]
 	for i := range group {
-		group[i] = x.history.Get(start + uint64(i)).slot
+		group[i] = x.history.Get(start + uint64(i)).item
 	}
-	x.prefetchSlots(group)
+	x.prefetchItems(group)
 	for i, id := range group {
-		s, sequence := x.slots.getSlot(id), start+uint64(i)
+		s, sequence := x.items.getItem(id), start+uint64(i)
 		x.addSegmentUsage(int(s.keySize), &x.history.Get(sequence).revision, -1)
 		if s.previous == historyID(sequence) && !s.revision.IsLive() {
-			x.removeSlot(id)
+			x.removeItem(id)
 		}
 		x.history.RemoveFirst()
 	}
@@ -58,9 +58,9 @@ func (id historyID) followLink(distance uint32) historyID {
 	return id - historyID(distance)
 }
 
-// appendHistory copies the revision of slot s to the history.
-func (x *Index) appendHistory(id slotID, s *slot) historyID {
-	entry := historyEntry{revision: s.revision, slot: id}
+// appendHistory copies the revision of item s to the history.
+func (x *Index) appendHistory(id itemID, s *item) historyID {
+	entry := historyEntry{revision: s.revision, item: id}
 	if previous := x.getHistoryEntry(s.previous); previous != nil {
 		entry.previousDistance = uint32(x.history.GetEnd() - uint64(s.previous))
 		entry.jumpDistance, entry.jumpLength = entry.previousDistance, 1
@@ -73,9 +73,9 @@ func (x *Index) appendHistory(id slotID, s *slot) historyID {
 	return historyID(x.history.Append(entry))
 }
 
-// findLiveRevision returns the revision of slot s at cursor, or nil if the key
+// findLiveRevision returns the revision of item s at cursor, or nil if the key
 // does not exist at cursor.
-func (x *Index) findLiveRevision(s *slot, cursor uint64) *Revision {
+func (x *Index) findLiveRevision(s *item, cursor uint64) *Revision {
 	revision, id := &s.revision, s.previous
 	for revision.Version > cursor {
 		entry := x.getHistoryEntry(id)

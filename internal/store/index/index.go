@@ -4,9 +4,9 @@
 // Four structures share the work, and their bulk is free of pointers, so the
 // garbage collector's cost does not grow with the number of keys:
 //
-//   - slots hold each key and its newest revision;
-//   - a hash table finds the slot of a key;
-//   - leaves keep the slots in key order, and change only on create and delete;
+//   - items hold each key and its newest revision;
+//   - a hash table finds the item of a key;
+//   - leaves keep the items in key order, and change only on create and delete;
 //   - the history queues superseded revisions, so trimming removes its prefix.
 //
 // An Index is not synchronized. Operations whose cost depends on the number of
@@ -17,6 +17,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"hash/maphash"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -65,12 +66,12 @@ func (r *Revision) IsValueMissing() bool {
 
 // Index is the multi-version index. Create one with New.
 type Index struct {
-	slots   slotArena
-	table   hashtable.Table[slotID]
+	items   itemArena
+	table   hashtable.Table[itemID]
 	seed    maphash.Seed
 	leaves  []*leaf // never empty; leaves[0].lowerBound is the empty key
 	history deque.Deque[historyEntry]
-	// afterInsertion was the position after the newest slot, when that was added.
+	// afterInsertion was the position after the newest item, when that was added.
 	afterInsertion Position
 
 	totals   Totals
@@ -79,7 +80,7 @@ type Index struct {
 
 // New returns an empty index.
 func New() *Index {
-	x := &Index{slots: newSlotArena(), seed: maphash.MakeSeed(), leaves: []*leaf{newLeaf(nil)}, segments: map[uint32]SegmentUsage{}}
+	x := &Index{items: newItemArena(), seed: maphash.MakeSeed(), leaves: []*leaf{newLeaf(nil)}, segments: map[uint32]SegmentUsage{}}
 	x.history.Append(historyEntry{})
 	x.history.RemoveFirst() // historyID 0 is now below the start, like any trimmed entry.
 	return x
@@ -88,8 +89,8 @@ func New() *Index {
 // Get returns the revision of key at cursor, which must not be below the trim
 // point. It returns the zero Revision if the key does not exist at cursor.
 func (x *Index) Get(key []byte, cursor uint64) Revision {
-	if id := x.findSlot(key, x.hashKey(key)); id != 0 {
-		if revision := x.findLiveRevision(x.slots.getSlot(id), cursor); revision != nil {
+	if id := x.findItem(key, x.hashKey(key)); id != 0 {
+		if revision := x.findLiveRevision(x.items.getItem(id), cursor); revision != nil {
 			return *revision
 		}
 	}
@@ -100,17 +101,20 @@ func (x *Index) Get(key []byte, cursor uint64) Revision {
 // must not decrease. If key is new, a correct hint spares the search for its position.
 func (x *Index) Set(key []byte, revision Revision, hint Position) {
 	hash := x.hashKey(key)
-	id := x.findSlot(key, hash)
+	id := x.findItem(key, hash)
 	if id == 0 {
 		if revision.IsLive() {
-			id = x.addSlot(key, revision)
+			id = x.addItem(key, revision)
 			x.table.Insert(hash, id)
 			x.insertOrdered(key, id, hint)
 		}
 		return
 	}
-	s := x.slots.getSlot(id)
+	s := x.items.getItem(id)
 	superseded := s.revision
+	if revision.Version < superseded.Version {
+		panic(fmt.Sprintf("version %d follows version %d of a key", revision.Version, superseded.Version))
+	}
 	s.previous = x.appendHistory(id, s)
 	s.revision = revision
 	x.addTotals(len(key), &superseded, -1)
@@ -121,28 +125,28 @@ func (x *Index) Set(key []byte, revision Revision, hint Position) {
 	}
 }
 
-func (x *Index) getKey(id slotID) []byte { return x.slots.getSlot(id).getKey() }
+func (x *Index) getKey(id itemID) []byte { return x.items.getItem(id).getKey() }
 
 func (x *Index) hashKey(key []byte) uint64 { return maphash.Bytes(x.seed, key) }
 
-func (x *Index) findSlot(key []byte, hash uint64) slotID {
-	return x.table.Find(hash, func(id slotID) bool {
-		x.prefetchSlots([]slotID{id})
+func (x *Index) findItem(key []byte, hash uint64) itemID {
+	return x.table.Find(hash, func(id itemID) bool {
+		x.prefetchItems([]itemID{id})
 		return bytes.Equal(x.getKey(id), key)
 	})
 }
 
-// addSlot allocates a slot, which the caller adds to the hash table and the leaves.
-func (x *Index) addSlot(key []byte, revision Revision) slotID {
+// addItem allocates an item, which the caller adds to the hash table and the leaves.
+func (x *Index) addItem(key []byte, revision Revision) itemID {
 	x.addTotals(len(key), &revision, +1)
 	x.addSegmentUsage(len(key), &revision, +1)
-	return x.slots.addSlot(key, revision)
+	return x.items.addItem(key, revision)
 }
 
-// removeSlot frees a slot that holds only a tombstone.
-func (x *Index) removeSlot(id slotID) {
+// removeItem frees an item that holds only a tombstone.
+func (x *Index) removeItem(id itemID) {
 	key := x.getKey(id)
 	x.removeOrdered(key)
 	x.table.Remove(x.hashKey(key), id)
-	x.slots.freeSlot(id)
+	x.items.freeItem(id)
 }

@@ -45,7 +45,7 @@ func trimFully(x *Index, end uint64) {
 }
 
 // The key set grows and shrinks in phases, so that leaves split and merge, hash
-// shards grow, and slots and key space are reused.
+// shards grow, and items and key space are reused.
 func TestIndexMatchesNaiveTwin(t *testing.T) {
 	const keyCount, changeCount, retainedCount = 6000, 200_000, 5000
 	random := rand.New(rand.NewPCG(1, 0))
@@ -141,7 +141,36 @@ func TestDeletedKeysReleaseTheirMemory(t *testing.T) {
 	require.Equal(t, Totals{}, x.GetTotals())
 	require.Empty(t, x.segments)
 	require.Len(t, x.leaves, 1)
-	require.Less(t, x.slots.end, 2*keyCount*getSlotWordCount(8))
+	require.Less(t, x.items.getEnd(), 2*keyCount*getItemWordCount(8))
+}
+
+func TestMemoryIsReusedForLongerKeys(t *testing.T) {
+	const roundSize, roundCount = 1 << 20, 40
+	for _, survivorInterval := range []int{0, 100} {
+		x, cursor := New(), uint64(0)
+		var survivors [][]byte
+		for round := range roundCount {
+			keySize := 16 + 8*round
+			for _, newRevision := range []func(uint64) Revision{newPut, newTombstone} {
+				cursor++
+				for i := range roundSize / (itemHeaderSize + keySize) {
+					if key := fmt.Appendf(nil, "%0*d", keySize, i); cursor%2 == 0 && survivorInterval != 0 && i%survivorInterval == 0 {
+						survivors = append(survivors, key)
+					} else {
+						x.Set(key, newRevision(cursor), Position{})
+					}
+				}
+			}
+			trimFully(x, x.GetHistoryEnd())
+		}
+		require.Less(t, int(x.items.getEnd())*wordSize, 3*roundSize)
+		for _, key := range survivors {
+			require.True(t, x.Get(key, cursor).Exists())
+		}
+		if len(survivors) == 0 {
+			require.Len(t, slices.Compact(slices.Clone(x.items.chunks)), 2, "expected the chunk of item 0, and emptyChunk")
+		}
+	}
 }
 
 func TestSweepSeesRevisionSupersededMeanwhile(t *testing.T) {
@@ -156,15 +185,18 @@ func TestSweepSeesRevisionSupersededMeanwhile(t *testing.T) {
 	require.Equal(t, []uint64{1, 3, 2}, versions)
 }
 
-func TestValueIDDoesNotFollowReusedSlot(t *testing.T) {
+func TestValueIDDoesNotFollowReusedItem(t *testing.T) {
 	x := New()
 	x.Set([]byte("a"), newPut(1), Position{})
 	id := x.FindValue([]byte("a"), 1)
 	x.Set([]byte("a"), newTombstone(2), Position{})
 	trimFully(x, x.GetHistoryEnd())
-	x.Set([]byte("b"), newPut(3), Position{})
-	require.Equal(t, id.slot, x.FindValue([]byte("b"), 3).slot)
 	_, found := x.GetValue(id)
+	require.False(t, found)
+	x.items.nextOffset = 0
+	x.Set([]byte("b"), newPut(3), Position{})
+	require.Equal(t, id.item, x.FindValue([]byte("b"), 3).item)
+	_, found = x.GetValue(id)
 	require.False(t, found)
 }
 
@@ -185,7 +217,7 @@ func TestSortValueIDsMatchesStableSort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var ids []ValueID
 		for i, version := range rapid.SliceOf(rapid.Uint64()).Draw(t, "versions") {
-			ids = append(ids, ValueID{Version: version, slot: slotID(i)})
+			ids = append(ids, ValueID{Version: version, item: itemID(i)})
 		}
 		expected := slices.SortedStableFunc(slices.Values(ids), func(a, b ValueID) int { return cmp.Compare(a.Version, b.Version) })
 		SortValueIDs(ids)

@@ -6,7 +6,7 @@ import (
 )
 
 // Position is where a new key belongs in the ordered leaves. It is only ever a hint.
-type Position struct{ leafIndex, slotIndex int }
+type Position struct{ leafIndex, itemIndex int }
 
 // Search is memory that FindPositions reuses. The zero value is ready to use.
 type Search struct {
@@ -19,7 +19,7 @@ type Search struct {
 // index, and is faster than the searches that Set would make. The result is valid until search is used again.
 func (x *Index) FindPositions(search *Search, keys [][]byte) []Position {
 	positions := search.positions[:len(keys)]
-	var leafCounts, slotCounts [GroupLength]int
+	var leafCounts, itemCounts [GroupLength]int
 	for i := range keys {
 		leafCounts[i] = len(x.leaves)
 	}
@@ -30,22 +30,22 @@ func (x *Index) FindPositions(search *Search, keys [][]byte) []Position {
 	})
 	for i := range keys {
 		positions[i].leafIndex = leafCounts[i] - 1
-		slotCounts[i] = len(x.leaves[positions[i].leafIndex].slots)
+		itemCounts[i] = len(x.leaves[positions[i].leafIndex].items)
 	}
-	search.runSearches(keys, &slotCounts, func(indexes []int, elements [][]byte) {
-		var ids [GroupLength]slotID
+	search.runSearches(keys, &itemCounts, func(indexes []int, elements [][]byte) {
+		var ids [GroupLength]itemID
 		for i, index := range indexes {
-			if slots := x.leaves[positions[i].leafIndex].slots; len(slots) > 0 {
-				ids[i] = slots[index]
+			if items := x.leaves[positions[i].leafIndex].items; len(items) > 0 {
+				ids[i] = items[index]
 			}
 		}
-		x.prefetchSlots(ids[:len(indexes)])
+		x.prefetchItems(ids[:len(indexes)])
 		for i := range indexes {
 			elements[i] = x.getKey(ids[i])
 		}
 	})
 	for i := range keys {
-		positions[i].slotIndex = slotCounts[i]
+		positions[i].itemIndex = itemCounts[i]
 	}
 	return positions
 }
@@ -88,33 +88,33 @@ func (s *Search) runSearches(keys [][]byte, counts *[GroupLength]int, getElement
 	}
 }
 
-// insertOrdered adds the slot of a new key to the leaves. hint may be wrong, as it is after
+// insertOrdered adds the item of a new key to the leaves. hint may be wrong, as it is after
 // an insertion nearby. Keys that arrive in order go right after the previous one instead.
-func (x *Index) insertOrdered(key []byte, id slotID, hint Position) {
+func (x *Index) insertOrdered(key []byte, id itemID, hint Position) {
 	if !x.isPositionOf(key, hint) {
 		if hint = x.afterInsertion; !x.isPositionOf(key, hint) {
-			hint.leafIndex, hint.slotIndex = x.findPosition(key)
+			hint.leafIndex, hint.itemIndex = x.findPosition(key)
 		}
 	}
-	x.insertAt(hint.leafIndex, hint.slotIndex, id)
-	x.afterInsertion = Position{hint.leafIndex, hint.slotIndex + 1}
+	x.insertAt(hint.leafIndex, hint.itemIndex, id)
+	x.afterInsertion = Position{hint.leafIndex, hint.itemIndex + 1}
 }
 
 // isPositionOf reports whether key, which is absent, lies between the neighbours of p.
 func (x *Index) isPositionOf(key []byte, p Position) bool {
-	if p.leafIndex >= len(x.leaves) || p.slotIndex > len(x.leaves[p.leafIndex].slots) {
+	if p.leafIndex >= len(x.leaves) || p.itemIndex > len(x.leaves[p.leafIndex].items) {
 		return false
 	}
 	l := x.leaves[p.leafIndex]
 	lowerBound := l.lowerBound
-	if p.slotIndex > 0 {
-		lowerBound = x.getKey(l.slots[p.slotIndex-1])
+	if p.itemIndex > 0 {
+		lowerBound = x.getKey(l.items[p.itemIndex-1])
 	}
 	switch {
 	case bytes.Compare(lowerBound, key) > 0:
 		return false
-	case p.slotIndex < len(l.slots):
-		return bytes.Compare(key, x.getKey(l.slots[p.slotIndex])) < 0
+	case p.itemIndex < len(l.items):
+		return bytes.Compare(key, x.getKey(l.items[p.itemIndex])) < 0
 	default:
 		return p.leafIndex == len(x.leaves)-1 || bytes.Compare(key, x.leaves[p.leafIndex+1].lowerBound) < 0
 	}

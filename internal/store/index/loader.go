@@ -3,8 +3,8 @@ package index
 // Loader builds an index from keys in ascending order, several times faster than Set.
 type Loader struct {
 	index *Index
-	// The pending slots are not in the hash table yet: they are inserted as a group.
-	pendingSlots  []slotID
+	// The pending items are not in the hash table yet: they are inserted as a group.
+	pendingItems  []itemID
 	pendingHashes []uint64
 }
 
@@ -14,10 +14,10 @@ func NewLoader() *Loader { return &Loader{index: New()} }
 // AppendKey adds a live key that is greater than all earlier ones.
 func (l *Loader) AppendKey(key []byte, revision Revision) {
 	x := l.index
-	id, last := x.addSlot(key, revision), len(x.leaves)-1
-	x.insertAt(last, len(x.leaves[last].slots), id)
-	l.pendingSlots, l.pendingHashes = append(l.pendingSlots, id), append(l.pendingHashes, x.hashKey(key))
-	if len(l.pendingSlots) == GroupLength {
+	id, last := x.addItem(key, revision), len(x.leaves)-1
+	x.insertAt(last, len(x.leaves[last].items), id)
+	l.pendingItems, l.pendingHashes = append(l.pendingItems, id), append(l.pendingHashes, x.hashKey(key))
+	if len(l.pendingItems) == GroupLength {
 		l.insertPending()
 	}
 }
@@ -30,8 +30,8 @@ func (l *Loader) GetIndex() *Index {
 
 func (l *Loader) insertPending() {
 	l.index.table.Prefetch(l.pendingHashes)
-	for i, id := range l.pendingSlots {
+	for i, id := range l.pendingItems {
 		l.index.table.Insert(l.pendingHashes[i], id)
 	}
-	l.pendingSlots, l.pendingHashes = l.pendingSlots[:0], l.pendingHashes[:0]
+	l.pendingItems, l.pendingHashes = l.pendingItems[:0], l.pendingHashes[:0]
 }

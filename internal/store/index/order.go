@@ -7,24 +7,24 @@ import (
 )
 
 const (
-	maxLeafSlots = 256
-	// searchStride is the square root of maxLeafSlots: a search reads every
-	// searchStride-th slot in one round of cache misses, and one stride in another.
+	maxLeafItems = 256
+	// searchStride is the square root of maxLeafItems: a search reads every
+	// searchStride-th item in one round of cache misses, and one stride in another.
 	searchStride = 16
 )
 
 // leaf is a node of a two-level B+tree whose root is Index.leaves. It holds the
-// slots with keys from lowerBound up to the next leaf's lowerBound.
+// items with keys from lowerBound up to the next leaf's lowerBound.
 type leaf struct {
 	lowerBound []byte
-	slots      []slotID // sorted by key; includes deleted keys that have history
+	items      []itemID // sorted by key; includes deleted keys that have history
 	// liveCount is the number of live keys at every cursor from changedAt on.
 	liveCount int
 	changedAt uint64
 }
 
 func newLeaf(lowerBound []byte) *leaf {
-	return &leaf{lowerBound: bytes.Clone(lowerBound), slots: make([]slotID, 0, maxLeafSlots)}
+	return &leaf{lowerBound: bytes.Clone(lowerBound), items: make([]itemID, 0, maxLeafItems)}
 }
 
 // recordExistenceChange accounts for a revision that creates or deletes a key.
@@ -42,38 +42,38 @@ func (x *Index) findLeaf(key []byte) int {
 	return sort.Search(len(x.leaves), func(i int) bool { return bytes.Compare(x.leaves[i].lowerBound, key) > 0 }) - 1
 }
 
-// findPosition returns the leaf of key, and the index in it of the first slot
+// findPosition returns the leaf of key, and the index in it of the first item
 // whose key is not less than key.
-func (x *Index) findPosition(key []byte) (leafIndex, slotIndex int) {
+func (x *Index) findPosition(key []byte) (leafIndex, itemIndex int) {
 	leafIndex = x.findLeaf(key)
-	slots := x.leaves[leafIndex].slots
-	samples := make([]slotID, 0, searchStride)
-	for i := searchStride - 1; i < len(slots); i += searchStride {
-		samples = append(samples, slots[i])
+	items := x.leaves[leafIndex].items
+	samples := make([]itemID, 0, searchStride)
+	for i := searchStride - 1; i < len(items); i += searchStride {
+		samples = append(samples, items[i])
 	}
-	start := x.searchSlots(samples, key) * searchStride
-	return leafIndex, start + x.searchSlots(slots[start:min(start+searchStride, len(slots))], key)
+	start := x.searchItems(samples, key) * searchStride
+	return leafIndex, start + x.searchItems(items[start:min(start+searchStride, len(items))], key)
 }
 
-func (x *Index) searchSlots(slots []slotID, key []byte) int {
-	x.prefetchSlots(slots)
-	return sort.Search(len(slots), func(i int) bool { return bytes.Compare(x.getKey(slots[i]), key) >= 0 })
+func (x *Index) searchItems(items []itemID, key []byte) int {
+	x.prefetchItems(items)
+	return sort.Search(len(items), func(i int) bool { return bytes.Compare(x.getKey(items[i]), key) >= 0 })
 }
 
-func (x *Index) insertAt(leafIndex, slotIndex int, id slotID) {
+func (x *Index) insertAt(leafIndex, itemIndex int, id itemID) {
 	l := x.leaves[leafIndex]
-	l.slots = slices.Insert(l.slots, slotIndex, id)
-	l.recordExistenceChange(&x.slots.getSlot(id).revision)
-	if len(l.slots) < maxLeafSlots {
+	l.items = slices.Insert(l.items, itemIndex, id)
+	l.recordExistenceChange(&x.items.getItem(id).revision)
+	if len(l.items) < maxLeafItems {
 		return
 	}
-	splitIndex := maxLeafSlots / 2
-	if leafIndex == len(x.leaves)-1 && slotIndex == maxLeafSlots-1 {
-		splitIndex = slotIndex // Keys that arrive in order leave full leaves behind.
+	splitIndex := maxLeafItems / 2
+	if leafIndex == len(x.leaves)-1 && itemIndex == maxLeafItems-1 {
+		splitIndex = itemIndex // Keys that arrive in order leave full leaves behind.
 	}
-	right := newLeaf(x.getKey(l.slots[splitIndex]))
-	right.slots, l.slots = append(right.slots, l.slots[splitIndex:]...), l.slots[:splitIndex]
-	right.liveCount, right.changedAt = x.countLiveSlots(right.slots, latestCursor), l.changedAt
+	right := newLeaf(x.getKey(l.items[splitIndex]))
+	right.items, l.items = append(right.items, l.items[splitIndex:]...), l.items[:splitIndex]
+	right.liveCount, right.changedAt = x.countLiveItems(right.items, latestCursor), l.changedAt
 	l.liveCount -= right.liveCount
 	x.leaves = slices.Insert(x.leaves, leafIndex+1, right)
 }
@@ -81,9 +81,9 @@ func (x *Index) insertAt(leafIndex, slotIndex int, id slotID) {
 // removeOrdered removes a deleted key, and merges its leaf with a neighbour if
 // the two are sparse.
 func (x *Index) removeOrdered(key []byte) {
-	leafIndex, slotIndex := x.findPosition(key)
+	leafIndex, itemIndex := x.findPosition(key)
 	l := x.leaves[leafIndex]
-	l.slots = slices.Delete(l.slots, slotIndex, slotIndex+1)
+	l.items = slices.Delete(l.items, itemIndex, itemIndex+1)
 	x.mergeWithPrevious(leafIndex + 1)
 	x.mergeWithPrevious(leafIndex)
 }
@@ -93,10 +93,10 @@ func (x *Index) mergeWithPrevious(leafIndex int) {
 		return
 	}
 	left, right := x.leaves[leafIndex-1], x.leaves[leafIndex]
-	if len(left.slots)+len(right.slots) > maxLeafSlots/2 {
+	if len(left.items)+len(right.items) > maxLeafItems/2 {
 		return
 	}
-	left.slots = append(left.slots, right.slots...)
+	left.items = append(left.items, right.items...)
 	left.liveCount += right.liveCount
 	left.changedAt = max(left.changedAt, right.changedAt)
 	x.leaves = slices.Delete(x.leaves, leafIndex, leafIndex+1)

@@ -13,17 +13,17 @@ const GroupLength = 64
 
 // PrefetchKeys prepares for lookups of count keys, at most GroupLength.
 func (x *Index) PrefetchKeys(count int, getKey func(i int) []byte) {
-	var ids [GroupLength]slotID
+	var ids [GroupLength]itemID
 	x.prefetchKeys(ids[:count], getKey)
 }
 
 // PrefetchUpdates prepares for Set of count keys, at most GroupLength.
 func (x *Index) PrefetchUpdates(count int, getKey func(i int) []byte) {
-	var ids [GroupLength]slotID
+	var ids [GroupLength]itemID
 	x.prefetchKeys(ids[:count], getKey)
 	var links [GroupLength]historyID
 	for i, id := range ids[:count] {
-		links[i] = x.slots.getSlot(id).previous
+		links[i] = x.items.getItem(id).previous
 	}
 	for range 2 { // appendHistory reads the previous entry, and then the target of its jump.
 		for i, link := range links[:count] {
@@ -36,33 +36,33 @@ func (x *Index) PrefetchUpdates(count int, getKey func(i int) []byte) {
 
 // PrefetchValues prepares for GetValue of count IDs, at most GroupLength.
 func (x *Index) PrefetchValues(count int, getID func(i int) ValueID) {
-	var ids [GroupLength]slotID
+	var ids [GroupLength]itemID
 	for i := range count {
-		ids[i] = getID(i).slot
+		ids[i] = getID(i).item
 	}
-	x.prefetchSlots(ids[:count])
+	x.prefetchItems(ids[:count])
 }
 
-// prefetchKeys sets ids to the slots that the keys probably have.
-func (x *Index) prefetchKeys(ids []slotID, getKey func(i int) []byte) {
+// prefetchKeys sets ids to the items that the keys probably have.
+func (x *Index) prefetchKeys(ids []itemID, getKey func(i int) []byte) {
 	var hashes [GroupLength]uint64
 	for i := range ids {
 		hashes[i] = x.hashKey(getKey(i))
 	}
 	x.table.Prefetch(hashes[:len(ids)])
 	for i := range ids {
-		ids[i] = x.table.Find(hashes[i], func(slotID) bool { return true })
+		ids[i] = x.table.Find(hashes[i], func(itemID) bool { return true })
 	}
-	x.prefetchSlots(ids)
+	x.prefetchItems(ids)
 }
 
-// prefetchSlots loads the two or three cache lines that a slot with a short key spans.
-func (x *Index) prefetchSlots(ids []slotID) {
-	const lineWordCount, slotWordCount = 8, 12
+// prefetchItems loads the two or three cache lines that an item with a short key spans.
+func (x *Index) prefetchItems(ids []itemID) {
+	const lineWordCount, itemWordCount = 8, 12
 	var sum uint64
 	for _, id := range ids {
-		chunk := x.slots.chunks[id/chunkWordCount]
-		sum += chunk[id%chunkWordCount] + chunk[(id+lineWordCount)%chunkWordCount] + chunk[(id+slotWordCount-1)%chunkWordCount]
+		chunk := x.items.chunks[id/chunkWordCount]
+		sum += chunk[id%chunkWordCount] + chunk[(id+lineWordCount)%chunkWordCount] + chunk[(id+itemWordCount-1)%chunkWordCount]
 	}
 	runtime.KeepAlive(sum)
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// latestCursor selects the newest revision of every key.
 	latestCursor = math.MaxUint64
-	// countBudget bounds the leaves and slots that one call of Count reads.
+	// countBudget bounds the leaves and items that one call of Count reads.
 	countBudget = 512
 )
 
@@ -24,26 +24,26 @@ type Interval struct {
 type Visitor func(key []byte, revision *Revision)
 
 // Scan visits, in key order, the keys that are live at cursor among the first
-// maxSlots (descending: the last) of interval. It removes what it covered from
+// maxItems (descending: the last) of interval. It removes what it covered from
 // interval, and reports whether nothing remains.
-func (x *Index) Scan(interval *Interval, cursor uint64, descending bool, maxSlots int, visit Visitor) (done bool) {
+func (x *Index) Scan(interval *Interval, cursor uint64, descending bool, maxItems int, visit Visitor) (done bool) {
 	bounds := x.findBounds(interval)
 	for i := range bounds.getLeafCount() {
 		leafIndex := bounds.firstLeaf + i
 		if descending {
 			leafIndex = bounds.lastLeaf - i
 		}
-		slots, order := bounds.getSlots(x, leafIndex), slices.All[[]slotID]
-		if length := min(len(slots), maxSlots+1); descending {
-			slots, order = slots[len(slots)-length:], slices.Backward
+		items, order := bounds.getItems(x, leafIndex), slices.All[[]itemID]
+		if length := min(len(items), maxItems+1); descending {
+			items, order = items[len(items)-length:], slices.Backward
 		} else {
-			slots = slots[:length]
+			items = items[:length]
 		}
-		x.prefetchSlots(slots)
-		for _, id := range order(slots) {
-			s := x.slots.getSlot(id)
+		x.prefetchItems(items)
+		for _, id := range order(items) {
+			s := x.items.getItem(id)
 			key := s.getKey()
-			if maxSlots--; maxSlots < 0 {
+			if maxItems--; maxItems < 0 {
 				interval.resumeAt(key, descending)
 				return false
 			}
@@ -58,30 +58,30 @@ func (x *Index) Scan(interval *Interval, cursor uint64, descending bool, maxSlot
 // Count returns the number of keys that are live at cursor in a prefix of
 // interval. It removes that prefix from interval, and reports whether nothing
 // remains. A leaf in which no key was created or deleted after cursor is counted
-// without reading its slots.
+// without reading its items.
 func (x *Index) Count(interval *Interval, cursor uint64) (count int, done bool) {
 	bounds, budget := x.findBounds(interval), countBudget
 	for leafIndex := bounds.firstLeaf; leafIndex <= bounds.lastLeaf; leafIndex++ {
-		l, slots := x.leaves[leafIndex], bounds.getSlots(x, leafIndex)
+		l, items := x.leaves[leafIndex], bounds.getItems(x, leafIndex)
 		if budget <= 0 {
 			interval.resumeAt(l.lowerBound, false)
 			return count, false
 		}
-		if len(slots) == len(l.slots) && l.changedAt <= cursor {
+		if len(items) == len(l.items) && l.changedAt <= cursor {
 			count += l.liveCount
 			budget--
 		} else {
-			count += x.countLiveSlots(slots, cursor)
-			budget -= len(slots)
+			count += x.countLiveItems(items, cursor)
+			budget -= len(items)
 		}
 	}
 	return count, true
 }
 
-func (x *Index) countLiveSlots(slots []slotID, cursor uint64) (count int) {
-	x.prefetchSlots(slots)
-	for _, id := range slots {
-		if x.findLiveRevision(x.slots.getSlot(id), cursor) != nil {
+func (x *Index) countLiveItems(items []itemID, cursor uint64) (count int) {
+	x.prefetchItems(items)
+	for _, id := range items {
+		if x.findLiveRevision(x.items.getItem(id), cursor) != nil {
 			count++
 		}
 	}
@@ -99,34 +99,34 @@ func (interval *Interval) resumeAt(key []byte, descending bool) {
 
 // bounds is an Interval resolved to positions in the leaves.
 type bounds struct {
-	firstLeaf, startSlot int
-	lastLeaf, endSlot    int
+	firstLeaf, startItem int
+	lastLeaf, endItem    int
 }
 
 func (x *Index) findBounds(interval *Interval) (b bounds) {
-	b.firstLeaf, b.startSlot = x.findPosition(interval.Start)
+	b.firstLeaf, b.startItem = x.findPosition(interval.Start)
 	switch {
 	case interval.End == nil:
 		b.lastLeaf = len(x.leaves) - 1
-		b.endSlot = len(x.leaves[b.lastLeaf].slots)
+		b.endItem = len(x.leaves[b.lastLeaf].items)
 	case bytes.Compare(interval.End, interval.Start) <= 0:
-		b.lastLeaf, b.endSlot = b.firstLeaf, b.startSlot
+		b.lastLeaf, b.endItem = b.firstLeaf, b.startItem
 	default:
-		b.lastLeaf, b.endSlot = x.findPosition(interval.End)
+		b.lastLeaf, b.endItem = x.findPosition(interval.End)
 	}
 	return b
 }
 
 func (b bounds) getLeafCount() int { return b.lastLeaf - b.firstLeaf + 1 }
 
-// getSlots returns the slots of one leaf that lie within the bounds.
-func (b bounds) getSlots(x *Index, leafIndex int) []slotID {
-	slots := x.leaves[leafIndex].slots
+// getItems returns the items of one leaf that lie within the bounds.
+func (b bounds) getItems(x *Index, leafIndex int) []itemID {
+	items := x.leaves[leafIndex].items
 	if leafIndex == b.lastLeaf {
-		slots = slots[:b.endSlot]
+		items = items[:b.endItem]
 	}
 	if leafIndex == b.firstLeaf {
-		slots = slots[b.startSlot:]
+		items = items[b.startItem:]
 	}
-	return slots
+	return items
 }

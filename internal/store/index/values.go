@@ -1,5 +1,7 @@
 package index
 
+import "fmt"
+
 // Usage counts revisions and the bytes of their keys and values.
 type Usage struct {
 	Count int64
@@ -49,7 +51,11 @@ func (x *Index) addSegmentUsage(keySize int, revision *Revision, sign int64) {
 	if revision.IsUnreadable {
 		usage.UnreadableCount += sign
 	}
-	if usage.addRevision(keySize, revision, sign); usage.Count == 0 {
+	usage.addRevision(keySize, revision, sign)
+	if usage.Count <= 0 && usage != (SegmentUsage{}) {
+		panic(fmt.Sprintf("segment %d has usage %+v", segment, usage))
+	}
+	if usage.Count == 0 {
 		delete(x.segments, segment)
 	} else {
 		x.segments[segment] = usage
@@ -57,11 +63,11 @@ func (x *Index) addSegmentUsage(keySize int, revision *Revision, sign int64) {
 }
 
 // ValueID names one value within one Index, more compactly than its key and
-// version do. It stays unambiguous when the slot is reused, because the
-// versions of the slot's next key are greater.
+// version do. It stays unambiguous when the item is reused, because the
+// versions of the item's next key are greater.
 type ValueID struct {
 	Version uint64
-	slot    slotID
+	item    itemID
 }
 
 // SortValueIDs sorts ids by version, stably. It is a radix sort, because a
@@ -100,7 +106,7 @@ type Value struct {
 
 // FindValue returns the ID for key and version. GetValue tells whether it exists.
 func (x *Index) FindValue(key []byte, version uint64) ValueID {
-	return ValueID{Version: version, slot: x.findSlot(key, x.hashKey(key))}
+	return ValueID{Version: version, item: x.findItem(key, x.hashKey(key))}
 }
 
 // GetValue returns the value named by id, unless it is trimmed or never existed.
@@ -139,8 +145,11 @@ func (x *Index) updateValue(id ValueID, update func(*Revision)) {
 	account(+1)
 }
 
-func (x *Index) findValueRevision(id ValueID) (*slot, *Revision) {
-	s := x.slots.getSlot(id.slot)
+func (x *Index) findValueRevision(id ValueID) (*item, *Revision) {
+	if !x.items.hasItem(id.item) {
+		return nil, nil
+	}
+	s := x.items.getItem(id.item)
 	if revision := x.findLiveRevision(s, id.Version); revision != nil && revision.Version == id.Version {
 		return s, revision
 	}
@@ -153,27 +162,30 @@ type Sweep struct {
 	// IncludeHistory extends the pass to superseded revisions. They come last,
 	// so a revision that is superseded during the pass is seen at least once.
 	IncludeHistory bool
-	nextSlot       slotID
+	nextItem       itemID
 	nextHistory    uint64
 }
 
 // SweepValues visits those of the next maxCount revisions that have a non-empty
 // value, and reports whether the pass is complete.
 func (x *Index) SweepValues(sweep *Sweep, maxCount int, visit func(ValueID, *Revision)) (done bool) {
-	visitIfNotEmpty := func(id slotID, revision *Revision) {
+	visitIfNotEmpty := func(id itemID, revision *Revision) {
 		if revision.ValueSize != 0 {
-			visit(ValueID{Version: revision.Version, slot: id}, revision)
+			visit(ValueID{Version: revision.Version, item: id}, revision)
 		}
 	}
 	sweep.nextHistory = max(sweep.nextHistory, x.history.GetStart())
 	for range maxCount {
 		switch {
-		case sweep.nextSlot < x.slots.end:
-			visitIfNotEmpty(sweep.nextSlot, &x.slots.getSlot(sweep.nextSlot).revision)
-			sweep.nextSlot = x.slots.getNext(sweep.nextSlot)
+		case sweep.nextItem < x.items.getEnd():
+			id, found := x.items.findItemBefore(sweep.nextItem, (sweep.nextItem/chunkWordCount+1)*chunkWordCount)
+			if sweep.nextItem = id; found {
+				visitIfNotEmpty(id, &x.items.getItem(id).revision)
+				sweep.nextItem++
+			}
 		case sweep.IncludeHistory && sweep.nextHistory < x.history.GetEnd():
 			entry := x.history.Get(sweep.nextHistory)
-			visitIfNotEmpty(entry.slot, &entry.revision)
+			visitIfNotEmpty(entry.item, &entry.revision)
 			sweep.nextHistory++
 		default:
 			return true

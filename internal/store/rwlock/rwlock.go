@@ -24,8 +24,8 @@ const (
 	shardCountLog2 = 6
 	// spinLimit is some tens of microseconds.
 	spinLimit = 30_000
-	// maxRetreatCount bounds how often one Lock lets readers in again, so that they cannot starve it.
-	maxRetreatCount = 3
+	// maxYieldCount bounds how often one Lock lets readers in again, so that they cannot starve it.
+	maxYieldCount = 3
 )
 
 // Mutex is the lock. Lock and Unlock are its write side. Create one with New.
@@ -85,7 +85,7 @@ func (m *Mutex) Lock() {
 	if !m.writerMutex.TryLock() && !spinAsWaiter(&m.spinningWriterCount, m.writerMutex.TryLock) {
 		m.writerMutex.Lock()
 	}
-	for retreatCount := 0; ; retreatCount++ {
+	for yieldCount := 0; ; yieldCount++ {
 		spinUntil(func() bool { return m.spinningReaderCount.Load() == 0 })
 		// A reader raises its count and then reads isWriting. This is the reverse
 		// order, so at least one of the two sees the other.
@@ -94,7 +94,7 @@ func (m *Mutex) Lock() {
 		if shard == nil {
 			return
 		}
-		if retreatCount < maxRetreatCount {
+		if yieldCount < maxYieldCount {
 			m.isWriting.Store(false)
 			m.writerLeft.Broadcast()
 		}
