@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,25 +14,34 @@ import (
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
+// applier moves the head, one batch at a time.
+type applier struct {
+	*state
+	buffers *writeBuffers
+	// applyMutex serializes what moves the head: Apply and the commit of a snapshot. It guards scratch.
+	applyMutex sync.Mutex
+	scratch    applyScratch
+}
+
 // Apply makes the next saved batch visible, atomically, and retains its bytes.
 // It checks the cluster ID, the hash chain and the state digest first (I8);
 // after an error nothing has changed. It touches the disk only if Maintain has
 // fallen maxBacklogSegments behind.
-func (s *Store) Apply(b batch.Batch) error {
-	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
-	if s.closed.Load() {
+func (a *applier) Apply(b batch.Batch) error {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	if a.closed.Load() {
 		return ErrClosed
 	}
-	if err := s.limitBacklog(); err != nil {
+	if err := a.buffers.limitBacklog(); err != nil {
 		return err
 	}
-	if err := s.verifyBatch(b); err != nil {
+	if err := a.verifyBatch(b); err != nil {
 		return err
 	}
-	s.applyBatch(b, s.bufferBatch(b))
-	s.changed.Broadcast()
-	s.getBatchSignal(b.GetIndex()).Broadcast()
+	a.applyBatch(b, a.buffers.bufferBatch(b))
+	a.changed.Broadcast()
+	a.getBatchSignal(b.GetIndex()).Broadcast()
 	return nil
 }
 
@@ -42,15 +52,15 @@ func (h *Head) checkCluster(clusterID batch.ClusterID) error {
 	return nil
 }
 
-func (s *Store) verifyBatch(b batch.Batch) error {
-	head, position := s.GetHead(), b.GetPosition()
+func (a *applier) verifyBatch(b batch.Batch) error {
+	head, position := a.GetHead(), b.GetPosition()
 	if err := head.checkCluster(b.GetClusterID()); err != nil {
 		return err
 	}
 	if err := b.CheckFollows(head.Position); err != nil {
 		return err
 	}
-	if digest := s.computeDigest(head, b); digest != position.Digest {
+	if digest := a.computeDigest(head, b); digest != position.Digest {
 		return fmt.Errorf("%w: batch %v leads to digest %016x here and %016x on the writer", ErrDigestMismatch, position, digest, position.Digest)
 	}
 	return nil
@@ -58,18 +68,18 @@ func (s *Store) verifyBatch(b batch.Batch) error {
 
 // computeDigest returns the digest after b without changing the index. It also
 // takes the index's cache misses, under the read lock, where they block no reader.
-func (s *Store) computeDigest(head *Head, b batch.Batch) uint64 {
+func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 	digest := head.Digest - head.State.GetDigest() + head.ApplyBatch(b).State.GetDigest()
 	terms := make(map[xxh3.Uint128]uint64, b.GetPosition().Cursor-head.Cursor) // of the keys that b has changed so far
-	s.visitChanges(b, func(group []change) {
-		defer s.mutex.RLock().Unlock()
-		s.index.PrefetchUpdates(len(group), func(i int) []byte { return group[i].Key })
+	a.visitChanges(b, func(group []change) {
+		defer a.mutex.RLock().Unlock()
+		a.index.PrefetchUpdates(len(group), func(i int) []byte { return group[i].Key })
 		for i := range group {
 			key := group[i].Key
 			keyHash := xxh3.Hash128(key)
 			previousTerm, isChanged := terms[keyHash]
 			if !isChanged {
-				previousTerm = kv.HashRecord(key, s.index.Get(key, head.Cursor).Metadata)
+				previousTerm = kv.HashRecord(key, a.index.Get(key, head.Cursor).Metadata)
 			}
 			term := kv.HashRecord(key, group[i].Metadata)
 			terms[keyHash] = term
@@ -82,41 +92,44 @@ func (s *Store) computeDigest(head *Head, b batch.Batch) uint64 {
 // applyBatch adds a verified batch, which is stored at location, to the index and
 // the journal. Readers run between its steps and see none of it, because the head
 // moves last.
-func (s *Store) applyBatch(b batch.Batch, location index.Location) {
+func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	changeCount := 1 // The batch itself.
-	s.visitChanges(b, func(group []change) {
-		s.applyChanges(group, location)
+	a.visitChanges(b, func(group []change) {
+		a.applyChanges(group, location)
 		changeCount += len(group)
 	})
 	compactCursor, dictionaries := collectEntries(b)
-	cluster, membership, now := s.GetHead().ApplyBatch(b), b.GetMembership(), s.options.Clock.GetElapsed()
-	s.applyRequests(b, cluster.Uptime)
+	cluster, membership, now := a.GetHead().ApplyBatch(b), b.GetMembership(), a.options.Clock.GetElapsed()
+	a.applyRequests(b, cluster.Uptime)
 
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.retainedRequests.RemoveExpired(cluster.Uptime)
-	previous := s.journal.getNewest()
-	s.journal.records.Append(batchRecord{
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.retainedRequests.RemoveExpired(cluster.Uptime)
+	previous := a.journal.getNewest()
+	if b.GetIndex() != previous.position.Index+1 || location.Segment < previous.location.Segment {
+		panic(fmt.Sprintf("batch %d at %+v follows batch %d at %+v", b.GetIndex(), location, previous.position.Index, previous.location))
+	}
+	a.journal.records.Append(batchRecord{
 		position:      b.GetPosition(),
 		cluster:       cluster,
 		membership:    cmp.Or(membership, previous.membership),
 		dictionaries:  addDictionaries(previous.dictionaries, dictionaries),
 		compactCursor: max(compactCursor, previous.compactCursor),
-		live:          s.index.GetTotals().Live,
+		live:          a.index.GetTotals().Live,
 		location:      location,
 		appliedAt:     now,
-		historyEnd:    s.index.GetHistoryEnd(),
-		requestsEnd:   s.requests.GetEnd(),
-		retainedEnd:   s.retainedRequests.GetEnd(),
+		historyEnd:    a.index.GetHistoryEnd(),
+		requestsEnd:   a.requests.GetEnd(),
+		retainedEnd:   a.retainedRequests.GetEnd(),
 		totalBytes:    previous.totalBytes + int64(b.GetSize()),
 		totalChanges:  previous.totalChanges + int64(changeCount),
 	})
-	s.publishHead(b.GetClusterID())
+	a.publishHead(b.GetClusterID())
 }
 
 // applyChanges finds the positions of new keys under the read lock: that is most
 // of the cost of creating them, and the writer reads the index to order further writes.
-func (s *Store) applyChanges(group []change, location index.Location) {
+func (a *applier) applyChanges(group []change, location index.Location) {
 	newKeys := make([][]byte, 0, index.GroupLength)
 	for i := range group {
 		if group[i].isCreation() {
@@ -125,18 +138,18 @@ func (s *Store) applyChanges(group []change, location index.Location) {
 	}
 	var hints []index.Position
 	if len(newKeys) > 0 {
-		readLock := s.mutex.RLock()
-		hints = s.index.FindPositions(&s.scratch.search, newKeys)
+		readLock := a.mutex.RLock()
+		hints = a.index.FindPositions(&a.scratch.search, newKeys)
 		readLock.Unlock()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for i := range group {
 		var hint index.Position
 		if group[i].isCreation() {
 			hint, hints = hints[0], hints[1:]
 		}
-		s.index.Set(group[i].Key, group[i].newRevision(location), hint)
+		a.index.Set(group[i].Key, group[i].newRevision(location), hint)
 	}
 }
 
@@ -172,8 +185,8 @@ type change struct {
 }
 
 // visitChanges calls handle for each group of b's changes, in order.
-func (s *Store) visitChanges(b batch.Batch, handle func(group []change)) {
-	group := s.scratch.changes[:0]
+func (a *applier) visitChanges(b batch.Batch, handle func(group []change)) {
+	group := a.scratch.changes[:0]
 	flushGroup := func() {
 		if len(group) > 0 {
 			handle(group)

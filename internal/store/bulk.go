@@ -23,7 +23,7 @@ type valueRead struct {
 
 // ReadValues returns a stored form of each of refs for a peer, or nil where the store
 // does not hold it. It ignores ValueRef.Size.
-func (r *Reader) ReadValues(refs []ValueRef) [][]byte {
+func (r *valueReader) ReadValues(refs []ValueRef) [][]byte {
 	head, values := r.GetHead(), make([][]byte, len(refs))
 	for i, value := range r.readStoredValues(refs) {
 		if value.Data != nil {
@@ -34,7 +34,7 @@ func (r *Reader) ReadValues(refs []ValueRef) [][]byte {
 }
 
 // readStoredValues leaves Data nil where the store does not hold the value. Values that are close on disk share a read.
-func (r *Reader) readStoredValues(refs []ValueRef) []compression.StoredValue {
+func (r *valueReader) readStoredValues(refs []ValueRef) []compression.StoredValue {
 	values, reads := make([]compression.StoredValue, len(refs)), make([]valueRead, 0, len(refs))
 	runGroups(r.mutex.GetReader(), refs, func(start int, group []ValueRef) {
 		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
@@ -77,7 +77,7 @@ func measureRun(reads []valueRead) (length int, size uint32) {
 
 // readRun leaves to the single-value path whatever it cannot read itself:
 // values that are still in memory, have moved, or are or were unreadable.
-func (r *Reader) readRun(run []valueRead, size uint32) {
+func (r *valueReader) readRun(run []valueRead, size uint32) {
 	first := &run[0].source
 	first.segment.VisitRange(first.Location.Offset, size, func(data []byte) {
 		for _, read := range run {

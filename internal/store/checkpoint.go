@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -30,7 +31,7 @@ const (
 // The file's body is the chunks of a snapshot, with value locations. Its footer
 // is the ID of the first log segment to replay, in 4 bytes.
 type checkpoint struct {
-	store   *Store
+	planner *planner
 	name    segment.Name
 	encoder *cutEncoder
 	writer  *segment.Writer // nil once finished
@@ -43,52 +44,52 @@ type checkpoint struct {
 
 // isCheckpointDue weighs the cost of a checkpoint against the replay that it
 // saves and the space that it frees.
-func (s *Store) isCheckpointDue(trimmed []trimmedSegment) bool {
+func (p *planner) isCheckpointDue(trimmed []trimmedSegment) bool {
 	var obsoleteBytes int64
 	for _, candidate := range trimmed {
 		if candidate.liveBytes == 0 {
 			obsoleteBytes += candidate.cost
 		}
 	}
-	minBytes := max(s.options.CheckpointInterval, journalBytesPerCheckpointByte*s.estimateCheckpointSize())
-	defer s.mutex.RLock().Unlock()
-	base := s.journal.getBase()
-	previous := &s.maintenance.checkpointCut
+	minBytes := max(p.options.CheckpointInterval, journalBytesPerCheckpointByte*p.estimateCheckpointSize())
+	defer p.mutex.RLock().Unlock()
+	base := p.journal.getBase()
+	previous := &p.checkpointCut
 	isReached := func(amount, threshold int64) bool {
-		return amount >= threshold-s.drawJitter(threshold/4, uint64(previous.totalBytes))
+		return amount >= threshold-p.drawJitter(threshold/4, uint64(previous.totalBytes))
 	}
 	return isReached(obsoleteBytes, max(minBytes, base.live.Bytes/liveBytesPerObsoleteByte)) ||
-		isReached(base.totalBytes-previous.totalBytes, max(minBytes, maxReplayIntervals*s.options.CheckpointInterval)) ||
-		isReached(base.totalChanges-previous.totalChanges, max(1, s.options.CheckpointInterval/minChangeSize, base.live.Count/keysPerReplayedChange))
+		isReached(base.totalBytes-previous.totalBytes, max(minBytes, maxReplayIntervals*p.options.CheckpointInterval)) ||
+		isReached(base.totalChanges-previous.totalChanges, max(1, p.options.CheckpointInterval/minChangeSize, base.live.Count/keysPerReplayedChange))
 }
 
-func (s *Store) estimateCheckpointSize() int64 {
-	defer s.mutex.RLock().Unlock()
-	return estimatedItemSize * (s.journal.getBase().live.Count + int64(s.requests.GetLength()+s.retainedRequests.GetUsage(nil).TotalCount))
+func (p *planner) estimateCheckpointSize() int64 {
+	defer p.mutex.RLock().Unlock()
+	return estimatedItemSize * (p.journal.getBase().live.Count + int64(p.requests.GetLength()+p.retainedRequests.GetUsage(nil).TotalCount))
 }
 
-func (s *Store) startCheckpoint() (task, error) {
-	c := &checkpoint{store: s}
-	for _, candidate := range s.listTrimmedSegments() {
+func (p *planner) startCheckpoint() (task, error) {
+	c := &checkpoint{planner: p}
+	for _, candidate := range p.listTrimmedSegments() {
 		if candidate.liveBytes == 0 {
 			c.obsolete = append(c.obsolete, candidate.Segment)
 		}
 	}
-	prefix := s.findTrimmedPrefix()
-	s.mutex.Lock()
-	if prefix.Segment != nil && s.index.GetSegmentUsage(prefix.Segment.ID).Count == 0 {
+	prefix := p.findTrimmedPrefix()
+	p.mutex.Lock()
+	if prefix.Segment != nil && p.index.GetSegmentUsage(prefix.Segment.ID).Count == 0 {
 		c.obsoletePrefix = prefix
 	}
 	// Values that are filled from now on go to segments with higher IDs than the
 	// checkpoint's, which recovery replays.
-	s.sealSegment(&s.buffers.values)
-	c.name = s.buffers.allocateName(segment.KindCheckpoint)
-	c.encoder = s.newCutEncoder(s.journal.getBase())
-	s.mutex.Unlock()
-	c.encoder.withLocations, c.encoder.withRequests = true, s.options.TrackRequests
+	p.buffers.sealSegment(&p.buffers.values)
+	c.name = p.buffers.allocateName(segment.KindCheckpoint)
+	c.encoder = p.newCutEncoder(p.journal.getBase())
+	p.mutex.Unlock()
+	c.encoder.withLocations, c.encoder.withRequests = true, p.options.TrackRequests
 
 	var err error
-	if c.writer, err = s.directory.Create(c.name); err != nil {
+	if c.writer, err = p.directory.Create(c.name); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -113,38 +114,40 @@ func (c *checkpoint) discardWork() {
 // checkpoint with all of its segments: first the segments that the new one refers
 // to, then the new one, and last the removal of what only older ones need.
 func (c *checkpoint) commitFile() error {
-	s, writer := c.store, c.writer
-	if err := s.syncSegments(); err != nil {
+	p, writer := c.planner, c.writer
+	if err := p.buffers.syncSegments(); err != nil {
 		return err
 	}
 	c.writer = nil
 	if err := writer.Finish(binary.LittleEndian.AppendUint32(nil, c.encoder.cut.location.Segment)); err != nil {
 		return err
 	}
-	if err := s.directory.Sync(); err != nil {
-		return errors.Join(err, s.directory.Remove(c.name))
+	if err := p.directory.Sync(); err != nil {
+		return errors.Join(err, p.directory.Remove(c.name))
 	}
-	m := &s.maintenance
-	m.checkpoints = append(m.checkpoints, c.name)
-	m.checkpointRequired, m.checkpointRequested, m.checkpointCut = false, false, c.encoder.cut
-	s.mutex.Lock()
-	s.checkpointSize = writer.GetSize()
-	s.counters.CheckpointCount++
+	p.checkpoints = append(p.checkpoints, c.name)
+	p.checkpointRequired, p.checkpointRequested, p.checkpointCut = false, false, c.encoder.cut
+	p.mutex.Lock()
+	p.checkpointSize = writer.GetSize()
+	p.counters.CheckpointCount++
 	for _, obsolete := range c.obsolete {
-		delete(s.segments, obsolete.ID)
+		if usage := p.index.GetSegmentUsage(obsolete.ID); usage.Count != 0 {
+			panic(fmt.Sprintf("%d values are still in %v, which is about to be removed", usage.Count, obsolete.Name))
+		}
+		delete(p.segments, obsolete.ID)
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 
 	// A file that cannot be removed is found again by the next Open.
 	var err error
-	for ; len(m.checkpoints) > 1; m.checkpoints = m.checkpoints[1:] {
-		err = errors.Join(err, s.directory.Remove(m.checkpoints[0]))
+	for ; len(p.checkpoints) > 1; p.checkpoints = p.checkpoints[1:] {
+		err = errors.Join(err, p.directory.Remove(p.checkpoints[0]))
 	}
 	for _, obsolete := range c.obsolete {
-		err = errors.Join(err, s.directory.Remove(obsolete.Name))
+		err = errors.Join(err, p.directory.Remove(obsolete.Name))
 	}
 	if prefix := c.obsoletePrefix; prefix.Segment != nil {
-		err = errors.Join(err, s.ignoreCorruption(prefix.Segment.Name, prefix.Segment.ErasePrefix(prefix.Size)))
+		err = errors.Join(err, p.ignoreCorruption(prefix.Segment.Name, prefix.Segment.ErasePrefix(prefix.Size)))
 	}
 	return err
 }

@@ -34,22 +34,22 @@ type trimmedSegment struct {
 func (t trimmedSegment) getGarbageBytes() int64 { return max(0, t.cost-t.liveBytes) }
 
 // listTrimmedSegments returns the trimmed segments in order of ID.
-func (s *Store) listTrimmedSegments() []trimmedSegment {
-	readLock := s.mutex.RLock()
-	all, firstLogID := slices.Collect(maps.Values(s.segments)), s.journal.getHistoryStart().Segment
+func (p *planner) listTrimmedSegments() []trimmedSegment {
+	readLock := p.mutex.RLock()
+	all, firstLogID := slices.Collect(maps.Values(p.segments)), p.journal.getHistoryStart().Segment
 	readLock.Unlock()
 	slices.SortFunc(all, func(a, b *segment.Segment) int { return cmp.Compare(a.ID, b.ID) })
 
 	var trimmed []trimmedSegment
 	for _, candidate := range all {
 		if candidate.IsFlushed() && (candidate.Kind == segment.KindValues || candidate.ID < firstLogID) {
-			cost := max(candidate.GetSize()-segment.MaxFileOverhead, s.options.SegmentSize/8)
+			cost := max(candidate.GetSize()-segment.MaxFileOverhead, p.options.SegmentSize/8)
 			trimmed = append(trimmed, trimmedSegment{Segment: candidate, cost: cost})
 		}
 	}
-	runGroups(s.mutex.GetReader(), trimmed, func(_ int, group []trimmedSegment) {
+	runGroups(p.mutex.GetReader(), trimmed, func(_ int, group []trimmedSegment) {
 		for i := range group {
-			usage := s.index.GetSegmentUsage(group[i].ID)
+			usage := p.index.GetSegmentUsage(group[i].ID)
 			group[i].liveBytes = usage.Bytes + usage.Count*segment.ValueEntryOverhead
 			group[i].hasUnreadable = usage.UnreadableCount > 0
 			group[i].hasDeadData = group[i].HasDeadData(usage.Count)
@@ -60,14 +60,14 @@ func (s *Store) listTrimmedSegments() []trimmedSegment {
 
 // selectVictims returns the IDs of the segments to compact, if any: those with the
 // lowest share of live data, which free the most space for each byte copied.
-func (s *Store) selectVictims(trimmed []trimmedSegment) (victims []uint32) {
+func (p *planner) selectVictims(trimmed []trimmedSegment) (victims []uint32) {
 	trimmed = slices.DeleteFunc(trimmed, func(t trimmedSegment) bool { return t.liveBytes == 0 || t.hasUnreadable })
 	// Each compaction leaves one partial segment, which must not trigger the next.
-	garbageBytes := -s.options.SegmentSize
+	garbageBytes := -p.options.SegmentSize
 	for _, candidate := range trimmed {
 		garbageBytes += candidate.getGarbageBytes()
 	}
-	liveBytes := s.getDecodedLiveBytes()
+	liveBytes := p.getDecodedLiveBytes()
 	if garbageBytes <= liveBytes*startGarbagePercent/100 {
 		return nil
 	}
@@ -81,9 +81,9 @@ func (s *Store) selectVictims(trimmed []trimmedSegment) (victims []uint32) {
 	return victims
 }
 
-func (s *Store) getDecodedLiveBytes() int64 {
-	defer s.mutex.RLock().Unlock()
-	return s.journal.getNewest().live.DecodedBytes
+func (p *planner) getDecodedLiveBytes() int64 {
+	defer p.mutex.RLock().Unlock()
+	return p.journal.getNewest().live.DecodedBytes
 }
 
 // compaction copies the referenced values of its victims to new segments. The
@@ -93,15 +93,15 @@ func (s *Store) getDecodedLiveBytes() int64 {
 // It finds the values by a sweep of the index instead of parsing the victims,
 // which costs less than a lookup for each dead value and tolerates corruption.
 type compaction struct {
-	store *Store
+	filler *filler
 	// victims is in order of ID, which keeps the copies close to version order.
 	victims []uint32
 	values  map[uint32][]index.ValueID // by victim; nil before the sweep
 }
 
-func newCompaction(s *Store, victims []uint32) *compaction {
+func newCompaction(f *filler, victims []uint32) *compaction {
 	slices.Sort(victims)
-	return &compaction{store: s, victims: victims}
+	return &compaction{filler: f, victims: victims}
 }
 
 func (c *compaction) discardWork() {}
@@ -119,9 +119,9 @@ func (c *compaction) runStep() (done bool, err error) {
 
 func (c *compaction) findValues() {
 	c.values = map[uint32][]index.ValueID{}
-	s, sweep := c.store, index.Sweep{IncludeHistory: true}
-	runSteps(s.mutex.GetReader(), func() bool {
-		return s.index.SweepValues(&sweep, sweepStepLength, func(id index.ValueID, revision *index.Revision) {
+	f, sweep := c.filler, index.Sweep{IncludeHistory: true}
+	runSteps(f.mutex.GetReader(), func() bool {
+		return f.index.SweepValues(&sweep, sweepStepLength, func(id index.ValueID, revision *index.Revision) {
 			if _, isVictim := slices.BinarySearch(c.victims, revision.Location.Segment); isVictim {
 				c.values[revision.Location.Segment] = append(c.values[revision.Location.Segment], id)
 			}
@@ -131,21 +131,21 @@ func (c *compaction) findValues() {
 
 // copyValues skips a corrupt value: reading it has marked it unreadable, and it keeps the victim alive.
 func (c *compaction) copyValues(victim uint32) error {
-	s, ids := c.store, c.values[victim]
+	f, ids := c.filler, c.values[victim]
 	index.SortValueIDs(ids)
-	ids, refs := s.resolveValueIDs(s.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
+	ids, refs := f.resolveValueIDs(f.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
 	var copiedBytes int64
 	moves := make([]valueMove, 0, len(ids))
-	for i, value := range s.readStoredValues(refs) {
+	for i, value := range f.values.readStoredValues(refs) {
 		if value.Data != nil {
 			moves = append(moves, valueMove{id: ids[i], value: value})
 			copiedBytes += int64(len(value.Data))
 		}
 	}
-	sealed, err := s.moveValues(s.index, moves)
+	sealed, err := f.moveValues(f.index, moves)
 	if err != nil {
 		return err
 	}
-	s.updateCounters(func(counters *Counters) { counters.CompactedBytes += copiedBytes })
-	return s.flushSegments(sealed)
+	f.updateCounters(func(counters *Counters) { counters.CompactedBytes += copiedBytes })
+	return f.buffers.flushSegments(sealed)
 }

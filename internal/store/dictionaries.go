@@ -24,45 +24,45 @@ func (h *Head) convertValue(value compression.StoredValue) []byte {
 
 // planRetirement returns the next segments to compact so that no value needs a
 // dictionary. If none remains, it deletes the dictionaries and requests a checkpoint.
-func (s *Store) planRetirement() (victims []uint32) {
-	if !s.canRetireDictionaries() {
+func (p *planner) planRetirement() (victims []uint32) {
+	if !p.canRetireDictionaries() {
 		return nil
 	}
-	s.fillMutex.Lock() // A fill that began before the upgrade has not converted its values.
-	defer s.fillMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	m, base := &s.maintenance, s.journal.getBase()
-	if m.unconvertedIDs == nil {
-		s.sealSegment(&s.buffers.values)
-		for id, held := range s.segments {
+	p.filler.fillMutex.Lock() // A fill that began before the upgrade has not converted its values.
+	defer p.filler.fillMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	base := p.journal.getBase()
+	if p.unconvertedIDs == nil {
+		p.buffers.sealSegment(&p.buffers.values)
+		for id, held := range p.segments {
 			if held.Kind == segment.KindValues || id <= base.location.Segment {
-				m.unconvertedIDs = append(m.unconvertedIDs, id)
+				p.unconvertedIDs = append(p.unconvertedIDs, id)
 			}
 		}
-		slices.Sort(m.unconvertedIDs)
+		slices.Sort(p.unconvertedIDs)
 	}
-	m.unconvertedIDs = slices.DeleteFunc(m.unconvertedIDs, func(id uint32) bool {
-		usage := s.index.GetSegmentUsage(id)
+	p.unconvertedIDs = slices.DeleteFunc(p.unconvertedIDs, func(id uint32) bool {
+		usage := p.index.GetSegmentUsage(id)
 		return usage.Bytes == usage.DecodedBytes
 	})
-	if len(m.unconvertedIDs) == 0 {
+	if len(p.unconvertedIDs) == 0 {
 		*base.dictionaries = nil // Every later record shares this list.
-		s.refreshHead()
-		m.unconvertedIDs, m.checkpointRequested = nil, true
+		p.refreshHead()
+		p.unconvertedIDs, p.checkpointRequested = nil, true
 	}
 	// A checkpoint can free the victims of one compaction before the next begins.
-	remainingBytes := max(s.options.CheckpointInterval, base.live.Bytes/liveBytesPerObsoleteByte)
-	for _, id := range m.unconvertedIDs {
-		if usage := s.index.GetSegmentUsage(id); remainingBytes > 0 && usage.UnreadableCount == 0 {
+	remainingBytes := max(p.options.CheckpointInterval, base.live.Bytes/liveBytesPerObsoleteByte)
+	for _, id := range p.unconvertedIDs {
+		if usage := p.index.GetSegmentUsage(id); remainingBytes > 0 && usage.UnreadableCount == 0 {
 			victims, remainingBytes = append(victims, id), remainingBytes-usage.Bytes
 		}
 	}
 	return victims
 }
 
-func (s *Store) canRetireDictionaries() bool {
-	defer s.mutex.RLock().Unlock()
-	base := s.journal.getBase()
+func (p *planner) canRetireDictionaries() bool {
+	defer p.mutex.RLock().Unlock()
+	base := p.journal.getBase()
 	return len(*base.dictionaries) > 0 && base.cluster.FormatVersion >= batch.FormatVersion2
 }

@@ -28,7 +28,7 @@ type Export struct {
 }
 
 // ExportSnapshot starts a snapshot at the head. The caller must close it.
-func (r *Reader) ExportSnapshot(withRequests bool) (*Export, error) {
+func (r *journalReader) ExportSnapshot(withRequests bool) (*Export, error) {
 	if withRequests && !r.options.TrackRequests {
 		return nil, errors.New("this node does not keep the request table")
 	}
@@ -49,15 +49,15 @@ func (e *Export) ReadChunk() ([]byte, error) { return e.encoder.encodeChunk() }
 
 // Close releases the pin. It may be called more than once.
 func (e *Export) Close() {
-	r := e.encoder.reader
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.pins, e)
+	s := e.encoder.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.pins, e)
 }
 
 // cutEncoder encodes the state after one batch, for a snapshot or a checkpoint.
 type cutEncoder struct {
-	reader        *Reader
+	state         *state
 	index         *index.Index
 	cut           batchRecord
 	withRequests  bool
@@ -72,29 +72,29 @@ type cutEncoder struct {
 }
 
 // newCutEncoder needs the mutex.
-func (r *Reader) newCutEncoder(cut *batchRecord) *cutEncoder {
+func (s *state) newCutEncoder(cut *batchRecord) *cutEncoder {
 	header := chunk.Header{
-		ClusterID: r.GetHead().ClusterID, Position: cut.position, Cluster: cut.cluster,
+		ClusterID: s.GetHead().ClusterID, Position: cut.position, Cluster: cut.cluster,
 		Membership: cut.membership, CompactCursor: cut.compactCursor, Dictionaries: *cut.dictionaries,
 	}
-	return &cutEncoder{reader: r, index: r.index, cut: *cut, output: chunk.NewEncoder(header)}
+	return &cutEncoder{state: s, index: s.index, cut: *cut, output: chunk.NewEncoder(header)}
 }
 
 func (e *cutEncoder) encodeChunk() (data []byte, err error) {
 	if e.done {
 		return nil, io.EOF
 	}
-	r := e.reader
-	runSteps(r.mutex.GetReader(), func() bool {
-		switch head := r.GetHead(); {
-		case head.TrimIndex > e.cut.position.Index || r.index != e.index:
+	s := e.state
+	runSteps(s.mutex.GetReader(), func() bool {
+		switch head := s.GetHead(); {
+		case head.TrimIndex > e.cut.position.Index || s.index != e.index:
 			err = head.newTrimmedError()
 		case !e.keysDone:
 			e.keysDone = e.index.Scan(&e.remainingKeys, e.cut.position.Cursor, false, lockStepLength, e.encodeKey)
 		default:
 			e.encodeRequests()
 		}
-		return err != nil || e.done || e.output.GetSize() >= min(chunkSize, int(r.options.SegmentSize))
+		return err != nil || e.done || e.output.GetSize() >= min(chunkSize, int(s.options.SegmentSize))
 	})
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func (e *cutEncoder) encodeKey(key []byte, revision *index.Revision) {
 // encodeRequests skips the requests that were evicted after the cut. The evicted
 // cursor, which it reads last, covers them.
 func (e *cutEncoder) encodeRequests() {
-	recent, retained := e.reader.requests, e.reader.retainedRequests
+	recent, retained := e.state.requests, e.state.retainedRequests
 	evictedCursor, incompleteUntil := e.cut.position.Cursor, e.cut.cluster.Uptime+requests.RetentionDuration
 	if e.withRequests {
 		e.nextRequest = recent.VisitEntries(e.nextRequest, e.cut.requestsEnd, 2*lockStepLength, func(entry *requests.Entry) {

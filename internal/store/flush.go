@@ -5,9 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
@@ -19,8 +18,11 @@ const (
 	maxUnflushedAge = 10 * time.Second
 )
 
-// writeBuffers is the segments that are still in memory.
+// writeBuffers is the segments that are still in memory. The state's mutex guards it.
 type writeBuffers struct {
+	*state
+	// flushNeeded wakes Run when a segment is sealed.
+	flushNeeded syncutil.Wakeup
 	lastID      uint32
 	log, values openSegment
 	// sealed segments take no more appends and wait for their flush, oldest first.
@@ -39,112 +41,104 @@ type openSegment struct {
 	fullSize int64
 }
 
-func (b *writeBuffers) allocateName(kind segment.Kind) segment.Name {
-	b.lastID++
-	return segment.Name{ID: b.lastID, Kind: kind}
+func (w *writeBuffers) allocateName(kind segment.Kind) segment.Name {
+	w.lastID++
+	return segment.Name{ID: w.lastID, Kind: kind}
 }
 
 // bufferBatch appends b to the open log segment.
-func (s *Store) bufferBatch(b batch.Batch) index.Location {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	target := s.prepareAppend(&s.buffers.log, segment.KindLog, b.GetPosition().Cursor > b.GetPreviousCursor())
-	defer s.sealIfFull(&s.buffers.log)
+func (w *writeBuffers) bufferBatch(b batch.Batch) index.Location {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	target := w.prepareAppend(&w.log, segment.KindLog, b.GetPosition().Cursor > b.GetPreviousCursor())
+	defer w.sealIfFull(&w.log)
 	return index.Location{Segment: target.ID, Offset: target.AppendBatch(b)}
 }
 
 // bufferValue appends value to the open values segment. The caller holds the mutex.
-func (s *Store) bufferValue(key []byte, version uint64, value []byte) index.Location {
-	target := s.prepareAppend(&s.buffers.values, segment.KindValues, true)
-	defer s.sealIfFull(&s.buffers.values)
+func (w *writeBuffers) bufferValue(key []byte, version uint64, value []byte) index.Location {
+	target := w.prepareAppend(&w.values, segment.KindValues, true)
+	defer w.sealIfFull(&w.values)
 	return index.Location{Segment: target.ID, Offset: target.AppendValue(key, version, value)}
 }
 
-func (s *Store) prepareAppend(open *openSegment, kind segment.Kind, hasChanges bool) *segment.Segment {
+func (w *writeBuffers) prepareAppend(open *openSegment, kind segment.Kind, hasChanges bool) *segment.Segment {
 	if open.segment == nil {
-		open.segment = s.directory.NewSegment(s.buffers.allocateName(kind))
-		open.fullSize = s.chooseFullSize(open.segment.Name)
-		s.segments[open.segment.ID] = open.segment
+		open.segment = w.directory.NewSegment(w.allocateName(kind))
+		open.fullSize = w.chooseFullSize(open.segment.Name)
+		w.segments[open.segment.ID] = open.segment
 	}
 	if hasChanges && open.flushAt == 0 {
-		open.flushAt = s.options.Clock.GetElapsed() + maxUnflushedAge
+		open.flushAt = w.options.Clock.GetElapsed() + maxUnflushedAge
 	}
 	return open.segment
 }
 
 // chooseFullSize returns between half of SegmentSize and all of it for a log segment.
-func (s *Store) chooseFullSize(name segment.Name) int64 {
+func (w *writeBuffers) chooseFullSize(name segment.Name) int64 {
 	if name.Kind != segment.KindLog {
-		return s.options.SegmentSize
+		return w.options.SegmentSize
 	}
-	return s.options.SegmentSize - s.drawJitter(s.options.SegmentSize/2, uint64(name.ID))
+	return w.options.SegmentSize - w.drawJitter(w.options.SegmentSize/2, uint64(name.ID))
 }
 
-// drawJitter returns a number from 0 to limit that is fixed for each sequence, and
-// differs between nodes. All nodes apply the same batches, so equal thresholds
-// would make them all write at the same moment, and a quorum hides a slow disk only
-// while the others are fast.
-func (s *Store) drawJitter(limit int64, sequence uint64) int64 {
-	return int64(xxh3.HashStringSeed(s.options.NodeName, sequence) % uint64(limit+1))
-}
-
-func (s *Store) sealIfFull(open *openSegment) {
+func (w *writeBuffers) sealIfFull(open *openSegment) {
 	if open.segment.GetSize() >= open.fullSize {
-		s.sealSegment(open)
-		s.flushNeeded.Notify()
+		w.sealSegment(open)
+		w.flushNeeded.Notify()
 	}
 }
 
 // sealSegment queues the open segment, if any, for its flush. The caller holds the mutex.
-func (s *Store) sealSegment(open *openSegment) {
+func (w *writeBuffers) sealSegment(open *openSegment) {
 	if open.segment != nil {
-		s.buffers.sealed = append(s.buffers.sealed, open.segment)
-		s.directory.SetBacklog(len(s.buffers.sealed))
+		w.sealed = append(w.sealed, open.segment)
+		w.directory.SetBacklog(len(w.sealed))
 		*open = openSegment{}
 	}
 }
 
 // sealSegments seals the open segments that isDue selects, and returns all sealed ones.
-func (s *Store) sealSegments(isDue func(*openSegment) bool) []*segment.Segment {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, open := range []*openSegment{&s.buffers.log, &s.buffers.values} {
+func (w *writeBuffers) sealSegments(isDue func(*openSegment) bool) []*segment.Segment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, open := range []*openSegment{&w.log, &w.values} {
 		if isDue(open) {
-			s.sealSegment(open)
+			w.sealSegment(open)
 		}
 	}
-	return slices.Clone(s.buffers.sealed)
+	return slices.Clone(w.sealed)
 }
 
 // flushDueSegments writes the segments that are full or have waited long enough.
-func (s *Store) flushDueSegments() error {
-	now := s.options.Clock.GetElapsed()
-	return s.flushSegments(s.sealSegments(func(open *openSegment) bool { return open.flushAt != 0 && open.flushAt <= now }))
+func (w *writeBuffers) flushDueSegments() error {
+	now := w.options.Clock.GetElapsed()
+	return w.flushSegments(w.sealSegments(func(open *openSegment) bool { return open.flushAt != 0 && open.flushAt <= now }))
 }
 
 // syncSegments makes all segments durable.
-func (s *Store) syncSegments() error {
-	if err := s.flushSegments(s.sealSegments(func(*openSegment) bool { return true })); err != nil {
+func (w *writeBuffers) syncSegments() error {
+	if err := w.flushSegments(w.sealSegments(func(*openSegment) bool { return true })); err != nil {
 		return err
 	}
-	return s.directory.Sync()
+	return w.directory.Sync()
 }
 
 // limitBacklog makes its caller wait for the disk while the backlog is full.
-func (s *Store) limitBacklog() error {
-	readLock := s.mutex.RLock()
-	excess := slices.Clone(s.buffers.sealed[:max(0, len(s.buffers.sealed)-maxBacklogSegments)])
+func (w *writeBuffers) limitBacklog() error {
+	readLock := w.mutex.RLock()
+	excess := slices.Clone(w.sealed[:max(0, len(w.sealed)-maxBacklogSegments)])
 	readLock.Unlock()
-	return s.flushSegments(excess)
+	return w.flushSegments(excess)
 }
 
 // flushSegments writes sealed segments. Concurrent calls may name the same ones.
-func (s *Store) flushSegments(sealed []*segment.Segment) error {
+func (w *writeBuffers) flushSegments(sealed []*segment.Segment) error {
 	for _, target := range sealed {
 		if err := target.Flush(); err != nil {
 			return fmt.Errorf("write segment %v: %w", target.Name, err)
 		}
-		if evicted := s.recordFlush(target); evicted != nil {
+		if evicted := w.recordFlush(target); evicted != nil {
 			evicted.Evict()
 		}
 	}
@@ -152,17 +146,17 @@ func (s *Store) flushSegments(sealed []*segment.Segment) error {
 }
 
 // recordFlush returns the segment whose memory is no longer needed, if any.
-func (s *Store) recordFlush(flushed *segment.Segment) *segment.Segment {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	i := slices.Index(s.buffers.sealed, flushed)
+func (w *writeBuffers) recordFlush(flushed *segment.Segment) *segment.Segment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	i := slices.Index(w.sealed, flushed)
 	if i < 0 {
 		return nil
 	}
-	s.buffers.sealed = slices.Delete(s.buffers.sealed, i, i+1)
-	s.directory.SetBacklog(len(s.buffers.sealed))
+	w.sealed = slices.Delete(w.sealed, i, i+1)
+	w.directory.SetBacklog(len(w.sealed))
 	if flushed.Kind == segment.KindLog {
-		flushed, s.buffers.cached = s.buffers.cached, flushed
+		flushed, w.cached = w.cached, flushed
 	}
 	return flushed
 }

@@ -38,27 +38,30 @@ type Head struct {
 func (h *Head) IsComplete() bool { return h.MissingCount == 0 }
 
 // GetHead returns the current head.
-func (r *Reader) GetHead() *Head { return r.head.Load() }
+func (s *state) GetHead() *Head { return s.head.Load() }
 
 // GetChangeChannel returns a channel that is closed when the head's position or
 // missing values next change. Call it before GetHead, so as to miss no change.
-func (r *Reader) GetChangeChannel() <-chan struct{} { return r.changed.GetChannel() }
+func (s *state) GetChangeChannel() <-chan struct{} { return s.changed.GetChannel() }
 
 // GetBatchChannel returns a channel that is closed, at the latest, when the head
 // reaches batchIndex. Unlike GetChangeChannel it lets a caller sleep through the
 // batches before that one. Call it before GetHead.
-func (r *Reader) GetBatchChannel(batchIndex uint64) <-chan struct{} {
-	return r.getBatchSignal(batchIndex).GetChannel()
+func (s *state) GetBatchChannel(batchIndex uint64) <-chan struct{} {
+	return s.getBatchSignal(batchIndex).GetChannel()
 }
 
-func (r *Reader) getBatchSignal(batchIndex uint64) *syncutil.Signal {
-	return &r.batchSignals[batchIndex%uint64(len(r.batchSignals))]
+func (s *state) getBatchSignal(batchIndex uint64) *syncutil.Signal {
+	return &s.batchSignals[batchIndex%uint64(len(s.batchSignals))]
 }
 
 // publishHead derives the head from the journal and the index.
-func (r *Reader) publishHead(clusterID batch.ClusterID) {
-	newest, base, missing := r.journal.getNewest(), r.journal.getBase(), r.index.GetTotals().Missing
-	r.head.Store(&Head{
+func (s *state) publishHead(clusterID batch.ClusterID) {
+	newest, base, missing := s.journal.getNewest(), s.journal.getBase(), s.index.GetTotals().Missing
+	if previous := s.GetHead(); previous != nil && (newest.position.Cursor < previous.Cursor || base.position.Index < previous.TrimIndex) {
+		panic(fmt.Sprintf("I7: cursor %d and trim index %d follow %d and %d", newest.position.Cursor, base.position.Index, previous.Cursor, previous.TrimIndex))
+	}
+	s.head.Store(&Head{
 		ClusterID:     clusterID,
 		Position:      newest.position,
 		Cluster:       newest.cluster,
@@ -75,7 +78,7 @@ func (r *Reader) publishHead(clusterID batch.ClusterID) {
 }
 
 // refreshHead publishes a change of the trim point or of the missing values.
-func (r *Reader) refreshHead() { r.publishHead(r.GetHead().ClusterID) }
+func (s *state) refreshHead() { s.publishHead(s.GetHead().ClusterID) }
 
 // resolveCursor replaces HeadCursor, and checks that the state at cursor is retained.
 func (h *Head) resolveCursor(cursor uint64) (uint64, error) {

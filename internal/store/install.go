@@ -51,7 +51,7 @@ func (s *Store) installSnapshot(snapshot chunk.Snapshot) error {
 	}
 
 	s.mutex.Lock()
-	s.sealSegment(&s.buffers.log)
+	s.buffers.sealSegment(&s.buffers.log)
 	s.resetState(snapshot, s.buffers.lastID+1)
 	s.mutex.Unlock()
 	s.changed.Broadcast()
@@ -60,8 +60,8 @@ func (s *Store) installSnapshot(snapshot chunk.Snapshot) error {
 	}
 
 	// Until the checkpoint exists, recovery yields the state before the snapshot.
-	s.maintenance.checkpointRequired = true
-	s.flushNeeded.Notify()
+	s.planner.checkpointRequired = true
+	s.buffers.flushNeeded.Notify()
 	return nil
 }
 
@@ -95,24 +95,4 @@ func (s *Store) copyLocations(target *index.Index) {
 			}
 		})
 	})
-}
-
-// resetState replaces the state with snapshot. The batches after it will be in
-// segments from firstLogID on. The caller holds the mutex.
-func (s *Store) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
-	s.index, s.requests, s.retainedRequests, s.journal = snapshot.Index, snapshot.Requests, snapshot.RetainedRequests, journal{}
-	s.journal.records.Append(batchRecord{
-		position:      snapshot.Position,
-		cluster:       snapshot.Cluster,
-		membership:    snapshot.Membership,
-		dictionaries:  new(snapshot.Dictionaries),
-		compactCursor: snapshot.CompactCursor,
-		live:          s.index.GetTotals().Live,
-		location:      index.Location{Segment: firstLogID},
-		historyEnd:    s.index.GetHistoryEnd(),
-		requestsEnd:   s.requests.GetEnd(),
-		retainedEnd:   s.retainedRequests.GetEnd(),
-	})
-	clear(s.pins)
-	s.publishHead(snapshot.ClusterID)
 }

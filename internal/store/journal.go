@@ -53,11 +53,18 @@ func (j *journal) getHistoryStart() index.Location {
 
 // getRecord returns the record for an index from the base's to the newest.
 func (j *journal) getRecord(batchIndex uint64) *batchRecord {
-	return j.records.Get(j.records.GetStart() + batchIndex - j.getBase().position.Index)
+	record := j.records.Get(j.records.GetStart() + batchIndex - j.getBase().position.Index)
+	if record.position.Index != batchIndex {
+		panic(fmt.Sprintf("the record for batch %d is that of batch %d", batchIndex, record.position.Index))
+	}
+	return record
 }
 
+// journalReader serves the nodes and watches that follow the journal.
+type journalReader struct{ *state }
+
 // GetPosition returns the position after the batch at batchIndex, from TrimIndex on.
-func (r *Reader) GetPosition(batchIndex uint64) (batch.Position, error) {
+func (r *journalReader) GetPosition(batchIndex uint64) (batch.Position, error) {
 	defer r.mutex.RLock().Unlock()
 	switch head := r.GetHead(); {
 	case batchIndex < head.TrimIndex:
@@ -70,7 +77,7 @@ func (r *Reader) GetPosition(batchIndex uint64) (batch.Position, error) {
 
 // FindIndex returns the index of the last batch that ends at or before cursor.
 // The batches after it hold every change after cursor.
-func (r *Reader) FindIndex(cursor uint64) (uint64, error) {
+func (r *journalReader) FindIndex(cursor uint64) (uint64, error) {
 	defer r.mutex.RLock().Unlock()
 	head := r.GetHead()
 	cursor, err := head.resolveCursor(cursor)
@@ -86,7 +93,7 @@ func (r *Reader) FindIndex(cursor uint64) (uint64, error) {
 // store has any, and otherwise at most maxBytes, possibly fewer than it has. Recent
 // batches are shared with the store and cost neither a copy nor a system call.
 // All of them stay valid for as long as the caller keeps them.
-func (r *Reader) ReadBatches(afterIndex uint64, maxBytes int) ([]batch.Batch, error) {
+func (r *journalReader) ReadBatches(afterIndex uint64, maxBytes int) ([]batch.Batch, error) {
 	source, offset, size, err := r.findBatches(afterIndex, int64(maxBytes))
 	if source == nil {
 		return nil, err
@@ -99,7 +106,7 @@ func (r *Reader) ReadBatches(afterIndex uint64, maxBytes int) ([]batch.Batch, er
 }
 
 // findBatches returns the range that the next batches have in one segment, or nil if there are none.
-func (r *Reader) findBatches(afterIndex uint64, maxBytes int64) (source *segment.Segment, offset, size uint32, err error) {
+func (r *journalReader) findBatches(afterIndex uint64, maxBytes int64) (source *segment.Segment, offset, size uint32, err error) {
 	defer r.mutex.RLock().Unlock()
 	head := r.GetHead()
 	if afterIndex < head.TrimIndex {
@@ -119,7 +126,7 @@ func (r *Reader) findBatches(afterIndex uint64, maxBytes int64) (source *segment
 
 // handleUnreadableBatch reports a corrupt batch as trimmed, and has it trimmed:
 // a subscriber recovers from both in the same way.
-func (r *Reader) handleUnreadableBatch(batchIndex uint64, cause error) error {
+func (r *journalReader) handleUnreadableBatch(batchIndex uint64, cause error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if head := r.GetHead(); batchIndex <= head.TrimIndex {
@@ -133,7 +140,7 @@ func (r *Reader) handleUnreadableBatch(batchIndex uint64, cause error) error {
 }
 
 // IsInMemory reports whether ReadBatches after afterIndex would need no disk read at this moment.
-func (r *Reader) IsInMemory(afterIndex uint64) bool {
+func (r *journalReader) IsInMemory(afterIndex uint64) bool {
 	source, _, _, _ := r.findBatches(afterIndex, 0)
 	return source == nil || source.IsInMemory()
 }

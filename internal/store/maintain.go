@@ -2,9 +2,10 @@ package store
 
 import (
 	"context"
+	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/store/segment"
+	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
 const (
@@ -24,52 +25,40 @@ type task interface {
 	discardWork()
 }
 
-// maintenance is guarded by maintenanceMutex.
-type maintenance struct {
-	task task
-	// checkpointRequired is set while recovery from the newest checkpoint would not reach the head.
-	checkpointRequired bool
-	// checkpointRequested is set while dead data waits for a checkpoint.
-	checkpointRequested bool
-	purgeAt             time.Duration
-	// unconvertedIDs is the segments whose values may need a retired dictionary.
-	unconvertedIDs []uint32
-	// checkpoints is the checkpoint files, oldest first. There are several only after a crash.
-	checkpoints []segment.Name
-	// checkpointCut is the cut of the newest checkpoint that this process wrote.
-	checkpointCut batchRecord
-	// plannedAt is the segment IDs at the last search for a task that found none.
-	plannedAt planningKey
+// maintainer does the store's background work, in bounded steps.
+type maintainer struct {
+	*state
+	buffers *writeBuffers
+	// maintenanceMutex guards the fields below.
+	maintenanceMutex sync.Mutex
+	trimmer          trimmer
+	planner          planner
+	task             task
 	// appliedSegmentCount is the journal's size, in segments, at the last call of Maintain.
 	appliedSegmentCount int64
-}
-
-// planningKey changes when a task may have become due.
-type planningKey struct {
-	lastID, baseID uint32
 }
 
 // Maintain trims the history, flushes full segments, warms some segments, and
 // advances a compaction or checkpoint by a bounded amount. It reports whether it
 // should be called again at once. After an error the store is intact, and a later
 // call repeats the work.
-func (s *Store) Maintain() (more bool, err error) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if s.closed.Load() {
+func (m *maintainer) Maintain() (more bool, err error) {
+	m.maintenanceMutex.Lock()
+	defer m.maintenanceMutex.Unlock()
+	if m.closed.Load() {
 		return false, ErrClosed
 	}
 	// A checkpoint reads the state at the trim point, so that must not move.
-	if _, isCheckpointing := s.maintenance.task.(*checkpoint); !isCheckpointing {
-		s.trimHistory()
+	if _, isCheckpointing := m.task.(*checkpoint); !isCheckpointing && m.trimmer.trimHistory() {
+		m.planner.checkpointRequired = true // Recovery would stop at the corrupt batch.
 	}
-	if err := s.flushDueSegments(); err != nil {
+	if err := m.buffers.flushDueSegments(); err != nil {
 		return false, err
 	}
-	hasWarmed := s.directory.WarmSegments(s.options.Clock.GetElapsed())
+	hasWarmed := m.directory.WarmSegments(m.options.Clock.GetElapsed())
 	hasRun := true
-	for stepCount := s.takeStepCount(); stepCount > 0 && hasRun; stepCount-- {
-		if hasRun, err = s.advanceTask(); err != nil {
+	for stepCount := m.takeStepCount(); stepCount > 0 && hasRun; stepCount-- {
+		if hasRun, err = m.advanceTask(); err != nil {
 			return false, err
 		}
 	}
@@ -77,22 +66,22 @@ func (s *Store) Maintain() (more bool, err error) {
 }
 
 // takeStepCount returns the number of task steps for this call of Maintain.
-func (s *Store) takeStepCount() int {
-	defer s.mutex.RLock().Unlock()
-	appliedCount := s.journal.getNewest().totalBytes / s.options.SegmentSize
-	segmentCount := min(max(appliedCount-s.maintenance.appliedSegmentCount, 0), maxBacklogSegments) // An install resets totalBytes.
-	s.maintenance.appliedSegmentCount = appliedCount
+func (m *maintainer) takeStepCount() int {
+	defer m.mutex.RLock().Unlock()
+	appliedCount := m.journal.getNewest().totalBytes / m.options.SegmentSize
+	segmentCount := min(max(appliedCount-m.appliedSegmentCount, 0), maxBacklogSegments) // An install resets totalBytes.
+	m.appliedSegmentCount = appliedCount
 	return 1 + stepsPerSegment*int(segmentCount)
 }
 
 // Run calls Maintain until ctx ends. It logs disk errors and keeps trying:
 // meanwhile reads work, and Apply does until its backlog is full.
-func (s *Store) Run(ctx context.Context) {
+func (m *maintainer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		more, err := s.Maintain()
-		interval, wake := maintenanceInterval, s.flushNeeded
+		more, err := m.Maintain()
+		interval, wake := maintenanceInterval, m.buffers.flushNeeded
 		if err != nil {
-			s.options.Logger.Error("store maintenance failed and will be retried", "error", err)
+			m.options.Logger.Error("store maintenance failed and will be retried", "error", err)
 			interval, wake = errorRetryInterval, nil
 		}
 		if !more {
@@ -106,16 +95,15 @@ func (s *Store) Run(ctx context.Context) {
 }
 
 // advanceTask runs one step of the current task or of a new one, if one is due.
-func (s *Store) advanceTask() (hasRun bool, err error) {
-	m := &s.maintenance
+func (m *maintainer) advanceTask() (hasRun bool, err error) {
 	if m.task == nil {
-		if m.task, err = s.planTask(); m.task == nil {
+		if m.task, err = m.planner.planTask(); m.task == nil {
 			return false, err
 		}
 	}
 	done, err := m.task.runStep()
 	if err != nil {
-		s.abortTask()
+		m.abortTask()
 		return false, err
 	}
 	if done {
@@ -124,45 +112,33 @@ func (s *Store) advanceTask() (hasRun bool, err error) {
 	return true, nil
 }
 
-func (s *Store) abortTask() {
-	if s.maintenance.task != nil {
-		s.maintenance.task.discardWork()
-		s.maintenance.task = nil
+func (m *maintainer) abortTask() {
+	if m.task != nil {
+		m.task.discardWork()
+		m.task = nil
 	}
 }
 
-// planTask returns the task that is due, or nil.
-func (s *Store) planTask() (task, error) {
-	m := &s.maintenance
-	if m.checkpointRequired || m.checkpointRequested {
-		return s.startCheckpoint()
+// Sync makes everything that was applied, installed or filled before the call
+// durable, and returns a position that recovery will reach.
+func (m *maintainer) Sync() (batch.Position, error) {
+	m.maintenanceMutex.Lock()
+	defer m.maintenanceMutex.Unlock()
+	if m.closed.Load() {
+		return batch.Position{}, ErrClosed
 	}
-	readLock := s.mutex.RLock()
-	key := planningKey{lastID: s.buffers.lastID, baseID: s.journal.getBase().location.Segment}
-	readLock.Unlock()
-	isPurgeDue := s.options.Clock.GetElapsed() >= m.purgeAt
-	if key == m.plannedAt && !isPurgeDue {
-		return nil, nil
+	return m.syncState()
+}
+
+func (m *maintainer) syncState() (batch.Position, error) {
+	position := m.GetHead().Position
+	for m.planner.checkpointRequired {
+		if _, err := m.advanceTask(); err != nil {
+			return batch.Position{}, err
+		}
 	}
-	trimmed := s.listTrimmedSegments()
-	if s.isCheckpointDue(trimmed) {
-		return s.startCheckpoint()
+	if err := m.buffers.syncSegments(); err != nil {
+		return batch.Position{}, err
 	}
-	victims := s.planRetirement()
-	if len(victims) == 0 && isPurgeDue {
-		s.schedulePurge()
-		victims = s.planPurge(trimmed)
-	}
-	if len(victims) == 0 {
-		victims = s.selectVictims(trimmed)
-	}
-	switch {
-	case len(victims) > 0:
-		m.plannedAt = planningKey{}
-		return newCompaction(s, victims), nil
-	case m.checkpointRequested:
-		return s.startCheckpoint()
-	}
-	m.plannedAt = key
-	return nil, nil
+	return position, nil
 }

@@ -24,11 +24,11 @@ type readPin struct {
 }
 
 // RetainCursor keeps the state at cursor for the next step of a long read. It yields at a multiple of the retention limits (I10).
-func (r *Reader) RetainCursor(cursor uint64) {
-	number := r.options.Clock.GetElapsed() / readPinInterval
-	r.readPin.mutex.Lock()
-	defer r.readPin.mutex.Unlock()
-	if interval, endTime := &r.readPin.intervals[number%2], (number+2)*readPinInterval; interval.endTime != endTime || cursor < interval.cursor {
+func (s *state) RetainCursor(cursor uint64) {
+	number := s.options.Clock.GetElapsed() / readPinInterval
+	s.readPin.mutex.Lock()
+	defer s.readPin.mutex.Unlock()
+	if interval, endTime := &s.readPin.intervals[number%2], (number+2)*readPinInterval; interval.endTime != endTime || cursor < interval.cursor {
 		interval.endTime, interval.cursor = endTime, cursor
 	}
 }

@@ -23,7 +23,7 @@ func (s *Store) recoverState(names []segment.Name) error {
 	for _, name := range names {
 		s.buffers.lastID = name.ID
 		if name.Kind == segment.KindCheckpoint {
-			s.maintenance.checkpoints = append(s.maintenance.checkpoints, name)
+			s.planner.checkpoints = append(s.planner.checkpoints, name)
 			continue
 		}
 		opened, err := s.directory.OpenSegment(name)
@@ -54,7 +54,7 @@ func (s *Store) recoverState(names []segment.Name) error {
 }
 
 // ignoreCorruption logs err and returns nil if err means that the file is damaged or unreadable.
-func (s *Store) ignoreCorruption(name segment.Name, err error) error {
+func (s *state) ignoreCorruption(name segment.Name, err error) error {
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, batch.ErrCorrupt) || vfs.IsUnreadable(err) {
 		s.options.Logger.Warn("skipping corrupt data", "file", name.String(), "error", err)
 		return nil
@@ -67,7 +67,7 @@ func (s *Store) ignoreCorruption(name segment.Name, err error) error {
 
 // loadNewestCheckpoint returns the checkpoint's ID, or 0 if it starts from an empty state.
 func (s *Store) loadNewestCheckpoint() (uint32, error) {
-	for _, name := range slices.Backward(s.maintenance.checkpoints) {
+	for _, name := range slices.Backward(s.planner.checkpoints) {
 		err := s.loadCheckpoint(name)
 		if err == nil {
 			return name.ID, nil

@@ -8,28 +8,31 @@ import (
 )
 
 // applyRequests adds the request IDs of b, after which the cluster has uptime.
-func (s *Store) applyRequests(b batch.Batch, uptime time.Duration) {
-	recent := s.scratch.requests[:0]
+func (a *applier) applyRequests(b batch.Batch, uptime time.Duration) {
+	recent := a.scratch.requests[:0]
 	var retained []batch.Entry
 	for entry := range b.GetEntries() {
-		if entry.IsRetained && s.options.TrackRequests {
+		if entry.IsRetained && a.options.TrackRequests {
 			retained = append(retained, entry)
 		} else if !entry.RequestID.IsZero() {
 			recent = append(recent, requests.Entry{ID: entry.RequestID, RequestResult: entry.RequestResult})
 		}
 	}
-	s.scratch.requests = recent
-	runGroups(s.mutex, recent, func(_ int, group []requests.Entry) { s.requests.AddGroup(group) })
-	runGroups(s.mutex, retained, func(_ int, group []batch.Entry) {
+	a.scratch.requests = recent
+	runGroups(a.mutex, recent, func(_ int, group []requests.Entry) { a.requests.AddGroup(group) })
+	runGroups(a.mutex, retained, func(_ int, group []batch.Entry) {
 		for i := range group {
 			entry := &group[i]
-			s.retainedRequests.Add(requests.Entry{ID: entry.RequestID, RequestResult: entry.RequestResult}, requests.NewRetention(uptime, entry.Author))
+			a.retainedRequests.Add(requests.Entry{ID: entry.RequestID, RequestResult: entry.RequestResult}, requests.NewRetention(uptime, entry.Author))
 		}
 	})
 }
 
+// requestReader looks up the results of request IDs for the writer.
+type requestReader struct{ *state }
+
 // LookupRequest returns the result of a request ID. It needs Options.TrackRequests.
-func (r *Reader) LookupRequest(id batch.RequestID) (batch.RequestResult, bool) {
+func (r *requestReader) LookupRequest(id batch.RequestID) (batch.RequestResult, bool) {
 	defer r.mutex.RLock().Unlock()
 	if result, found := r.requests.Lookup(id); found {
 		return result, true
@@ -38,21 +41,21 @@ func (r *Reader) LookupRequest(id batch.RequestID) (batch.RequestResult, bool) {
 }
 
 // GetRetainedRequestUsage describes the table of the IDs that came without a cursor, and returns its capacity.
-func (r *Reader) GetRetainedRequestUsage(author []byte) (usage requests.Usage, capacity int) {
+func (r *requestReader) GetRetainedRequestUsage(author []byte) (usage requests.Usage, capacity int) {
 	defer r.mutex.RLock().Unlock()
 	return r.retainedRequests.GetUsage(author), 4 * r.options.RequestWindow
 }
 
 // GetEvictedRequestCursor returns a cursor above which LookupRequest finds every
 // result, or 0 if it finds all. To interpret a failed lookup, call it afterwards.
-func (r *Reader) GetEvictedRequestCursor() uint64 {
+func (r *requestReader) GetEvictedRequestCursor() uint64 {
 	defer r.mutex.RLock().Unlock()
 	return r.requests.GetEvictedCursor()
 }
 
 // CountRequestsAtHead returns how many results in the request table have the
 // head's cursor, and the table's capacity.
-func (r *Reader) CountRequestsAtHead() (count, capacity int) {
+func (r *requestReader) CountRequestsAtHead() (count, capacity int) {
 	defer r.mutex.RLock().Unlock()
 	return r.requests.CountAtCursor(r.GetHead().Cursor)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
-	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
 // Restore creates a store that holds state and records, which must be in key order, at
@@ -47,22 +46,15 @@ func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records
 			return err
 		}
 		if revision.ValueSize != 0 {
-			revision.Location = s.bufferValue(record.Key, record.Version, bytes.Clone(record.Value)) // The store is not shared.
+			revision.Location = s.buffers.bufferValue(record.Key, record.Version, bytes.Clone(record.Value)) // The store is not shared.
 		}
 		loader.AppendKey(record.Key, revision)
 		snapshot.Position.Digest += kv.HashRecord(record.Key, record.Metadata)
 		previousKey = append(previousKey[:0], record.Key...)
-		if err := s.flushSegments(s.buffers.sealed); err != nil {
+		if err := s.buffers.flushSegments(s.buffers.sealed); err != nil {
 			return err
 		}
 	}
 	snapshot.Index = loader.GetIndex()
 	return s.installSnapshot(snapshot)
-}
-
-func (s *Store) newEmptySnapshot() chunk.Snapshot {
-	return chunk.Snapshot{
-		Header: chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}},
-		Index:  index.New(), Requests: requests.NewTable(s.options.RequestWindow), RetainedRequests: requests.NewRetained(),
-	}
 }

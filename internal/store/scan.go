@@ -33,12 +33,12 @@ type scanEntry struct {
 // Scan calls visit for each record in keys, in key order, until it returns
 // false. A record is valid only during the call. No lock is held meanwhile, so
 // trimming can overtake a slow scan, which then fails with ErrTrimmed.
-func (r *Reader) Scan(keys kv.Range, options ScanOptions, visit func(kv.Record) bool) error {
+func (r *keyReader) Scan(keys kv.Range, options ScanOptions, visit func(kv.Record) bool) error {
 	return r.ScanWithSizes(keys, options, func(record kv.Record, _ int) bool { return visit(record) })
 }
 
 // ScanWithSizes is Scan that also gives the size of each value, which needs no read of the value.
-func (r *Reader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(record kv.Record, valueSize int) bool) (err error) {
+func (r *keyReader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(record kv.Record, valueSize int) bool) (err error) {
 	if keys.IsSingleKey() {
 		return r.scanSingleKey(keys.Key, options, visit)
 	}
@@ -52,7 +52,7 @@ func (r *Reader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(re
 		for _, entry := range page.entries {
 			record := kv.Record{Key: entry.key, Metadata: entry.source.Metadata}
 			if options.WithValues {
-				if buffer, err = r.appendValue(buffer[:0], entry.key, entry.source, formDecoded); err != nil {
+				if buffer, err = r.values.appendValue(buffer[:0], entry.key, entry.source, formDecoded); err != nil {
 					return err
 				}
 				record.Value = buffer
@@ -66,11 +66,11 @@ func (r *Reader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func(re
 }
 
 // scanSingleKey uses the hash table, which is several times faster than the ordered search.
-func (r *Reader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Record, int) bool) error {
+func (r *keyReader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Record, int) bool) error {
 	source, err := r.findSource(key, options.Cursor)
 	record := kv.Record{Key: key, Metadata: source.Metadata}
 	if err == nil && source.IsLive() && options.WithValues {
-		record.Value, err = r.appendValue(nil, key, source, formDecoded)
+		record.Value, err = r.values.appendValue(nil, key, source, formDecoded)
 	}
 	if err == nil && source.IsLive() {
 		visit(record, int(source.ValueSize))
@@ -78,7 +78,7 @@ func (r *Reader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Re
 	return err
 }
 
-func (r *Reader) readPage(page *scanPage, interval *index.Interval, options *ScanOptions, length int) (done bool, err error) {
+func (r *keyReader) readPage(page *scanPage, interval *index.Interval, options *ScanOptions, length int) (done bool, err error) {
 	// An allocation can wait for the garbage collector, and under the mutex Apply would wait too.
 	keySize := max(2*len(page.keys)/max(len(page.entries), 1), typicalKeySize)
 	page.keys, page.entries = slices.Grow(page.keys[:0], length*keySize), slices.Grow(page.entries[:0], length)
@@ -95,7 +95,7 @@ func (r *Reader) readPage(page *scanPage, interval *index.Interval, options *Sca
 
 // Count returns the number of records in keys at cursor. It takes time in
 // proportion to 1/200 of that number, unless many were created or deleted since.
-func (r *Reader) Count(keys kv.Range, cursor uint64) (total int64, err error) {
+func (r *keyReader) Count(keys kv.Range, cursor uint64) (total int64, err error) {
 	interval := newInterval(keys)
 	runSteps(r.mutex.GetReader(), func() bool {
 		if cursor, err = r.GetHead().resolveCursor(cursor); err != nil {

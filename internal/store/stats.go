@@ -23,25 +23,25 @@ type Stats struct {
 }
 
 // GetStats returns the current statistics, in time proportional to SegmentCount.
-func (r *Reader) GetStats() Stats {
-	defer r.mutex.RLock().Unlock()
+func (s *state) GetStats() Stats {
+	defer s.mutex.RLock().Unlock()
 	stats := Stats{
-		Counters:        r.counters,
-		WrittenBytes:    r.directory.GetWrittenBytes(),
-		DiskBytes:       r.checkpointSize,
-		SegmentCount:    len(r.segments),
-		HistoryBytes:    r.journal.getNewest().totalBytes - r.journal.getBase().totalBytes,
-		LiveBytes:       r.GetHead().LiveBytes,
-		DictionaryCount: len(r.GetHead().Dictionaries),
+		Counters:        s.counters,
+		WrittenBytes:    s.directory.GetWrittenBytes(),
+		DiskBytes:       s.checkpointSize,
+		SegmentCount:    len(s.segments),
+		HistoryBytes:    s.journal.getNewest().totalBytes - s.journal.getBase().totalBytes,
+		LiveBytes:       s.GetHead().LiveBytes,
+		DictionaryCount: len(s.GetHead().Dictionaries),
 	}
-	for _, held := range r.segments {
+	for _, held := range s.segments {
 		stats.DiskBytes += held.GetSize()
 	}
 	return stats
 }
 
-func (r *Reader) updateCounters(update func(*Counters)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	update(&r.counters)
+func (s *state) updateCounters(update func(*Counters)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.counters)
 }

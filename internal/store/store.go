@@ -11,14 +11,11 @@
 // and none under a lock that Apply or a read needs. No goroutine of the package
 // outlives a call, so the simulator can drive it one call at a time.
 //
-// Locks are taken in this order: maintenanceMutex, applyMutex, fillMutex, mutex.
+// Reader and Store are composed of roles that share one state. Each role that writes has a
+// mutex of its own. Locks are taken in this order: maintenanceMutex, applyMutex, fillMutex, mutex.
 package store
 
 import (
-	"sync"
-	"sync/atomic"
-
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/rwlock"
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -27,19 +24,11 @@ import (
 // Store is the write side of a store. It is safe for concurrent use.
 type Store struct {
 	*Reader
-
-	// applyMutex serializes what moves the head: Apply and the commit of a snapshot.
-	applyMutex sync.Mutex
-	scratch    applyScratch // guarded by applyMutex
-	// fillMutex lets only one of many FillValues calls compete with Apply for mutex.
-	fillMutex sync.Mutex
-	buffers   writeBuffers // guarded by mutex
-
-	maintenanceMutex sync.Mutex
-	maintenance      maintenance
-	// flushNeeded wakes Run when a segment is sealed.
-	flushNeeded syncutil.Wakeup
-	closed      atomic.Bool
+	*applier
+	*filler
+	*maintainer
+	*state
+	buffers *writeBuffers
 }
 
 // Open opens or creates the store in options.Directory. It recovers a prefix of
@@ -50,45 +39,28 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{
-		Reader: &Reader{
-			options:   options,
-			directory: directory,
-			mutex:     rwlock.New(),
-			segments:  map[uint32]*segment.Segment{},
-			pins:      map[*Export]struct{}{},
-		},
-		flushNeeded: syncutil.NewWakeup(),
-	}
+	s := newStore(&state{
+		options:   options,
+		directory: directory,
+		mutex:     rwlock.New(),
+		segments:  map[uint32]*segment.Segment{},
+		pins:      map[*Export]struct{}{},
+	})
 	if err := s.recoverState(names); err != nil {
 		return nil, err
 	}
-	s.schedulePurge()
+	s.planner.schedulePurge()
 	return s, nil
 }
 
-// Sync makes everything that was applied, installed or filled before the call
-// durable, and returns a position that recovery will reach.
-func (s *Store) Sync() (batch.Position, error) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if s.closed.Load() {
-		return batch.Position{}, ErrClosed
+func newStore(shared *state) *Store {
+	s := &Store{Reader: newReader(shared), state: shared, buffers: &writeBuffers{state: shared, flushNeeded: syncutil.NewWakeup()}}
+	s.applier = &applier{state: shared, buffers: s.buffers}
+	s.filler = &filler{state: shared, buffers: s.buffers, values: s.valueReader}
+	s.maintainer = &maintainer{
+		state: shared, buffers: s.buffers, trimmer: trimmer{shared}, planner: planner{state: shared, buffers: s.buffers, filler: s.filler},
 	}
-	return s.syncState()
-}
-
-func (s *Store) syncState() (batch.Position, error) {
-	position := s.GetHead().Position
-	for s.maintenance.checkpointRequired {
-		if _, err := s.advanceTask(); err != nil {
-			return batch.Position{}, err
-		}
-	}
-	if err := s.syncSegments(); err != nil {
-		return batch.Position{}, err
-	}
-	return position, nil
+	return s
 }
 
 // Close syncs the store and ends all changes to its directory. Reads keep working.

@@ -8,36 +8,39 @@ import (
 // pinRetentionFactor is how far a snapshot's pin may stretch the retention limits.
 const pinRetentionFactor = 2
 
+// trimmer enforces Options.Retention.
+type trimmer struct{ *state }
+
 // trimHistory advances the trim point as far as retention allows, and then
 // releases the revisions before it.
-func (s *Store) trimHistory() {
-	now := s.options.Clock.GetElapsed()
+func (t *trimmer) trimHistory() (hasPassedCorruptBatch bool) {
+	now := t.options.Clock.GetElapsed()
 	var historyEnd, corruptIndex uint64
-	runSteps(s.mutex, func() bool {
-		pinnedIndex, count := s.getPinnedIndex(), 0
-		for ; count < lockStepLength && s.shouldTrimOldestBatch(now, pinnedIndex); count++ {
-			s.journal.records.RemoveFirst()
+	runSteps(t.mutex, func() bool {
+		pinnedIndex, count := t.getPinnedIndex(), 0
+		for ; count < lockStepLength && t.shouldTrimOldestBatch(now, pinnedIndex); count++ {
+			t.journal.records.RemoveFirst()
 		}
 		if count > 0 {
-			s.refreshHead()
+			t.refreshHead()
 		}
-		historyEnd = s.journal.getBase().historyEnd
+		historyEnd = t.journal.getBase().historyEnd
 		if count < lockStepLength {
-			corruptIndex, s.corruptIndex = s.corruptIndex, 0
+			corruptIndex, t.corruptIndex = t.corruptIndex, 0
 		}
 		return count < lockStepLength
 	})
 	if corruptIndex != 0 {
-		s.options.Logger.Warn("trimmed the history up to a corrupt batch", "index", corruptIndex)
-		s.maintenance.checkpointRequired = true // Recovery would stop at that batch.
+		t.options.Logger.Warn("trimmed the history up to a corrupt batch", "index", corruptIndex)
 	}
-	runSteps(s.mutex, func() bool { return s.index.TrimHistory(historyEnd) })
+	runSteps(t.mutex, func() bool { return t.index.TrimHistory(historyEnd) })
+	return corruptIndex != 0
 }
 
 // getPinnedIndex returns the oldest cut of an open export that is still retained.
-func (s *Store) getPinnedIndex() uint64 {
-	pinnedIndex, trimIndex := uint64(math.MaxUint64), s.GetHead().TrimIndex
-	for export := range s.pins {
+func (t *trimmer) getPinnedIndex() uint64 {
+	pinnedIndex, trimIndex := uint64(math.MaxUint64), t.GetHead().TrimIndex
+	for export := range t.pins {
 		if export.Head.Index >= trimIndex {
 			pinnedIndex = min(pinnedIndex, export.Head.Index)
 		}
@@ -45,22 +48,22 @@ func (s *Store) getPinnedIndex() uint64 {
 	return pinnedIndex
 }
 
-func (s *Store) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) bool {
-	base, newest, retention := s.journal.getBase(), s.journal.getNewest(), &s.options.Retention
+func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) bool {
+	base, newest, retention := t.journal.getBase(), t.journal.getNewest(), &t.options.Retention
 	if base == newest {
 		return false
 	}
-	oldest := s.journal.getRecord(base.position.Index + 1)
+	oldest := t.journal.getRecord(base.position.Index + 1)
 	exceedsLimits := func(bytesFactor, changesFactor int64) bool {
 		return (newest.totalBytes-base.totalBytes)/bytesFactor > retention.MaxBytes ||
 			(newest.totalChanges-base.totalChanges)/changesFactor > retention.MaxChanges
 	}
 	switch age := now - oldest.appliedAt; {
-	case oldest.position.Index <= s.corruptIndex:
+	case oldest.position.Index <= t.corruptIndex:
 		return true
 	case age < retention.MinAge:
 		return false
-	case oldest.position.Cursor > s.readPin.getCursor(now):
+	case oldest.position.Cursor > t.readPin.getCursor(now):
 		return exceedsLimits(pinRetentionFactor, readPinChangesFactor)
 	case oldest.position.Index > pinnedIndex:
 		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)

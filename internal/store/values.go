@@ -11,6 +11,9 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
+// valueReader reads values from their segments, and verifies them.
+type valueReader struct{ *state }
+
 // ValueRef names a value. The value of a key at a version never changes, so any
 // peer that holds it can supply it.
 type ValueRef struct {
@@ -27,8 +30,8 @@ type valueSource struct {
 	segment *segment.Segment // nil if the value is empty or missing
 }
 
-func (r *Reader) newSource(revision index.Revision) valueSource {
-	return valueSource{Revision: revision, segment: r.segments[revision.Location.Segment]}
+func (s *state) newSource(revision index.Revision) valueSource {
+	return valueSource{Revision: revision, segment: s.segments[revision.Location.Segment]}
 }
 
 // valueForm is the form in which a read returns a value.
@@ -45,7 +48,7 @@ var scratchBuffers = sync.Pool{New: func() any { return new([compression.MaxValu
 
 // appendValue appends the verified value of key to buffer. If it cannot read
 // source, it asks the index whether the value has another location by now.
-func (r *Reader) appendValue(buffer, key []byte, source valueSource, form valueForm) ([]byte, error) {
+func (r *valueReader) appendValue(buffer, key []byte, source valueSource, form valueForm) ([]byte, error) {
 	if source.ValueSize == 0 {
 		return buffer, nil
 	}
@@ -66,7 +69,7 @@ func (r *Reader) appendValue(buffer, key []byte, source valueSource, form valueF
 	}
 }
 
-func (r *Reader) appendFromSource(buffer []byte, source *valueSource, form valueForm) ([]byte, error) {
+func (r *valueReader) appendFromSource(buffer []byte, source *valueSource, form valueForm) ([]byte, error) {
 	if form == formStored || source.CompressedSize == 0 {
 		result, err := source.segment.AppendRange(buffer, source.Location.Offset, source.GetStoredSize())
 		if err != nil {
@@ -84,7 +87,7 @@ func (r *Reader) appendFromSource(buffer []byte, source *valueSource, form value
 }
 
 // verifyStored returns ErrValueMismatch unless stored is a stored form of revision's value.
-func (r *Reader) verifyStored(stored []byte, revision *index.Revision) error {
+func (r *valueReader) verifyStored(stored []byte, revision *index.Revision) error {
 	if err := compression.ValidateSizes(int(revision.ValueSize), len(stored)); err != nil {
 		return fmt.Errorf("%w: version %d: %w", ErrValueMismatch, revision.Version, err)
 	}
@@ -98,7 +101,7 @@ func (r *Reader) verifyStored(stored []byte, revision *index.Revision) error {
 }
 
 // appendDecoded verifies the decoded bytes, so the hash covers the dictionary and the codec too.
-func (r *Reader) appendDecoded(buffer, compressed []byte, revision *index.Revision) ([]byte, error) {
+func (r *valueReader) appendDecoded(buffer, compressed []byte, revision *index.Revision) ([]byte, error) {
 	result, err := r.GetHead().Dictionaries.AppendDecoded(buffer, compression.StoredValue{Data: compressed, Size: int(revision.ValueSize)})
 	if err != nil {
 		return nil, fmt.Errorf("%w: version %d: %w", ErrValueMismatch, revision.Version, err)
@@ -114,7 +117,7 @@ func verifyValue(value []byte, revision *index.Revision) error {
 }
 
 // findOtherSource returns the current location of a value, unless that is still the one in tried.
-func (r *Reader) findOtherSource(key []byte, tried index.Revision) (valueSource, error) {
+func (r *valueReader) findOtherSource(key []byte, tried index.Revision) (valueSource, error) {
 	defer r.mutex.RLock().Unlock()
 	value, found := r.index.GetValue(r.index.FindValue(key, tried.Version))
 	switch {
@@ -128,7 +131,7 @@ func (r *Reader) findOtherSource(key []byte, tried index.Revision) (valueSource,
 
 // recordReadResult marks a value unreadable, so that it is fetched from a peer, or
 // readable again if readError is nil. It does nothing if the value has moved since.
-func (r *Reader) recordReadResult(key []byte, read index.Revision, readError error) {
+func (r *valueReader) recordReadResult(key []byte, read index.Revision, readError error) {
 	r.mutex.Lock()
 	id := r.index.FindValue(key, read.Version)
 	current, found := r.index.GetValue(id)

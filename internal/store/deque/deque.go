@@ -39,6 +39,9 @@ func (d *Deque[T]) Append(element T) uint64 {
 
 // RemoveFirst removes the oldest element. The deque must not be empty.
 func (d *Deque[T]) RemoveFirst() {
+	if d.start == d.end {
+		panic("the deque is empty")
+	}
 	d.start++
 	if d.start%chunkLength == 0 {
 		d.chunks[0] = nil

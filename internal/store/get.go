@@ -1,0 +1,67 @@
+package store
+
+import (
+	"math"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/store/index"
+	"github.com/dosmark/tidemark/internal/store/segment"
+)
+
+// keyReader reads records at a cursor.
+type keyReader struct {
+	*state
+	values *valueReader
+}
+
+// Get returns the record of key at cursor, with zero Metadata if the key is
+// absent. The value is a copy, which reuses buffer if that is large enough.
+func (r *keyReader) Get(key []byte, cursor uint64, buffer []byte) (kv.Record, error) {
+	source, err := r.findSource(key, cursor)
+	if err != nil || !source.IsLive() {
+		return kv.Record{Key: key}, err
+	}
+	value, err := r.values.appendValue(buffer[:0], key, source, formDecoded)
+	return kv.Record{Key: key, Value: value, Metadata: source.Metadata}, err
+}
+
+// GetMetadata is Get without the value. It works while values are missing.
+func (r *keyReader) GetMetadata(key []byte, cursor uint64) (kv.Metadata, error) {
+	source, err := r.findSource(key, cursor)
+	return source.Metadata, err
+}
+
+func (r *keyReader) findSource(key []byte, cursor uint64) (valueSource, error) {
+	defer r.mutex.RLock().Unlock()
+	cursor, err := r.GetHead().resolveCursor(cursor)
+	if err != nil {
+		return valueSource{}, err
+	}
+	return r.newSource(r.index.Get(key, cursor)), nil
+}
+
+// PrefetchLength is the number of keys that Prefetch handles.
+const PrefetchLength = index.GroupLength
+
+// Prefetch speeds up the Get calls that follow for the first PrefetchLength of
+// keys, by taking their cache misses in parallel. It has no other effect.
+func (r *keyReader) Prefetch(keys [][]byte) {
+	keys = keys[:min(len(keys), PrefetchLength)]
+	var ranges [PrefetchLength]segment.Range
+	readLock := r.mutex.RLock()
+	r.index.PrefetchKeys(len(keys), func(i int) []byte { return keys[i] })
+	for i, key := range keys {
+		source := r.newSource(r.index.Get(key, math.MaxUint64))
+		ranges[i] = segment.Range{Segment: source.segment, Offset: source.Location.Offset, Size: source.GetStoredSize()}
+	}
+	readLock.Unlock()
+	segment.PrefetchRanges(ranges[:len(keys)])
+}
+
+// PrefetchLookups is Prefetch for GetMetadata of keys and LookupRequest of ids, at most PrefetchLength of each.
+func (r *keyReader) PrefetchLookups(keys [][]byte, ids []batch.RequestID) {
+	defer r.mutex.RLock().Unlock()
+	r.index.PrefetchKeys(len(keys), func(i int) []byte { return keys[i] })
+	r.requests.Prefetch(ids)
+}
