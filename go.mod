@@ -27,6 +27,7 @@ require (
 )
 
 require (
+	github.com/klauspost/reedsolomon v1.15.0
 	github.com/pierrec/lz4/v4 v4.2.1
 	github.com/vishvananda/netlink v1.3.1
 	github.com/vishvananda/netns v0.0.5
@@ -35,6 +36,8 @@ require (
 require github.com/KimMachineGun/automemlimit v1.0.2
 
 require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
+
+require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

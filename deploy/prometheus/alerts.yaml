@@ -64,3 +64,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+      - alert: TidemarkTCPFallback
+        expr: tidemark_transport_tcp_fallback == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $labels.peer }} only over TCP, so each lost packet stalls the journal. Allow UDP to that port, or upgrade that node."

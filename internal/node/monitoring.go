@@ -17,6 +17,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		GetReplication:   n.replica.GetStatus,
 		GetPendingWrites: n.forwarder.GetPendingCount,
 		Admission:        n.admission,
+		Endpoint:         n.endpoint,
 	}
 	if n.voter != nil {
 		sources.GetMissingVoters = func() []string { return n.voter.GetStatus().MissingVoters }

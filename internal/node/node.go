@@ -25,6 +25,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/voter"
 )
 
@@ -46,6 +47,7 @@ type Node struct {
 	credentials  *auth.Credentials
 	permissions  *auth.Permissions
 	listener     net.Listener
+	endpoint     *datagram.Endpoint
 	httpListener net.Listener // nil without config.Node.HTTPListen
 
 	store     *store.Store
@@ -74,6 +76,7 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 	}
 	n.identity.Version = version.Get()
 	n.logger = environment.Logger.With("node", n.identity.Name)
+	n.openEndpoint()
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -128,7 +131,7 @@ func (n *Node) assembleParts(replication replica.Options) {
 
 // newNetwork returns a network that connects only to nodes with one of serverRoles.
 func (n *Node) newNetwork(serverRoles ...auth.Role) transport.Network {
-	return transport.Network{Dialer: n.environment.Dialer, TLS: n.credentials.NewClientConfig(serverRoles...)}
+	return transport.Network{Dialer: n.environment.Dialer, Region: n.identity.Region, Endpoint: n.endpoint, TLS: n.credentials.NewClientConfig(serverRoles...)}
 }
 
 func (n *Node) describeNode() service.Node {

@@ -1,17 +1,21 @@
 package transport
 
-import "google.golang.org/grpc"
+import (
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
+)
 
 // Class is the priority of a connection on a path between regions. It applies to both directions.
-type Class uint8
+type Class = congestion.Class
 
 const (
-	// ClassControl is for small, urgent messages, such as reports.
-	ClassControl Class = iota
+	// ClassControl is for small, urgent messages, such as reports. It is never delayed by the pacer.
+	ClassControl = congestion.Control
 	// ClassJournal is for live batches and forwarded writes.
-	ClassJournal
+	ClassJournal = congestion.Journal
 	// ClassBulk is for snapshots and catch-up. It yields to the other classes.
-	ClassBulk
+	ClassBulk = congestion.Bulk
 )
 
 // Target is another node, and the class of the traffic that a connection to it carries.
@@ -22,7 +26,11 @@ type Target struct {
 	Class  Class
 }
 
-// ConnectTarget is Connect for a stream between nodes. One connection fills the path to any region.
+// ConnectTarget is Connect for a stream between nodes. To another region it uses a datagram session.
 func (n Network) ConnectTarget(target Target, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return n.Connect(target.Address, options...)
+	security := NewCredentials(n.TLS)
+	if n.Endpoint != nil && target.Region != "" && target.Region != n.Region {
+		security = dialingCredentials{security, n, target}
+	}
+	return n.Connect(target.Address, append(options, grpc.WithTransportCredentials(security))...)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/transport/datagram"
 )
 
 const (
@@ -50,6 +51,9 @@ type Network struct {
 	Dialer Dialer
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// Region and Endpoint are those of this node. Without an Endpoint, every connection is plain TCP.
+	Region   string
+	Endpoint *datagram.Endpoint
 }
 
 // Connect returns a client with a TCP connection of its own, which it opens on
@@ -94,7 +98,7 @@ func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server
 // NewCredentials returns plaintext credentials if tlsConfig is nil.
 func NewCredentials(tlsConfig *tls.Config) credentials.TransportCredentials {
 	if tlsConfig == nil {
-		return insecure.NewCredentials()
+		return acceptingCredentials{insecure.NewCredentials()}
 	}
-	return credentials.NewTLS(tlsConfig)
+	return acceptingCredentials{credentials.NewTLS(tlsConfig)}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/datagram"
 )
 
 // Sources reads the state of a node's components. It is a prometheus.Collector.
@@ -18,6 +19,7 @@ type Sources struct {
 	GetReplication   func() replica.Status
 	GetPendingWrites func() int
 	Admission        *admission.Controller
+	Endpoint         *datagram.Endpoint
 	// GetMissingVoters is nil on a replica.
 	GetMissingVoters func() []string
 	// GetCertificateExpiry is nil without TLS.
@@ -34,6 +36,7 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	output.addAdmission(s.Admission)
 	output.addStore(s.GetStore())
 	output.addReplication(s.GetReplication())
+	output.addTransport(s.Endpoint)
 	output.addGauge("pending_writes", "Writes and read barriers that wait for an outcome on this node.", float64(s.GetPendingWrites()))
 	if status.IsVoter {
 		isWriter := status.IsAdmitted && !status.IsStale() && status.Membership != nil && status.Membership.GetWriter().Name == status.Name

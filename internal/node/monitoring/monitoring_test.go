@@ -17,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/datagram"
 )
 
 func serveGet(handler http.Handler, target string) *httptest.ResponseRecorder {
@@ -56,6 +57,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 	monitor.MeasureWrites(refusingForwarder{}).Write(t.Context(), forward.Request{})
 	monitor.callDurations.WithLabelValues("/tidemark.v1.Tidemark/Get", "OK").Observe(0)
 	metrics := serveGet(monitor.NewMetricsHandler(Sources{
+		Endpoint:             datagram.NewEndpoint(nil),
 		GetService:           func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
 		GetStore:             func() store.Stats { return store.Stats{} },
 		GetReplication:       func() replica.Status { return replica.Status{} },

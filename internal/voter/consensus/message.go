@@ -14,6 +14,8 @@ type Message interface{ isMessage() }
 type Envelope struct {
 	To      string
 	Address string
+	// Region is empty unless To is a member.
+	Region  string
 	Message Message
 }
 

@@ -244,5 +244,9 @@ func (n *Node) sendReport(p *peer, isDuplicate bool) {
 }
 
 func (n *Node) sendMessage(p *peer, message Message) {
-	n.output.Messages = append(n.output.Messages, Envelope{To: p.name, Address: p.address, Message: message})
+	envelope, voters := Envelope{To: p.name, Address: p.address, Message: message}, n.getVoters()
+	if slot := findSlot(voters, p.name); slot >= 0 {
+		envelope.Region = voters[slot].Region
+	}
+	n.output.Messages = append(n.output.Messages, envelope)
 }

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram"
+)
+
+const (
+	// exporterLabel derives a session's secret from its TLS handshake (RFC 5705).
+	exporterLabel = "EXPORTER-tidemark-datagram"
+	secretSize    = 32
+)
+
+// dialingCredentials puts a datagram session between a dialed TCP connection and TLS.
+type dialingCredentials struct {
+	credentials.TransportCredentials
+	network Network
+	target  Target
+}
+
+func (d dialingCredentials) Clone() credentials.TransportCredentials { return d }
+
+func (d dialingCredentials) ClientHandshake(ctx context.Context, authority string, stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	handshake := func(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+		return d.TransportCredentials.ClientHandshake(ctx, authority, connection)
+	}
+	secured, info, err := secureConnection(d.network.Endpoint.OpenSession(stream, d.target.Address, d.target.Class), handshake)
+	if !errors.Is(err, datagram.ErrUnsupported) {
+		return secured, info, err
+	}
+	if stream, err = d.network.Dialer.DialContext(ctx, "tcp", d.target.Address); err != nil {
+		return nil, nil, err
+	}
+	return secureConnection(d.network.Endpoint.TrackPlainConn(stream, d.target.Address), handshake)
+}
+
+// NewListener returns a listener on whose connections a server with NewCredentials accepts datagram sessions, besides plain gRPC.
+func NewListener(listener net.Listener, endpoint *datagram.Endpoint) net.Listener {
+	return sessionListener{listener, endpoint}
+}
+
+// sessionListener only marks its connections, because Accept must not wait for their first bytes.
+type sessionListener struct {
+	net.Listener
+	endpoint *datagram.Endpoint
+}
+
+type acceptedStream struct {
+	net.Conn
+	endpoint *datagram.Endpoint
+}
+
+func (l sessionListener) Accept() (net.Conn, error) {
+	stream, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &acceptedStream{stream, l.endpoint}, nil
+}
+
+// acceptingCredentials is the counterpart of dialingCredentials.
+type acceptingCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (a acceptingCredentials) ServerHandshake(stream net.Conn) (_ net.Conn, _ credentials.AuthInfo, err error) {
+	if accepted, isMarked := stream.(*acceptedStream); isMarked {
+		if stream, err = accepted.endpoint.AcceptSession(accepted.Conn); err != nil {
+			return nil, nil, err
+		}
+	}
+	return secureConnection(stream, a.TransportCredentials.ServerHandshake)
+}
+
+// secureConnection runs handshake on connection, and gives its secret to a datagram session. It closes connection on failure.
+func secureConnection(connection net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := handshake(connection)
+	if session, isSession := connection.(*datagram.Conn); isSession && err == nil {
+		err = authenticateSession(session, info)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, nil, err
+	}
+	return secured, info, nil
+}
+
+func authenticateSession(session *datagram.Conn, info credentials.AuthInfo) (err error) {
+	var secret []byte
+	if secure, isTLS := info.(credentials.TLSInfo); isTLS {
+		if secret, err = secure.State.ExportKeyingMaterial(exporterLabel, nil, secretSize); err != nil {
+			return err
+		}
+	}
+	return session.Authenticate(secret)
+}

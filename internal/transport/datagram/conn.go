@@ -1,0 +1,210 @@
+package datagram
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/datagram/session"
+)
+
+// lingerTimeout bounds how long a closed connection keeps delivering what was written.
+const lingerTimeout = 5 * time.Second
+
+// Conn is a reliable, ordered net.Conn: a session.Session joined to a TCP
+// connection, a UDP socket and a timer. It ends when the TCP connection does,
+// which is how each end learns at once that the other's process has ended.
+type Conn struct {
+	endpoint *Endpoint
+	stream   net.Conn
+	// dialedAddress is empty on the accepting end.
+	dialedAddress string
+	localIP       netip.Addr
+	localHello    hello
+
+	mutex       sync.Mutex
+	session     *session.Session
+	remoteHello *hello // nil until it has arrived
+	// socket is nil before Authenticate, and on an endpoint that could not open one.
+	socket *socket
+	target netip.AddrPort
+	// timer fires at timerDeadline, which is at or before the session's deadline.
+	timer         *time.Timer
+	timerDeadline time.Duration
+	readers       waitQueue
+	writers       waitQueue
+	hasFrame      sync.Cond
+	isClosed      bool
+	// err is why the session has ended, or nil.
+	err error
+}
+
+// waitQueue is a condition variable with a deadline.
+type waitQueue struct {
+	sync.Cond
+	deadline time.Time
+	timer    *time.Timer
+}
+
+func (q *waitQueue) setDeadline(deadline time.Time) error {
+	q.L.Lock()
+	defer q.L.Unlock()
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	if q.deadline = deadline; !deadline.IsZero() {
+		q.timer = time.AfterFunc(time.Until(deadline), func() {
+			q.L.Lock()
+			defer q.L.Unlock()
+			q.Broadcast()
+		})
+	}
+	return nil
+}
+
+func (q *waitQueue) isExpired() bool { return !q.deadline.IsZero() && time.Until(q.deadline) <= 0 }
+
+func getTime() time.Duration { return clock.System{}.GetElapsed() }
+
+func (e *Endpoint) startConn(stream net.Conn, dialedAddress string, localHello hello, remoteHello *hello) *Conn {
+	c := &Conn{
+		endpoint: e, stream: stream, dialedAddress: dialedAddress, localHello: localHello, remoteHello: remoteHello,
+		localIP: getAddrPort(stream.LocalAddr()).Addr(), target: getAddrPort(stream.RemoteAddr()), timerDeadline: session.Never,
+	}
+	c.session = session.New(session.Options{IsDialer: c.isDialer(), Class: localHello.getClass(), Counters: &e.counters})
+	c.readers.L, c.writers.L, c.hasFrame.L = &c.mutex, &c.mutex, &c.mutex
+	c.timer = time.AfterFunc(session.Never, c.handleTimer)
+	go c.sendFrames()
+	go func() { c.endSession(c.receiveFrames()) }()
+	return c
+}
+
+func (c *Conn) isDialer() bool { return c.dialedAddress != "" }
+
+// Authenticate lets the connection use UDP. Until then it carries only a few kilobytes, for a handshake.
+// Both ends pass the secret of that handshake. With an empty one, whoever can read the TCP connection can forge datagrams.
+func (c *Conn) Authenticate(secret []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.remoteHello == nil && c.err == nil {
+		c.readers.Wait()
+	}
+	if c.err != nil {
+		return c.err
+	}
+	dialerHello, acceptorHello := c.localHello, *c.remoteHello
+	if !c.isDialer() {
+		dialerHello, acceptorHello = acceptorHello, dialerHello
+	}
+	if err := c.endpoint.registerConn(c, slices.Concat(secret, dialerHello[:], acceptorHello[:])); err != nil {
+		return err
+	}
+	c.flushSession()
+	return nil
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for ; ; c.readers.Wait() {
+		switch {
+		case c.isClosed:
+			return 0, net.ErrClosed
+		case c.readers.isExpired():
+			return 0, os.ErrDeadlineExceeded
+		case c.session.IsReadable():
+			size := c.session.ReadBytes(buffer)
+			c.wakeWaiters()
+			return size, nil
+		case c.err != nil:
+			return 0, c.err
+		}
+	}
+}
+
+// Write implements net.Conn. It sends on the caller's goroutine whatever the pacer lets pass.
+func (c *Conn) Write(data []byte) (size int, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for size < len(data) {
+		switch {
+		case c.isClosed:
+			return size, net.ErrClosed
+		case c.err == io.EOF: //nolint:errorlint // ErrUnsupported may wrap io.EOF, and must be returned.
+			return size, io.ErrClosedPipe
+		case c.err != nil:
+			return size, c.err
+		case c.writers.isExpired():
+			return size, os.ErrDeadlineExceeded
+		case c.session.IsWritable():
+			size += c.session.WriteBytes(data[size:])
+			c.flushSession()
+		default:
+			c.writers.Wait()
+		}
+	}
+	return size, nil
+}
+
+// Close returns at once. The peer reads what was written, and then closes the TCP connection.
+func (c *Conn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.isClosed = true
+		c.session.CloseStream(getTime())
+		_ = c.stream.SetDeadline(time.Now().Add(lingerTimeout)) // It fails only if the stream is closed.
+		c.wakeWaiters()
+	}
+	return nil
+}
+
+// endSession releases the connection's resources. Bytes that have arrived remain readable.
+func (c *Conn) endSession(cause error) {
+	c.mutex.Lock()
+	c.err = cmp.Or(c.err, cause)
+	c.timer.Stop()
+	c.wakeWaiters()
+	c.mutex.Unlock()
+	c.stream.Close()
+	c.endpoint.unregisterConn(c)
+}
+
+// wakeWaiters requires mutex.
+func (c *Conn) wakeWaiters() {
+	hasEnded := c.isClosed || c.err != nil
+	if hasEnded || c.session.IsReadable() {
+		c.readers.Broadcast()
+	}
+	if hasEnded || c.session.IsWritable() {
+		c.writers.Broadcast()
+	}
+	if hasEnded || c.session.HasFrame() {
+		c.hasFrame.Signal()
+	}
+}
+
+// LocalAddr returns that of the TCP connection.
+func (c *Conn) LocalAddr() net.Addr { return c.stream.LocalAddr() }
+
+// RemoteAddr returns that of the TCP connection.
+func (c *Conn) RemoteAddr() net.Addr { return c.stream.RemoteAddr() }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.readers.setDeadline(deadline) }
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.writers.setDeadline(deadline) }

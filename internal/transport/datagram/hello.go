@@ -1,0 +1,69 @@
+package datagram
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
+)
+
+// hello is what each end first sends on the TCP connection:
+//
+//	magic and version (8) | class (1) | endpoint ID (8) | nonce (16)
+//
+// Frames follow, each a packet after its size (2, little-endian). The dialer does not wait for the answer.
+type hello [33]byte
+
+const (
+	// helloMagic begins with a byte that begins neither TLS nor HTTP/2.
+	helloMagic       = "\xd7TMDGRM1"
+	classOffset      = len(helloMagic)
+	endpointIDOffset = classOffset + 1
+	nonceOffset      = endpointIDOffset + len(endpointID{})
+)
+
+// ErrUnsupported reports a peer that has answered a hello with anything else, as version 0.1.0 does.
+var ErrUnsupported = errors.New("the peer does not support datagram sessions")
+
+func (e *Endpoint) newHello(class congestion.Class) (h hello) {
+	copy(h[:], helloMagic)
+	h[classOffset] = byte(class)
+	copy(h[endpointIDOffset:], e.id[:])
+	rand.Read(h[nonceOffset:])
+	return h
+}
+
+func (h *hello) getClass() congestion.Class { return congestion.Class(h[classOffset]) }
+
+func (h *hello) getEndpointID() endpointID { return endpointID(h[endpointIDOffset:]) }
+
+func readHello(reader io.Reader) (h hello, err error) {
+	_, err = io.ReadFull(reader, h[:])
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.ECONNRESET):
+		return h, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	case err == nil && (string(h[:classOffset]) != helloMagic || h.getClass() > congestion.Bulk):
+		return h, ErrUnsupported
+	}
+	return h, err
+}
+
+// peekedConn is a connection whose first bytes were read to tell its protocol.
+type peekedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *peekedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// detectHello reports whether stream begins with a hello, and returns the whole stream.
+func detectHello(stream net.Conn) (whole net.Conn, hasHello bool, err error) {
+	first := make([]byte, 1)
+	_, err = io.ReadFull(stream, first)
+	return &peekedConn{stream, io.MultiReader(bytes.NewReader(first), stream)}, first[0] == helloMagic[0], err
+}

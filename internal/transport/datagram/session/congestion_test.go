@@ -1,0 +1,153 @@
+package session
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
+)
+
+const (
+	journalRate   = 4e6
+	unlimitedSize = math.MaxInt / 2
+)
+
+// runWithBuffers runs test with a bottleneck buffer far below, near and far above the round trip.
+func runWithBuffers(t *testing.T, rate float64, test func(*testing.T, *simulation)) {
+	for _, bufferDuration := range []time.Duration{10 * time.Millisecond, 80 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(fmt.Sprint("buffer=", bufferDuration), func(t *testing.T) {
+			t.Parallel()
+			test(t, newSimulation(t, 1, link{delay: oneWayDelay, lossRate: 0.001, rate: rate, bufferDuration: bufferDuration}))
+		})
+	}
+}
+
+// measureGoodput returns the rate at which the peer of end reads during run.
+func (s *simulation) measureGoodput(end *sessionEnd, run func()) float64 {
+	l := &end.node.link
+	l.packetCount, l.overflowCount, l.maxQueueDelay = 0, 0, 0
+	startSize, startTime := end.peer.readSize, s.now
+	run()
+	goodput := float64(end.peer.readSize-startSize) / (s.now - startTime).Seconds()
+	s.t.Logf("goodput %.2f MB/s; the link dropped %.1f%% and queued at most %v; %d timeouts",
+		goodput/1e6, 100*l.getOverflowRate(), l.maxQueueDelay, end.node.counters.Timeouts.Load())
+	return goodput
+}
+
+func (l *link) getOverflowRate() float64 { return float64(l.overflowCount) / float64(l.packetCount) }
+
+func TestOverloadedLinkKeepsItsGoodputAndRecovers(t *testing.T) {
+	runWithBuffers(t, journalRate/2, func(t *testing.T, s *simulation) {
+		end := s.openSession(congestion.Journal)
+		s.runWithLoad(end, journalRate, 2*time.Second)
+		timeoutCount := end.node.counters.Timeouts.Load()
+		goodput := s.measureGoodput(end, func() { s.runWithLoad(end, journalRate, 8*time.Second) })
+		assert.Greater(t, goodput, 0.8*end.node.rate)
+		assert.Less(t, end.node.getOverflowRate(), 0.1)
+		assert.Equal(t, timeoutCount, end.node.counters.Timeouts.Load())
+
+		for end.node.rate = 0; len(end.messages) > 100 && s.now < time.Minute; {
+			s.runWithLoad(end, journalRate, 10*time.Millisecond)
+		}
+		assert.Less(t, s.now, 15*time.Second, "the end of the backlog")
+		s.runWithLoad(end, journalRate, time.Second)
+		end.delays = nil
+		s.runWithLoad(end, journalRate, time.Second)
+		assert.Less(t, end.getDelay(1), 5*time.Millisecond)
+	})
+}
+
+// cubicFlow is a TCP flow with unlimited data that shares the link of node 0 (RFC 9438, without the Reno-friendly region).
+type cubicFlow struct {
+	maxWindow                    float64
+	lossTime                     time.Duration
+	inFlightCount, deliveredSize int
+}
+
+func (f *cubicFlow) sendPackets(s *simulation) {
+	const beta, scale, packetSize = 0.7, 0.4, 1500
+	window := f.maxWindow + scale*math.Pow((s.now-f.lossTime).Seconds()-math.Cbrt(f.maxWindow*(1-beta)/scale), 3)
+	for l := &s.nodes[0].link; float64(f.inFlightCount) < window; f.inFlightCount++ {
+		sendTime := s.now
+		delay, isDelivered := l.enqueuePacket(packetSize, s)
+		if !isDelivered {
+			delay = l.delay + l.bufferDuration
+		}
+		s.scheduleEvent(delay+l.delay, func() {
+			if f.inFlightCount--; isDelivered {
+				f.deliveredSize += packetSize
+			} else if sendTime > f.lossTime {
+				f.maxWindow, f.lossTime = window, s.now
+			}
+		})
+	}
+}
+
+func TestJournalAndTCPFlowShareALink(t *testing.T) {
+	runWithBuffers(t, 1.5*journalRate, func(t *testing.T, s *simulation) {
+		const duration = 15 * time.Second
+		end, competitor := s.openSession(congestion.Journal), &cubicFlow{maxWindow: 100}
+		end.node.lossRate, s.tickHook = 0, func() { competitor.sendPackets(s) }
+		goodput := s.measureGoodput(end, func() { s.runWithLoad(end, journalRate, duration) })
+		competitorRate := float64(competitor.deliveredSize) / duration.Seconds()
+		t.Logf("TCP gets %.2f MB/s; the journal's p99 is %v", competitorRate/1e6, end.getDelay(0.99))
+		assert.Greater(t, goodput, 0.9*journalRate)
+		assert.Greater(t, competitorRate, (end.node.rate-journalRate)/2)
+	})
+}
+
+func TestBulkTransferFillsTheLinkAndYieldsToTheJournal(t *testing.T) {
+	runWithBuffers(t, 10e6, func(t *testing.T, s *simulation) {
+		journal, bulk := s.openSession(congestion.Journal), s.openSession(congestion.Bulk)
+		s.runFor(time.Second)
+		bulk.offerMessage(unlimitedSize, s.now)
+		s.runWithLoad(journal, 1e6, 2*time.Second)
+		t.Logf("the journal's delay at the start is %v", journal.getDelay(1))
+		journal.delays = nil
+		goodput := s.measureGoodput(bulk, func() { s.runWithLoad(journal, 1e6, 5*time.Second) })
+		t.Logf("the journal's p99 is %v", journal.getDelay(0.99))
+		assert.Greater(t, goodput, 0.7*bulk.node.rate)
+		assert.Less(t, journal.getDelay(0.99), 25*time.Millisecond)
+	})
+}
+
+func TestRandomLossDoesNotReduceTheRate(t *testing.T) {
+	for _, lossRate := range []float64{0.01, 0.1} {
+		s := newSimulation(t, 1, link{delay: oneWayDelay, lossRate: lossRate})
+		end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus().Rate
+		s.runWithLoad(end, journalRate, 6*time.Second)
+		end.delays = nil
+		s.runWithLoad(end, journalRate, time.Second)
+		assert.Equal(t, initialRate, end.node.path.GetStatus().Rate)
+		assert.InEpsilon(t, lossRate, end.node.path.GetStatus().LossRate, 0.5)
+		assert.Less(t, end.getDelay(0.99), 10*time.Millisecond)
+	}
+}
+
+func TestOutageCostsOneRoundTrip(t *testing.T) {
+	s := newSimulation(t, 1, link{delay: oneWayDelay})
+	end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus().Rate
+	s.runWithLoad(end, journalRate, time.Second)
+	end.node.lossRate = 1
+	s.runWithLoad(end, journalRate, 50*time.Millisecond)
+	end.node.lossRate = 0
+	s.runWithLoad(end, journalRate, 300*time.Millisecond)
+	assert.Less(t, end.getDelay(1), 50*time.Millisecond+2*oneWayDelay+2*ackInterval)
+	assert.Equal(t, initialRate, end.node.path.GetStatus().Rate)
+}
+
+func TestJournalBacklogNeitherDelaysControlNorStarvesBulk(t *testing.T) {
+	s := newSimulation(t, 1, link{delay: oneWayDelay, rate: 5e6, bufferDuration: 20 * time.Millisecond})
+	journal, bulk, control := s.openSession(congestion.Journal), s.openSession(congestion.Bulk), s.openSession(congestion.Control)
+	s.runFor(time.Second)
+	journal.offerMessage(unlimitedSize, s.now)
+	bulk.offerMessage(unlimitedSize, s.now)
+	s.runFor(3 * time.Second)
+	bulkRate := s.measureGoodput(bulk, func() { s.runWithLoad(control, 1e5, 3*time.Second) })
+	assert.InDelta(t, 0.06, bulkRate/bulk.node.rate, 0.04)
+	assert.Less(t, control.getDelay(0.5), 10*time.Millisecond)
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+)
+
+// A datagram is a packet in an envelope:
+//
+//	session ID (8) | number (8) | packet | GMAC of the preceding bytes (16)
+//
+// Numbers start at 1 and never repeat. The packet is not encrypted, since the stream that it carries is TLS.
+const (
+	idSize       = 8
+	prefixSize   = idSize + 8
+	tagSize      = 16
+	envelopeSize = prefixSize + tagSize
+	// The nonce is the end of the prefix, which includes the number.
+	nonceOffset = prefixSize - 12
+	keySize     = 16
+
+	// replayWindowLength is by how many later datagrams one can be overtaken and still be accepted.
+	replayWindowLength = 512
+)
+
+// ID identifies a session on a shared socket.
+type ID [idSize]byte
+
+// ParseID returns the session that datagram claims to belong to.
+func ParseID(datagram []byte) (id ID) {
+	copy(id[:], datagram)
+	return id
+}
+
+// authenticator seals and verifies the datagrams of one end of a session.
+type authenticator struct {
+	id ID
+	// Each direction has its own key, so a datagram cannot be reflected.
+	outbound, inbound cipher.AEAD
+	lastNumber        uint64
+	// acceptedNumbers holds the highest accepted number of each remainder modulo its length.
+	acceptedNumbers [replayWindowLength]uint64
+}
+
+func newAuthenticator(secret []byte, isDialer bool) (*authenticator, error) {
+	material, err := hkdf.Key(sha256.New, secret, nil, "tidemark datagram keys", 2*keySize+idSize)
+	if err != nil {
+		return nil, err
+	}
+	outbound, outboundErr := newGCM(material[:keySize])
+	inbound, inboundErr := newGCM(material[keySize : 2*keySize])
+	if !isDialer {
+		outbound, inbound = inbound, outbound
+	}
+	return &authenticator{id: ID(material[2*keySize:]), outbound: outbound, inbound: inbound}, errors.Join(outboundErr, inboundErr)
+}
+
+func newGCM(key []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// appendPrefix begins the next datagram, and returns its number.
+func (a *authenticator) appendPrefix(buffer []byte) ([]byte, uint64) {
+	return binary.LittleEndian.AppendUint64(append(buffer, a.id[:]...), a.lastNumber+1), a.lastNumber + 1
+}
+
+// appendTag completes the datagram that starts at buffer[start].
+func (a *authenticator) appendTag(buffer []byte, start int) []byte {
+	a.lastNumber++
+	return a.outbound.Seal(buffer, buffer[start+nonceOffset:start+prefixSize], nil, buffer[start:])
+}
+
+// openDatagram returns the number and the packet of datagram. The number is 0 if datagram is damaged, forged or replayed.
+func (a *authenticator) openDatagram(datagram []byte) (number uint64, body []byte) {
+	if len(datagram) < envelopeSize {
+		return 0, nil
+	}
+	number = binary.LittleEndian.Uint64(datagram[idSize:])
+	accepted, tagOffset := &a.acceptedNumbers[number%replayWindowLength], len(datagram)-tagSize
+	if number <= *accepted {
+		return 0, nil
+	}
+	if _, err := a.inbound.Open(nil, datagram[nonceOffset:prefixSize], datagram[tagOffset:], datagram[:tagOffset]); err != nil {
+		return 0, nil
+	}
+	*accepted = number
+	return number, datagram[prefixSize:tagOffset]
+}

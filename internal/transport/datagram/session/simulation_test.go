@@ -1,0 +1,215 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
+)
+
+const (
+	tickDuration = 250 * time.Microsecond
+	ipHeaderSize = 28
+)
+
+// simulation runs sessions between two nodes in simulated time.
+type simulation struct {
+	t        testing.TB
+	random   *rand.Rand
+	now      time.Duration
+	events   map[time.Duration][]func()
+	content  []byte // Each stream repeats this.
+	nodes    [2]*simulatedNode
+	ends     []*sessionEnd
+	tickHook func()
+}
+
+// simulatedNode holds what the sessions of one node share, and the link that leaves it.
+type simulatedNode struct {
+	path     *congestion.Path
+	counters Counters
+	link
+}
+
+// link is one direction of a path. The zero value of each field disables its fault.
+type link struct {
+	delay, jitter                            time.Duration
+	lossRate, duplicateRate, corruptionRate  float64
+	mtu                                      int
+	isUDPBlocked                             bool
+	rate                                     float64
+	bufferDuration, busyTime, maxQueueDelay  time.Duration
+	packetCount, overflowCount, acceptedSize int
+}
+
+// enqueuePacket returns the packet's delay, unless the link drops it.
+func (l *link) enqueuePacket(size int, s *simulation) (delay time.Duration, isDelivered bool) {
+	l.packetCount++
+	if l.rate > 0 {
+		if delay = max(l.busyTime-s.now, 0); delay > l.bufferDuration {
+			l.overflowCount++
+			return 0, false
+		}
+		l.busyTime, l.maxQueueDelay = s.now+delay+time.Duration(float64(size)/l.rate*1e9), max(l.maxQueueDelay, delay)
+	}
+	l.acceptedSize += size
+	return delay + l.delay + time.Duration(s.random.Float64()*float64(l.jitter)), s.random.Float64() >= l.lossRate
+}
+
+// sessionEnd drives one Session, and checks each byte that it reads.
+type sessionEnd struct {
+	*Session
+	node *simulatedNode
+	peer *sessionEnd
+	// The application has offered offeredSize bytes, of which the session has taken writtenSize.
+	offeredSize, writtenSize, readSize int
+	// messages lists the writes that the peer has not read. delays holds the others' excess over the link's delay.
+	messages []message
+	delays   []time.Duration
+	hasEnded bool
+}
+
+type message struct {
+	endOffset int
+	sendTime  time.Duration
+}
+
+func newSimulation(t testing.TB, seed uint64, conditions link) *simulation {
+	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}, content: make([]byte, 99991), tickHook: func() {}}
+	for index := range s.content {
+		s.content[index] = byte(s.random.Uint32())
+	}
+	for index := range s.nodes {
+		s.nodes[index] = &simulatedNode{path: congestion.NewPath(), link: conditions}
+	}
+	return s
+}
+
+// openSession returns the dialing end, which is on node 0.
+func (s *simulation) openSession(class congestion.Class) *sessionEnd {
+	var ends [2]*sessionEnd
+	for index, node := range s.nodes {
+		ends[index] = &sessionEnd{Session: New(Options{IsDialer: index == 0, Class: class, Counters: &node.counters}), node: node}
+		_, err := ends[index].Authenticate([]byte{byte(len(s.ends))}, node.path, s.now)
+		require.NoError(s.t, err)
+	}
+	ends[0].peer, ends[1].peer = ends[1], ends[0]
+	s.ends = append(s.ends, ends[:]...)
+	return ends[0]
+}
+
+func (s *simulation) scheduleEvent(delay time.Duration, event func()) {
+	dueTime := s.now + max(delay.Round(tickDuration), tickDuration)
+	s.events[dueTime] = append(s.events[dueTime], event)
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	for endTime := s.now + duration; s.now < endTime; s.now += tickDuration {
+		for _, event := range s.events[s.now] {
+			event()
+		}
+		delete(s.events, s.now)
+		s.tickHook()
+		for _, end := range s.ends {
+			s.readStream(end)
+			s.flushEnd(end)
+		}
+	}
+}
+
+// runWithLoad offers one message each millisecond, at rate bytes per second.
+func (s *simulation) runWithLoad(end *sessionEnd, rate float64, duration time.Duration) {
+	for range duration / time.Millisecond {
+		end.offerMessage(int(rate/1000), s.now)
+		s.runFor(time.Millisecond)
+	}
+}
+
+func (e *sessionEnd) offerMessage(size int, now time.Duration) {
+	e.offeredSize += size
+	e.messages = append(e.messages, message{e.offeredSize, now})
+}
+
+// getDelay returns a quantile of the recorded delays.
+func (e *sessionEnd) getDelay(quantile float64) time.Duration {
+	slices.Sort(e.delays)
+	return e.delays[int(quantile*float64(len(e.delays)-1))]
+}
+
+func (s *simulation) getContent(offset, maxSize int) []byte {
+	rest := s.content[offset%len(s.content):]
+	return rest[:min(len(rest), maxSize)]
+}
+
+func (s *simulation) readStream(e *sessionEnd) {
+	for e.IsReadable() {
+		var buffer [4000]byte
+		expected := s.getContent(e.readSize, len(buffer))
+		size := e.ReadBytes(buffer[:len(expected)])
+		if e.readSize += size; !bytes.Equal(expected[:size], buffer[:size]) || e.readSize > e.peer.writtenSize {
+			s.t.Fatalf("the %d bytes before offset %d are not those that were written", size, e.readSize)
+		}
+	}
+	for writer := e.peer; len(writer.messages) > 0 && writer.messages[0].endOffset <= e.readSize; writer.messages = writer.messages[1:] {
+		writer.delays = append(writer.delays, s.now-writer.messages[0].sendTime-writer.node.delay)
+	}
+}
+
+func (s *simulation) flushEnd(e *sessionEnd) {
+	for e.writtenSize < e.offeredSize && e.IsWritable() {
+		e.writtenSize += e.WriteBytes(s.getContent(e.writtenSize, e.offeredSize-e.writtenSize))
+	}
+	for s.now >= e.GetDeadline() {
+		if datagram := e.AppendDatagram(make([]byte, 0, MaxDatagramSize), s.now); len(datagram) > 0 {
+			s.sendDatagram(e, datagram)
+		}
+	}
+	// TCP is modelled as reliable, and as filling at most half of the link's buffer.
+	for e.HasFrame() && e.node.busyTime <= s.now+e.node.bufferDuration/2 {
+		frame := e.AppendFrame(nil)
+		e.node.enqueuePacket(len(frame), s)
+		s.scheduleEvent(e.node.delay, func() {
+			if err := e.peer.ReceiveFrame(frame, s.now); errors.Is(err, io.EOF) {
+				s.readStream(e.peer)
+				require.Equal(s.t, e.writtenSize, e.peer.readSize, "bytes read before the end of the stream")
+				e.peer.hasEnded = true
+			} else if err != nil {
+				s.t.Fatal(err)
+			}
+		})
+	}
+}
+
+func (s *simulation) sendDatagram(e *sessionEnd, datagram []byte) {
+	l, size := &e.node.link, len(datagram)+ipHeaderSize
+	if l.isUDPBlocked || size > cmp.Or(l.mtu, MaxDatagramSize+ipHeaderSize) {
+		return
+	}
+	wasAccepted := false
+	for isCopy := false; !isCopy || s.random.Float64() < l.duplicateRate; isCopy = true {
+		delay, isDelivered := l.enqueuePacket(size, s)
+		if !isDelivered {
+			continue
+		}
+		received, isCorrupt := datagram, s.random.Float64() < l.corruptionRate
+		if isCorrupt {
+			received = slices.Clone(datagram)
+			received[s.random.IntN(len(received))] ^= 1 << s.random.IntN(8)
+		}
+		s.scheduleEvent(delay, func() {
+			isAccepted, err := e.peer.ReceiveDatagram(received, s.now)
+			if err != nil || isAccepted && (isCorrupt || wasAccepted) {
+				s.t.Fatalf("isAccepted = %t with isCorrupt = %t and wasAccepted = %t; error: %v", isAccepted, isCorrupt, wasAccepted, err)
+			}
+			wasAccepted = wasAccepted || isAccepted
+		})
+	}
+}
