@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/faults"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
@@ -18,6 +19,7 @@ const (
 	// devStartTimeout allows for the recovery of large data directories.
 	devStartTimeout   = 10 * time.Minute
 	devControlTimeout = time.Minute
+	defaultClockSkew  = 5 * time.Second
 )
 
 func newDevCommand() *cobra.Command {
@@ -131,18 +133,29 @@ func newFaultCommand() *cobra.Command {
 		Example: `  tidemark dev fault fail-sync writer
   tidemark dev fault isolate us-east
   tidemark dev fault skew-clock --by -5s eu-west
+  tidemark dev fault drop-packets --percent 1 us-east
   tidemark dev fault heal`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	for _, entry := range devcluster.ActionSummaries {
-		command.Long += fmt.Sprintf("\n  %-15s %s", entry.Action, entry.Summary)
+		command.Long += fmt.Sprintf("\n  %-16s %s", entry.Action, entry.Summary)
 		command.ValidArgs = append(command.ValidArgs, cobra.CompletionWithDesc(string(entry.Action), entry.Summary))
 	}
-	skew := command.Flags().Duration("by", 5*time.Second, "clock offset of skew-clock")
+	var fault devcluster.Fault
+	duration := command.Flags().Duration("by", 0, fmt.Sprintf("clock offset of skew-clock (default %v), or delay of slow-disk (default %v)", defaultClockSkew, faults.DefaultDiskDelay))
+	command.Flags().Float64Var(&fault.LossPercent, "percent", 0, "packet loss of drop-packets, in each direction")
+	command.Flags().Float64Var(&fault.BandwidthMbit, "mbit", 0, "rate of limit-bandwidth, in Mbit/s in each direction")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		fault := devcluster.Fault{Action: devcluster.Action(strings.ToLower(arguments[0])), Targets: arguments[1:]}
-		if fault.Action == devcluster.ActionSkewClock || command.Flag("by").Changed {
-			fault.Skew = *skew
+		fault.Action, fault.Targets = devcluster.Action(strings.ToLower(arguments[0])), arguments[1:]
+		switch hasDuration := command.Flag("by").Changed; {
+		case fault.Action == devcluster.ActionSlowDisk && hasDuration && *duration == 0:
+			return newUsageError("--by is 0, expected more than 0")
+		case fault.Action == devcluster.ActionSlowDisk:
+			fault.DiskDelay = *duration
+		case fault.Action == devcluster.ActionSkewClock && !hasDuration:
+			fault.Skew = defaultClockSkew
+		default:
+			fault.Skew = *duration
 		}
 		if err := fault.Validate(); err != nil {
 			return newUsageError("%w", err)

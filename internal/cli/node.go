@@ -56,6 +56,7 @@ func (f *processFlags) newEnvironment(command *cobra.Command, self faults.Peer, 
 		return node.Environment{}, err
 	}
 	environment.FS, environment.Clock, environment.Dialer = injector.GetFS(), injector, injector
+	environment.WrapPacketConn = injector.WrapPacketConn
 	environment.AdminHandlers = map[string]http.Handler{faults.ControlPath: injector}
 	return environment, nil
 }

@@ -51,7 +51,7 @@ func measureFleet(ctx context.Context, run *Run) error {
 		slog.Info("fleet", "columns", table.Columns, "values", row)
 	}
 	load.Stop()
-	addWindowLatencies(run, load, table)
+	addWindowLatencies(load, table)
 	addRegionTable(run, replicas)
 	load.AddFigures()
 	return watchers.checkWatches(ctx)
@@ -72,7 +72,7 @@ func summarizeTree(replicas []*peerpb.NodeStatus) []float64 {
 }
 
 // addWindowLatencies adds a column for each gateway to table, which has a row for each window.
-func addWindowLatencies(run *Run, load *Load, table *report.Table) {
+func addWindowLatencies(load *Load, table *report.Table) {
 	for senderIndex, sender := range load.senders {
 		table.Columns = append(table.Columns, sender.gateway.Region+"_p99_ms")
 		ofGateway := load.selectSender(senderIndex)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/testing/faults"
+	"github.com/dosmark/tidemark/internal/testing/netfault"
 )
 
 // Action is a kind of fault, or the end of one.
@@ -21,21 +22,23 @@ type Action string
 
 // The actions. ActionSummaries describes each.
 const (
-	ActionKill          Action = "kill"
-	ActionStop          Action = "stop"
-	ActionStart         Action = "start"
-	ActionPause         Action = "pause"
-	ActionResume        Action = "resume"
-	ActionPowerLoss     Action = "power-loss"
-	ActionWipe          Action = "wipe"
-	ActionFailSync      Action = "fail-sync"
-	ActionFillDisk      Action = "fill-disk"
-	ActionSlowDisk      Action = "slow-disk"
-	ActionSkewClock     Action = "skew-clock"
-	ActionIsolate       Action = "isolate"
-	ActionBlockOutbound Action = "block-outbound"
-	ActionBlockInbound  Action = "block-inbound"
-	ActionHeal          Action = "heal"
+	ActionKill           Action = "kill"
+	ActionStop           Action = "stop"
+	ActionStart          Action = "start"
+	ActionPause          Action = "pause"
+	ActionResume         Action = "resume"
+	ActionPowerLoss      Action = "power-loss"
+	ActionWipe           Action = "wipe"
+	ActionFailSync       Action = "fail-sync"
+	ActionFillDisk       Action = "fill-disk"
+	ActionSlowDisk       Action = "slow-disk"
+	ActionSkewClock      Action = "skew-clock"
+	ActionIsolate        Action = "isolate"
+	ActionBlockOutbound  Action = "block-outbound"
+	ActionBlockInbound   Action = "block-inbound"
+	ActionDropPackets    Action = "drop-packets"
+	ActionLimitBandwidth Action = "limit-bandwidth"
+	ActionHeal           Action = "heal"
 )
 
 // ActionSummaries describes each action for help texts.
@@ -52,11 +55,13 @@ var ActionSummaries = []struct {
 	{ActionWipe, "kill, and delete the data directory"},
 	{ActionFailSync, "fail the next sync that carries a client's write, after a complete write"},
 	{ActionFillDisk, "fail every write to disk with ENOSPC"},
-	{ActionSlowDisk, "delay every write and sync by 100 ms"},
+	{ActionSlowDisk, "delay every write and sync by --by"},
 	{ActionSkewClock, "step the clock to the true time plus --by"},
 	{ActionIsolate, "let the targets reach only each other; clients still reach them"},
 	{ActionBlockOutbound, "hold back what the targets send to other nodes"},
 	{ActionBlockInbound, "hold back what other nodes send to the targets"},
+	{ActionDropPackets, "lose --percent of the packets between the targets and other regions"},
+	{ActionLimitBandwidth, "limit each link between a target and a node of another region to --mbit"},
 	{ActionHeal, "end every network, disk and clock fault; takes no target"},
 }
 
@@ -70,6 +75,11 @@ type Fault struct {
 	Targets []string `json:"targets"`
 	// Skew is the clock offset of ActionSkewClock.
 	Skew time.Duration `json:"skew_ns"`
+	// DiskDelay, if not 0, replaces faults.DefaultDiskDelay in ActionSlowDisk.
+	DiskDelay time.Duration `json:"disk_delay_ns"`
+	// LossPercent belongs to ActionDropPackets, and BandwidthMbit to ActionLimitBandwidth.
+	LossPercent   float64 `json:"loss_percent"`
+	BandwidthMbit float64 `json:"bandwidth_mbit"`
 }
 
 // Validate checks everything but the existence of the targets.
@@ -87,8 +97,18 @@ func (f Fault) Validate() error {
 		return fmt.Errorf("%s needs a target: a node name, a region or %q", f.Action, TargetWriter)
 	case f.Action != ActionSkewClock && f.Skew != 0:
 		return fmt.Errorf("%s takes no clock offset", f.Action)
+	case f.Action != ActionSlowDisk && f.DiskDelay != 0:
+		return fmt.Errorf("%s takes no disk delay", f.Action)
+	case f.DiskDelay < 0:
+		return fmt.Errorf("disk delay is %v, expected more than 0", f.DiskDelay)
+	case (f.Action == ActionDropPackets) != (f.LossPercent != 0):
+		return fmt.Errorf("%s, and no other action, needs --percent above 0", ActionDropPackets)
+	case f.LossPercent == 100:
+		return fmt.Errorf("a loss of 100%% is the action %s", ActionIsolate)
+	case (f.Action == ActionLimitBandwidth) != (f.BandwidthMbit != 0):
+		return fmt.Errorf("%s, and no other action, needs --mbit above 0", ActionLimitBandwidth)
 	}
-	return nil
+	return netfault.Conditions{LossPercent: f.LossPercent, BandwidthMbit: f.BandwidthMbit}.Validate()
 }
 
 // Inject returns once the fault is in place, with the nodes that it applied to.
@@ -188,7 +208,7 @@ func (c *Cluster) addToPlan(fault Fault, names []string) {
 	case ActionFillDisk:
 		updateNodes(func(f *faults.NodeFaults) { f.DiskFull = true })
 	case ActionSlowDisk:
-		updateNodes(func(f *faults.NodeFaults) { f.DiskSlow = true })
+		updateNodes(func(f *faults.NodeFaults) { f.DiskSlow, f.DiskDelay = true, fault.DiskDelay })
 	case ActionSkewClock:
 		updateNodes(func(f *faults.NodeFaults) { f.ClockSkew = fault.Skew })
 	case ActionIsolate, ActionBlockOutbound, ActionBlockInbound:
@@ -197,8 +217,10 @@ func (c *Cluster) addToPlan(fault Fault, names []string) {
 			BlockOutbound: fault.Action != ActionBlockInbound,
 			BlockInbound:  fault.Action != ActionBlockOutbound,
 		})
+	case ActionDropPackets, ActionLimitBandwidth:
+		c.plan.Impairments = append(c.plan.Impairments, faults.Impairment{Members: fault.Targets, LossPercent: fault.LossPercent, BandwidthMbit: fault.BandwidthMbit})
 	case ActionHeal:
-		c.plan.Nodes, c.plan.Partitions = nil, nil
+		c.plan.Nodes, c.plan.Partitions, c.plan.Impairments = nil, nil, nil
 	}
 }
 

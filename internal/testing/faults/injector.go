@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -18,8 +19,8 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
-// slowDiskDelay is added to every write and sync of a slow disk.
-const slowDiskDelay = 100 * time.Millisecond
+// DefaultDiskDelay is added to every write and sync of a slow disk.
+const DefaultDiskDelay = 100 * time.Millisecond
 
 // Injector applies a plan to one node. It is that node's dialer and clock, the
 // source of its file system, and the handler of ControlPath.
@@ -63,6 +64,26 @@ func (i *Injector) DialContext(ctx context.Context, network, address string) (ne
 	return link.DialContext(ctx, network, address)
 }
 
+// WrapPacketConn applies the links of DialContext to the datagrams of socket. A socket on a
+// node's own address stays as it is, because the node at the other end applies both directions.
+func (i *Injector) WrapPacketConn(socket net.PacketConn) net.PacketConn {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if _, isListener := i.plan.Peers[socket.LocalAddr().String()]; isListener || len(i.plan.Peers) == 0 {
+		return socket
+	}
+	wrapped, err := netfault.WrapPacketConn(socket, func(address net.Addr) *netfault.Link {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		return i.links[i.plan.Peers[address.String()]]
+	})
+	if err != nil { // Out of descriptors. A closed socket loses every datagram, and so crosses no partition.
+		socket.Close()
+		return socket
+	}
+	return wrapped
+}
+
 // findLink returns nil for an address that the plan does not list.
 func (i *Injector) findLink(address string) (*netfault.Link, error) {
 	i.mutex.Lock()
@@ -79,7 +100,7 @@ func (i *Injector) findLink(address string) (*netfault.Link, error) {
 	}
 	if i.links[peer] == nil {
 		i.links[peer] = netfault.NewLink(i.plan.Topology.GetDelay(i.self.Region, peer.Region))
-		i.applyPartitions(peer)
+		i.configureLink(peer)
 	}
 	return i.links[peer], nil
 }
@@ -91,21 +112,22 @@ func (i *Injector) reloadPlan() error {
 	}
 	i.plan = plan
 	for peer := range i.links {
-		i.applyPartitions(peer)
+		i.configureLink(peer)
 	}
 	faults := plan.Nodes[i.self.Name]
 	i.clockSkew.Store(int64(faults.ClockSkew))
 	i.fs.SetFull(faults.DiskFull)
 	var diskDelay time.Duration
 	if faults.DiskSlow {
-		diskDelay = slowDiskDelay
+		diskDelay = cmp.Or(faults.DiskDelay, DefaultDiskDelay)
 	}
 	i.fs.SetDelay(diskDelay)
 	return nil
 }
 
-func (i *Injector) applyPartitions(peer Peer) {
+func (i *Injector) configureLink(peer Peer) {
 	i.links[peer].SetBlocked(i.plan.isBlocked(i.self, peer), i.plan.isBlocked(peer, i.self))
+	i.links[peer].SetConditions(i.plan.getConditions(i.self, peer))
 }
 
 // ServeHTTP executes the Command that the path names.

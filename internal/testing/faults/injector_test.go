@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/testing/netfault"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
@@ -109,4 +110,35 @@ func TestDiskAndClockFaultsBeginAndEnd(t *testing.T) {
 
 func TestUnknownCommandIsRefused(t *testing.T) {
 	require.ErrorContains(t, SendCommand(t.Context(), newFixture(t).httpAddress, nil, "other"), `unknown fault command "other"`)
+}
+
+func TestImpairmentsAddUpAndApplyOnlyBetweenRegions(t *testing.T) {
+	plan := Plan{Impairments: []Impairment{{Members: []string{west.Region}, LossPercent: 1}, {Members: []string{west.Name}, BandwidthMbit: 50}}}
+	require.Equal(t, netfault.Conditions{LossPercent: 1, BandwidthMbit: 50}, plan.getConditions(east, west))
+	require.Equal(t, netfault.Conditions{LossPercent: 1}, plan.getConditions(westNeighbor, east))
+	require.Zero(t, plan.getConditions(west, westNeighbor))
+}
+
+func TestDatagramsToADialedPeerAreDelayed(t *testing.T) {
+	f := newFixture(t)
+	var sockets [2]net.PacketConn
+	for index := range sockets {
+		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer socket.Close()
+		sockets[index] = socket
+	}
+	peerAddress := sockets[1].LocalAddr()
+	f.writePlan(Plan{Topology: topology.GetDefault(), Peers: map[string]Peer{peerAddress.String(): west}})
+	_, err := f.findLink(peerAddress.String())
+	require.NoError(t, err)
+	require.Same(t, sockets[1], f.WrapPacketConn(sockets[1]), "a node's own socket")
+
+	wrapped, sentAt := f.WrapPacketConn(sockets[0]), time.Now()
+	defer wrapped.Close()
+	_, err = wrapped.WriteTo([]byte{1}, peerAddress)
+	require.NoError(t, err)
+	_, _, err = sockets[1].ReadFrom(make([]byte, 1))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(sentAt), 40*time.Millisecond)
 }

@@ -1,5 +1,5 @@
-// Package faults is what the --fault-control flag turns on in a node: delay and
-// partitions between regions, storage faults, and clock skew.
+// Package faults is what the --fault-control flag turns on in a node: delay, loss
+// and bandwidth limits between regions, partitions, storage faults, and clock skew.
 //
 // Lasting faults are declared in a plan file that all nodes of a machine share,
 // so a node that restarts is still partitioned, skewed or out of space. The
@@ -8,12 +8,14 @@
 package faults
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/testing/netfault"
 	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
@@ -22,8 +24,9 @@ type Plan struct {
 	// Topology sets the delay between the nodes' regions. Its zero value adds none.
 	Topology topology.Topology `json:"topology"`
 	// Peers maps each node's address to its identity. Other addresses are dialed directly.
-	Peers      map[string]Peer `json:"peers"`
-	Partitions []Partition     `json:"partitions,omitempty"`
+	Peers       map[string]Peer `json:"peers"`
+	Partitions  []Partition     `json:"partitions,omitempty"`
+	Impairments []Impairment    `json:"impairments,omitempty"`
 	// Nodes maps node names to their disk and clock faults.
 	Nodes map[string]NodeFaults `json:"nodes,omitempty"`
 }
@@ -44,11 +47,22 @@ type Partition struct {
 	BlockInbound bool `json:"block_inbound"`
 }
 
+// Impairment degrades the links between its members and the nodes of other regions.
+type Impairment struct {
+	// Members is as in a Partition.
+	Members []string `json:"members"`
+	// Each value other than 0 replaces that of an earlier impairment.
+	LossPercent   float64 `json:"loss_percent,omitempty"`
+	BandwidthMbit float64 `json:"bandwidth_mbit,omitempty"`
+}
+
 // NodeFaults are the lasting faults of one node.
 type NodeFaults struct {
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 	DiskFull  bool          `json:"disk_full,omitempty"`
 	DiskSlow  bool          `json:"disk_slow,omitempty"`
+	// DiskDelay, if not 0, replaces DefaultDiskDelay for a slow disk.
+	DiskDelay time.Duration `json:"disk_delay_ns,omitempty"`
 }
 
 // loadPlan reads a plan file.
@@ -67,11 +81,21 @@ func loadPlan(path string) (Plan, error) {
 // isBlocked reports whether a partition holds back what source sends to target.
 func (p Plan) isBlocked(source, target Peer) bool {
 	return slices.ContainsFunc(p.Partitions, func(partition Partition) bool {
-		hasSource, hasTarget := partition.containsPeer(source), partition.containsPeer(target)
+		hasSource, hasTarget := source.isIn(partition.Members), target.isIn(partition.Members)
 		return hasSource != hasTarget && (hasSource && partition.BlockOutbound || hasTarget && partition.BlockInbound)
 	})
 }
 
-func (p Partition) containsPeer(peer Peer) bool {
-	return slices.Contains(p.Members, peer.Name) || slices.Contains(p.Members, peer.Region)
+func (p Plan) getConditions(source, target Peer) (conditions netfault.Conditions) {
+	for _, impairment := range p.Impairments {
+		if source.Region != target.Region && (source.isIn(impairment.Members) || target.isIn(impairment.Members)) {
+			conditions.LossPercent = cmp.Or(impairment.LossPercent, conditions.LossPercent)
+			conditions.BandwidthMbit = cmp.Or(impairment.BandwidthMbit, conditions.BandwidthMbit)
+		}
+	}
+	return conditions
+}
+
+func (p Peer) isIn(members []string) bool {
+	return slices.Contains(members, p.Name) || slices.Contains(members, p.Region)
 }

@@ -34,7 +34,7 @@ func newConn(socket net.Conn, link *Link) (net.Conn, error) {
 	if link.delay == 0 {
 		return c, nil
 	}
-	inbound, err := newDelayQueue(link.delay, &link.inbound, c.closed)
+	inbound, err := newDelayQueue(link.inbound, c.closed)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
@@ -58,7 +58,7 @@ func (c *conn) getOutboundQueue() (*delayQueue, error) {
 	if c.outbound != nil || (c.link.delay == 0 && c.link.outbound.isOpen()) {
 		return c.outbound, nil
 	}
-	outbound, err := newDelayQueue(c.link.delay, &c.link.outbound, c.closed)
+	outbound, err := newDelayQueue(c.link.outbound, c.closed)
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,11 @@
-// Package netfault delays and partitions TCP connections.
+// Package netfault adds delay, loss, bandwidth limits and partitions to the
+// sockets of a process, without privileges.
 //
-// The process that dials applies both directions, so the listener needs no
-// wrapper and there is no proxy hop.
+// The process that dials applies both directions of a Link, so the listener needs
+// no wrapper and there is no proxy hop. A blocked link drops datagrams, and holds
+// the bytes of a stream until it is unblocked, as TCP retransmission would.
 //
-// A link models latency and outages, not bandwidth or packet loss. Bytes that
-// meet a blocked link wait until it is unblocked, as TCP retransmission would
-// make them.
+// The kernel's TCP sees none of this. Measurements use package packetnet, which applies a Path to IP packets.
 package netfault
 
 import (
@@ -21,14 +21,19 @@ import (
 // Link is the network path from this process to one destination. All
 // connections that are dialed through it share its delay and its partitions.
 type Link struct {
-	delay    time.Duration
-	outbound gate
-	inbound  gate
+	delay             time.Duration
+	outbound, inbound *direction
 }
 
 // NewLink returns a link that delays each direction by oneWayDelay.
 func NewLink(oneWayDelay time.Duration) *Link {
-	return &Link{delay: oneWayDelay}
+	return &Link{delay: oneWayDelay, outbound: newDirection(oneWayDelay), inbound: newDirection(oneWayDelay)}
+}
+
+// SetConditions sets the loss and the bandwidth limit of each direction. They do not apply to the streams of a link without delay.
+func (l *Link) SetConditions(conditions Conditions) {
+	l.outbound.setConditions(conditions)
+	l.inbound.setConditions(conditions)
 }
 
 // SetBlocked blocks or unblocks each direction, on existing connections too.
@@ -60,7 +65,7 @@ func copyAndClose(destination io.WriteCloser, source io.Reader) {
 	_, _ = io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer)
 }
 
-// gate is one direction of a link. The zero value is open.
+// gate blocks one direction of a link. The zero value is open.
 type gate struct {
 	// opened is nil while the gate is open; otherwise opening closes it.
 	opened atomic.Pointer[chan struct{}]

@@ -22,13 +22,12 @@ type segment struct {
 	due  time.Time
 }
 
-// delayQueue is a pipe that makes each write readable after a fixed delay, and
-// only while its gate is open. It has one reader at a time.
+// delayQueue is a pipe that makes each write readable when its direction
+// delivers it, and only while that is open. It has one reader at a time.
 type delayQueue struct {
-	delay  time.Duration
-	gate   *gate
-	cancel <-chan struct{} // ends a wait at the gate
-	timer  *preciseTimer
+	direction *direction
+	cancel    <-chan struct{} // ends a wait at the gate
+	timer     *preciseTimer
 
 	mutex    sync.Mutex
 	changed  sync.Cond
@@ -52,12 +51,12 @@ func (d *deadline) isExceeded() bool {
 	return !d.time.IsZero() && !time.Now().Before(d.time)
 }
 
-func newDelayQueue(delay time.Duration, gate *gate, cancel <-chan struct{}) (*delayQueue, error) {
+func newDelayQueue(direction *direction, cancel <-chan struct{}) (*delayQueue, error) {
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return nil, err
 	}
-	queue := &delayQueue{delay: delay, gate: gate, cancel: cancel, timer: timer}
+	queue := &delayQueue{direction: direction, cancel: cancel, timer: timer}
 	queue.changed.L = &queue.mutex
 	return queue, nil
 }
@@ -66,6 +65,7 @@ func (q *delayQueue) Write(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
+	q.direction.waitForBandwidth(q.cancel)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for {
@@ -80,7 +80,7 @@ func (q *delayQueue) Write(data []byte) (int, error) {
 		}
 		q.changed.Wait()
 	}
-	q.segments = append(q.segments, segment{len(data), time.Now().Add(q.delay)})
+	q.segments = append(q.segments, segment{len(data), q.direction.scheduleStreamBytes(len(data))})
 	for rest := data; len(rest) > 0; {
 		end := q.readOffset + q.queuedBytes
 		if end == len(q.blocks)*blockSize {
@@ -99,7 +99,7 @@ func (q *delayQueue) Read(buffer []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if q.timer.sleepUntil(due) != nil || !q.gate.waitUntilOpen(q.cancel) {
+	if q.timer.sleepUntil(due) != nil || !q.direction.waitUntilOpen(q.cancel) {
 		return 0, net.ErrClosed
 	}
 	q.mutex.Lock()
@@ -153,7 +153,7 @@ func (q *delayQueue) Close() error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.closed = true
-	q.segments = append(q.segments, segment{due: time.Now().Add(q.delay)})
+	q.segments = append(q.segments, segment{due: time.Now().Add(q.direction.delay)})
 	q.changed.Broadcast()
 	return nil
 }
