@@ -65,8 +65,8 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
       - alert: TidemarkTCPFallback
-        expr: tidemark_transport_tcp_fallback == 1
+        expr: tidemark_transport_tcp_fallback_paths > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} reaches {{ $labels.peer }} only over TCP, so each lost packet stalls the journal. Allow UDP to that port, or upgrade that node."
+          summary: "{{ $labels.instance }} reaches {{ $value }} nodes in other regions only over TCP, so each lost packet stalls the journal. Its status names them."

@@ -15,18 +15,18 @@ func (m metricSink) addTransport(endpoint *datagram.Endpoint) {
 	m.addCounter("transport_restored_datagrams_total", "Lost inbound datagrams that parity restored.", int64(counters.RestoredSegments.Load()))
 	m.addCounter("transport_retransmitted_datagrams_total", "Outbound datagrams that were sent again.", int64(counters.RetransmittedSegments.Load()))
 	m.addCounter("transport_timeouts_total", "Times that a connection moved to TCP because its datagrams were not answered.", int64(counters.Timeouts.Load()))
+	fallbackCount := 0
 	for _, path := range endpoint.ListPaths() {
 		addPathGauge := func(name, help string, value float64) {
 			description := prometheus.NewDesc("tidemark_transport_"+name, help, []string{"peer"}, nil)
 			m <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, strings.ToValidUTF8(path.Address, "?"))
 		}
-		fallback := 0.0
 		if path.FallbackReason != "" {
-			fallback = 1
+			fallbackCount++
 		}
-		addPathGauge("tcp_fallback", "1 if the path to a node in another region uses TCP.", fallback)
 		addPathGauge("loss_ratio", "Fraction of the datagrams to a node that are lost without congestion.", path.LossRate)
 		addPathGauge("rate_limit_bytes_per_second", "Rate that congestion control allows to a node.", path.Rate)
 		addPathGauge("round_trip_seconds", "Latest round trip of a datagram to a node.", path.RoundTrip.Seconds())
 	}
+	m.addGauge("transport_tcp_fallback_paths", "Nodes in other regions that this node reaches only over TCP.", float64(fallbackCount))
 }
