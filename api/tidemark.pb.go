@@ -1763,9 +1763,11 @@ type NodeStatus struct {
 	// The step of the bootstrap: "discovering", "copying_index", "copying_values" or "complete".
 	Phase string `protobuf:"bytes,17,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The progress of the copy of values. All three are 0 while none is running.
-	CopiedBytes   uint64  `protobuf:"varint,18,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	TotalBytes    uint64  `protobuf:"varint,19,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	SecondsLeft   float64 `protobuf:"fixed64,20,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	CopiedBytes uint64  `protobuf:"varint,18,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	TotalBytes  uint64  `protobuf:"varint,19,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	SecondsLeft float64 `protobuf:"fixed64,20,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	// What an operator should correct on this node.
+	Warnings      []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1940,13 @@ func (x *NodeStatus) GetSecondsLeft() float64 {
 		return x.SecondsLeft
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -2516,7 +2525,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x124\n" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\"\x12\n" +
-	"\x10GetStatusRequest\"\xa2\x04\n" +
+	"\x10GetStatusRequest\"\xbe\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2542,7 +2551,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fcopied_bytes\x18\x12 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x13 \x01(\x04R\n" +
 	"totalBytes\x12!\n" +
-	"\fseconds_left\x18\x14 \x01(\x01R\vsecondsLeft\"h\n" +
+	"\fseconds_left\x18\x14 \x01(\x01R\vsecondsLeft\x12\x1a\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\"h\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +

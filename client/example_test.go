@@ -10,7 +10,7 @@ import (
 )
 
 func Example() {
-	c, err := client.New(client.Options{Endpoints: endpoints})
+	c, err := client.New(client.Options{Endpoints: endpoints, TLS: tlsConfig})
 	if err != nil {
 		log.Panic(err)
 	}
@@ -31,7 +31,7 @@ func Example() {
 
 // A transaction moves a route only if nobody has changed it since it was read.
 func ExampleClient_Transact() {
-	c, err := client.New(client.Options{Endpoints: endpoints})
+	c, err := client.New(client.Options{Endpoints: endpoints, TLS: tlsConfig})
 	if err != nil {
 		log.Panic(err)
 	}
@@ -65,7 +65,7 @@ func ExampleClient_Transact() {
 
 // A mirror lists a prefix, then follows it from the cursor of the list.
 func ExampleClient_Watch() {
-	c, err := client.New(client.Options{Endpoints: endpoints})
+	c, err := client.New(client.Options{Endpoints: endpoints, TLS: tlsConfig})
 	if err != nil {
 		log.Panic(err)
 	}

@@ -15,17 +15,21 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
 var discardingLogger = slog.New(slog.DiscardHandler)
+
+func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
 // startVoters runs three voters in this process, and returns the address of one with a client of it.
 func startVoters(t testing.TB) (string, *client.Client) {
 	cluster, err := nodetest.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
-	writer, err := client.New(client.Options{Endpoints: cluster.Endpoints[:1]})
+	writer, err := client.New(client.Options{Endpoints: cluster.Endpoints[:1], TLS: testtls.GetClientConfig()})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, writer.Close()) })
 	return cluster.Endpoints[0], writer
@@ -33,6 +37,8 @@ func startVoters(t testing.TB) (string, *client.Client) {
 
 func startReplica(t testing.TB, seed string) *embed.Replica {
 	options := embed.Options{DataDirectory: t.TempDir(), Region: "south", Join: []string{seed}, Logger: discardingLogger}
+	files := testtls.Current.GetFiles(auth.RoleReplica, "embedded")
+	options.TLSCAFile, options.TLSCertificateFile, options.TLSKeyFile = files.CAFile, files.CertificateFile, files.KeyFile
 	replica, err := embed.Start(testnode.NewContext(t), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, replica.Close()) })
@@ -41,10 +47,10 @@ func startReplica(t testing.TB, seed string) *embed.Replica {
 
 func formatKey(index int) string { return fmt.Sprintf("policy/%07d", index) }
 
-// putKeys writes value to the keys from first up to end in one transaction.
-func putKeys(t testing.TB, writer *client.Client, first, end int, value []byte) uint64 {
+// putKeys writes value to the first keyCount keys in one transaction.
+func putKeys(t testing.TB, writer *client.Client, keyCount int, value []byte) uint64 {
 	var transaction client.Transaction
-	for index := first; index < end; index++ {
+	for index := range keyCount {
 		transaction.Operations = append(transaction.Operations, client.NewPut(formatKey(index), value))
 	}
 	cursor, err := writer.Transact(testnode.NewContext(t), transaction)
@@ -58,7 +64,7 @@ func TestEmbeddedReplica(t *testing.T) {
 	// One transaction of these exceeds both a page and a watch update.
 	const keyCount = 1000
 	oldValue, newValue := bytes.Repeat([]byte("o"), 3000), bytes.Repeat([]byte("n"), 3000)
-	oldCursor := putKeys(t, writer, 0, keyCount, oldValue)
+	oldCursor := putKeys(t, writer, keyCount, oldValue)
 	replica := startReplica(t, seed)
 
 	result, err := replica.Get(ctx, formatKey(7), nil)
@@ -76,7 +82,7 @@ func TestEmbeddedReplica(t *testing.T) {
 		require.Equal(t, oldCursor, page.Cursor)
 		if listed = append(listed, page.Records...); newCursor == 0 {
 			require.Less(t, len(listed), keyCount)
-			newCursor = putKeys(t, writer, 0, keyCount, newValue)
+			newCursor = putKeys(t, writer, keyCount, newValue)
 			_, err := replica.Read(ctx, embed.ReadOptions{MinCursor: newCursor}, func(view embed.View) error {
 				record, err := view.Get(formatKey(keyCount-1), nil)
 				require.Equal(t, newValue, record.Value)
@@ -111,6 +117,30 @@ func TestEmbeddedReplica(t *testing.T) {
 	require.NoError(t, replica.Close())
 	_, err = replica.Get(ctx, formatKey(7), nil)
 	require.Error(t, err)
+}
+
+func TestEmbeddedReplicaForwardsWritesAndSharesTheClientsOptionsAndErrors(t *testing.T) {
+	ctx := testnode.NewContext(t)
+	seed, _ := startVoters(t)
+	replica := startReplica(t, seed)
+	writer, err := client.New(client.Options{Endpoints: []string{replica.GetAddress()}, TLS: testtls.GetClientConfig()})
+	require.NoError(t, err)
+	defer writer.Close()
+	options := embed.ReadOptions{ExactCursor: putKeys(t, writer, 1, []byte("old"))}
+	putKeys(t, writer, 1, nil)
+	result, err := writer.Get(ctx, formatKey(0), client.WithOptions(options))
+	require.NoError(t, err)
+	require.Equal(t, "old", string(result.Value))
+
+	_, err = testnode.ConnectEtcdClient(t, replica.GetAddress()).Compact(ctx, int64(putKeys(t, writer, 1, nil)))
+	require.NoError(t, err)
+	_, err = replica.Read(ctx, options, func(embed.View) error { return nil })
+	require.ErrorIs(t, err, client.ErrTrimmed)
+	for _, err := range replica.Watch(ctx, "", options.ExactCursor) {
+		require.ErrorIs(t, err, client.ErrTrimmed)
+	}
+	_, err = writer.Get(ctx, formatKey(0), client.WithOptions(options))
+	require.ErrorIs(t, err, embed.ErrTrimmed)
 }
 
 func TestStartNamesWhyItFails(t *testing.T) {

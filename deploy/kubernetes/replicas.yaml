@@ -1,6 +1,6 @@
 # The autoscaled replicas of one region. Set --region, --join and the image, and create the secret:
 #   kubectl create secret generic tidemark-replica \
-#     --from-file=ca.pem --from-file=node.pem --from-file=node-key.pem --from-file=permissions.toml
+#     --from-file=ca.pem --from-file=node.pem --from-file=node-key.pem
 # Pods must reach the voters. For `tidemark fleet` to list them, the caller must reach the pods' addresses.
 apiVersion: apps/v1
 kind: Deployment
@@ -29,7 +29,6 @@ spec:
             - --tls-ca=/etc/tidemark/ca.pem
             - --tls-cert=/etc/tidemark/node.pem
             - --tls-key=/etc/tidemark/node-key.pem
-            - --permissions-file=/etc/tidemark/permissions.toml
             - --log-json
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -70,3 +70,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value }} nodes in other regions only over TCP, so each lost packet stalls the journal. Its status names them."
+      - alert: TidemarkSecurityReloadFailed
+        expr: tidemark_security_reload_failed == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its certificate, key, CA or permissions file. `tidemark status` gives the reason."
+      - alert: TidemarkPermissionsFileIgnored
+        expr: tidemark_permissions_file_ignored == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The permissions file of {{ $labels.instance }} has no effect. Run `tidemark admin permissions apply`, or remove the setting.

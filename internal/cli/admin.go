@@ -32,6 +32,7 @@ func newAdminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newUpgradeCommand())
+	command.AddCommand(newPermissionsCommand(), newRevokeCommand())
 	return command
 }
 

@@ -53,6 +53,9 @@ func listStatusFields(status *api.NodeStatus) []field {
 	if status.TotalBytes > 0 {
 		fields = append(fields, field{"copied_bytes", status.CopiedBytes}, field{"total_bytes", status.TotalBytes}, field{"seconds_left", math.Ceil(status.SecondsLeft)})
 	}
+	if len(status.Warnings) > 0 {
+		fields = append(fields, field{"warnings", status.Warnings})
+	}
 	return fields
 }
 

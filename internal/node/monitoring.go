@@ -23,7 +23,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		sources.GetMissingVoters = func() []string { return n.voter.GetStatus().MissingVoters }
 	}
 	if n.credentials != nil {
-		sources.GetCertificateExpiry = n.credentials.GetExpiry
+		sources.GetSecurity = n.getSecurityMetrics
 	}
 	mux.HandleFunc("GET /livez", monitoring.ServeLiveness)
 	mux.Handle("GET /readyz", monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete))

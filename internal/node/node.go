@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
@@ -44,8 +45,11 @@ type Node struct {
 	fs          vfs.FS
 	clock       clock.Clock
 
-	credentials  *auth.Credentials
-	permissions  *auth.Permissions
+	credentials    *auth.Credentials
+	permissions    *auth.Permissions
+	connections    *auth.Connections
+	securityStatus atomic.Pointer[securityStatus]
+
 	listener     net.Listener
 	endpoint     *datagram.Endpoint
 	httpListener net.Listener // nil without config.Node.HTTPListen
@@ -68,15 +72,15 @@ type Node struct {
 func (n *Node) acquireResources(environment Environment, replication replica.Options) (err error) {
 	n.environment = environment.applyDefaults()
 	n.fs, n.clock = n.environment.FS, n.environment.Clock
-	if err := n.loadSecurity(); err != nil {
-		return err
-	}
 	if err := n.openListeners(); err != nil {
 		return err
 	}
 	n.identity.Version = version.Get()
 	n.logger = environment.Logger.With("node", n.identity.Name)
 	n.openEndpoint()
+	if err := n.loadSecurity(); err != nil {
+		return err
+	}
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -131,7 +135,10 @@ func (n *Node) assembleParts(replication replica.Options) {
 
 // newNetwork returns a network that connects only to nodes with one of serverRoles.
 func (n *Node) newNetwork(serverRoles ...auth.Role) transport.Network {
-	return transport.Network{Dialer: n.environment.Dialer, Region: n.identity.Region, Endpoint: n.endpoint, TLS: n.credentials.NewClientConfig(serverRoles...)}
+	return transport.Network{
+		Dialer: n.environment.Dialer, Region: n.identity.Region, Endpoint: n.endpoint,
+		TLS: n.credentials.NewClientConfig(serverRoles...), WrapCredentials: n.connections.TrackGRPC,
+	}
 }
 
 func (n *Node) describeNode() service.Node {
@@ -140,6 +147,7 @@ func (n *Node) describeNode() service.Node {
 	description.Upstream, description.Phase = replication.Upstream, string(replication.Phase)
 	description.CopiedBytes, description.TotalBytes, description.TimeLeft = replication.CopiedBytes, replication.TotalBytes, replication.TimeLeft
 	description.IsAdmitted = n.voter != nil && n.voter.GetStatus().Admitted
+	description.Warnings = n.listSecurityWarnings(n.securityStatus.Load())
 	return description
 }
 
@@ -156,7 +164,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The parts outlive ctx, because a handover needs them.
 	running, stopParts := context.WithCancelCause(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
-	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.forwarder.Run, n.reloadSecurity} {
+	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.forwarder.Run, n.monitorSecurity} {
 		tasks.Go(func() { run(running) })
 	}
 	serving, stopService := context.WithCancelCause(running)

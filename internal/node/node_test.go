@@ -43,7 +43,7 @@ func startLimitedCluster(t *testing.T, maxConnections int) *testCluster {
 	var err error
 	c.authority, err = auth.OpenAuthority(filepath.Join(c.directory, "tls"))
 	require.NoError(t, err)
-	c.writeGrants(testGrants)
+	require.NoError(t, os.WriteFile(c.getGrantsPath(), []byte(testGrants), 0o600))
 
 	cluster, err := nodetest.NewCluster(c.directory)
 	require.NoError(t, err)
@@ -63,10 +63,6 @@ func startLimitedCluster(t *testing.T, maxConnections int) *testCluster {
 }
 
 func (c *testCluster) getGrantsPath() string { return filepath.Join(c.directory, "permissions.toml") }
-
-func (c *testCluster) writeGrants(text string) {
-	require.NoError(c.t, os.WriteFile(c.getGrantsPath(), []byte(text), 0o600))
-}
 
 func (c *testCluster) issueFiles(role auth.Role, name string) config.TLS {
 	files, err := c.authority.IssueCertificate(auth.Identity{Name: name, Role: role}, nil, time.Hour)

@@ -37,14 +37,15 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, GetLagBound: func() time.Duration { return n.voter.GetStatus().Lag }})
 	if err == nil {
 		n.voter, err = voter.New(voter.Options{
-			Config:   settings,
-			FS:       n.fs,
-			Clock:    n.clock,
-			Network:  n.newNetwork(auth.RoleVoter),
-			Store:    n.store,
-			Liveness: n.liveness,
-			CatchUp:  n.replica.CatchUp,
-			Logger:   n.logger,
+			Config:      settings,
+			FS:          n.fs,
+			Clock:       n.clock,
+			Network:     n.newNetwork(auth.RoleVoter),
+			Store:       n.store,
+			Liveness:    n.liveness,
+			Permissions: n.permissions,
+			CatchUp:     n.replica.CatchUp,
+			Logger:      n.logger,
 		})
 	}
 	if err != nil {

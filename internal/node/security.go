@@ -2,22 +2,21 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
-
-const reloadInterval = 2 * time.Second
 
 var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
 
@@ -33,38 +32,39 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	"/etcdserverpb.": auth.Roles,
 }
 
+// loadSecurity reads the node's files. It does nothing without TLS.
 func (n *Node) loadSecurity() (err error) {
 	if n.credentials, err = auth.LoadCredentials(n.settings.TLS); err != nil || n.credentials == nil {
 		return err
 	}
-	expected := auth.RoleReplica
-	if n.identity.IsVoter {
-		expected = auth.RoleVoter
+	if err := n.checkOwnIdentity(n.credentials.GetClient()); err != nil {
+		return fmt.Errorf("certificate %s: %w", n.settings.TLS.CertificateFile, err)
 	}
-	if identity := n.credentials.GetIdentity(); identity.Role != expected {
-		return fmt.Errorf("certificate %s is for %v, but this node is a %s", n.settings.TLS.CertificateFile, identity, expected)
+	fileGrants, err := auth.LoadGrants(n.settings.PermissionsFile)
+	if err != nil {
+		return err
 	}
-	n.permissions, err = auth.LoadPermissions(n.settings.PermissionsFile)
-	return err
+	n.permissions = auth.NewPermissions(fileGrants, auth.PermissionsOptions{
+		FilePath: n.settings.PermissionsFile, Credentials: n.credentials, Logger: n.logger,
+		GetState: func() *clusterstate.State { return n.store.GetHead().State },
+		IsMember: func(name string) bool {
+			return n.store.GetHead().Membership.HasVoter(name) || n.voter != nil && n.voter.MayBeJoining(name)
+		},
+	})
+	n.connections = auth.NewConnections(n.credentials, n.permissions, n.logger)
+	n.securityStatus.Store(&securityStatus{})
+	return nil
 }
 
-// reloadSecurity picks up changes of the certificates and the permissions, until ctx ends.
-func (n *Node) reloadSecurity(ctx context.Context) {
-	if n.credentials == nil {
-		return
+// checkOwnIdentity returns an error unless other nodes accept this node with a certificate of own.
+func (n *Node) checkOwnIdentity(own identity.Client) error {
+	switch {
+	case !n.identity.IsVoter && own.Role != identity.RoleReplica:
+		return fmt.Errorf("it is for %v, but this node is a replica", own)
+	case n.identity.IsVoter && (own.Role != identity.RoleVoter || own.Name != n.identity.Name):
+		return fmt.Errorf("it is for %v, but this node is voter %q; each voter needs a certificate with its own name", own, n.identity.Name)
 	}
-	for lastMessage, ticks := "", time.Tick(reloadInterval); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		err := errors.Join(n.credentials.Reload(), n.permissions.Reload())
-		if err != nil && err.Error() != lastMessage {
-			n.logger.Error("cannot reload a file; its previous content stays in force", "error", err)
-		}
-		lastMessage = fmt.Sprint(err)
-	}
+	return nil
 }
 
 func (n *Node) newRoleInterceptors() []grpc.ServerOption {
@@ -73,49 +73,45 @@ func (n *Node) newRoleInterceptors() []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := checkMethodRole(ctx, info.FullMethod); err != nil {
+			if err := n.checkMethod(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := checkMethodRole(stream.Context(), info.FullMethod); err != nil {
+			if err := n.checkMethod(stream.Context(), info.FullMethod); err != nil {
 				return err
-			}
-			if info.FullMethod == peerpb.Forwarding_Forward_FullMethodName {
-				stream = checkedForwardStream{ServerStream: stream, access: n.permissions.GetAccess(stream.Context())}
 			}
 			return handler(server, stream)
 		}),
 	}
 }
 
-func checkMethodRole(ctx context.Context, method string) error {
-	identity := auth.GetIdentity(ctx)
+func (n *Node) checkMethod(ctx context.Context, method string) error {
+	var allowedRoles []auth.Role
 	for prefix, roles := range rolesByMethodPrefix {
-		if strings.HasPrefix(method, prefix) && slices.Contains(roles, identity.Role) {
-			return nil
+		if strings.HasPrefix(method, prefix) {
+			allowedRoles = roles
 		}
 	}
-	return status.Errorf(codes.PermissionDenied, "%v may not call %s", identity, method)
-}
-
-// checkedForwardStream holds forwarded writes to the grants of the forwarding
-// node. That node has checked its client, but the writer need not trust it:
-// replica certificates are on thousands of machines.
-type checkedForwardStream struct {
-	grpc.ServerStream
-	access auth.Access
-}
-
-func (s checkedForwardStream) RecvMsg(message any) error {
-	if err := s.ServerStream.RecvMsg(message); err != nil {
-		return err
-	}
-	for _, write := range message.(*peerpb.ForwardRequest).Writes {
-		write.Forbidden = s.access.CheckTransaction(write.GetTransaction()) != nil || write.GetCompactCursor() != 0 && s.access.CheckCompact() != nil
+	if err := n.checkCaller(auth.GetClient(ctx), method, allowedRoles); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
 	}
 	return nil
+}
+
+// checkCaller returns and records an error unless caller may use target, a gRPC method or an HTTP path.
+func (n *Node) checkCaller(caller identity.Client, target string, allowedRoles []auth.Role) (err error) {
+	switch {
+	case !slices.Contains(allowedRoles, auth.Role(caller.Role)):
+		err = fmt.Errorf("%v may not call %.200q, which needs a role in %q", caller, target, allowedRoles)
+	case target == api.Tidemark_StreamWrites_FullMethodName, target == peerpb.Consensus_SendReports_FullMethodName:
+		// These check each message, so that a client gets an outcome, and a replaced voter learns of its replacement.
+	default:
+		err = n.permissions.CheckCertificate(caller)
+	}
+	n.permissions.RecordDenial(caller, err)
+	return err
 }
 
 // requireRole puts the caller's identity in the request's context. With TLS it refuses any role outside roles.
@@ -124,11 +120,11 @@ func (n *Node) requireRole(next http.Handler, roles []auth.Role) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		identity := auth.GetConnectionIdentity(request.TLS)
-		if !slices.Contains(roles, identity.Role) {
-			http.Error(writer, fmt.Sprintf("%v may not use this path, which needs a role in %q", identity, roles), http.StatusForbidden)
+		caller := auth.GetConnectionIdentity(request.TLS)
+		if err := n.checkCaller(caller.GetClient(), request.Method+" "+request.URL.Path, roles); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), identity)))
+		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), caller)))
 	})
 }

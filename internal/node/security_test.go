@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,16 +78,10 @@ func TestForwardedWriteNeedsTheGrantsOfClientAndReplica(t *testing.T) {
 	require.ErrorContains(t, err, `client "billing" may not write key "other/rule"`)
 	_, err = throughReplica.Put(ctx, "direct/rule", []byte("forwarded"))
 	require.ErrorIs(t, err, client.ErrRefused)
-	require.ErrorContains(t, err, "do not let this replica forward")
+	require.ErrorContains(t, err, `replica "edge" may not write key "direct/rule", so it cannot forward the write: that needs a grant with replica = "edge"`)
 	cursor, err := throughVoter.Put(ctx, "direct/rule", []byte("v"))
 	require.NoError(t, err)
 	require.EqualValues(t, 3, cursor, "a refused write has taken a cursor")
-
-	c.writeGrants("")
-	testnode.WaitUntil(t, "the revocation applies to an open connection", func() bool {
-		_, err := throughVoter.Put(ctx, "direct/rule", []byte("v"))
-		return err != nil && strings.Contains(err.Error(), "permission denied")
-	})
 }
 
 func TestHTTPPathsNeedTheirRoles(t *testing.T) {

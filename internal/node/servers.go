@@ -22,6 +22,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/httpapi"
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/stripe"
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
@@ -88,15 +89,17 @@ type servers struct {
 
 func (n *Node) newServers() (*servers, error) {
 	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
+	limiter.Permissions = n.permissions
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize))
 	}
-	grpcServer, clientRegistrar := limiter.NewServer(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert), options...)
+	credentials := transport.NewCredentials(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
+	grpcServer, clientRegistrar := limiter.NewServer(n.connections.TrackGRPC(credentials), options...)
 	nativeServer := native.Register(clientRegistrar, n.service)
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
-	(&admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter}).Register(grpcServer)
+	(&admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter, Permissions: n.permissions, Network: n.newNetwork(auth.RoleVoter), Logger: n.logger}).Register(grpcServer)
 	if n.voter != nil {
 		n.voter.Register(grpcServer)
 	}
@@ -109,6 +112,7 @@ func (n *Node) newServers() (*servers, error) {
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	limiter.LimitHTTPConnections(httpServer, n.isClientRequest)
+	n.connections.TrackHTTP(httpServer)
 	return &servers{node: n, grpc: grpcServer, http: httpServer}, err
 }
 

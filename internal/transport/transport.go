@@ -54,6 +54,8 @@ type Network struct {
 	// Region and Endpoint are those of this node. Without an Endpoint, every connection is plain TCP.
 	Region   string
 	Endpoint *datagram.Endpoint
+	// WrapCredentials, if set, sees the handshake of every connection.
+	WrapCredentials func(credentials.TransportCredentials) credentials.TransportCredentials
 }
 
 // Connect returns a client with a TCP connection of its own, which it opens on
@@ -64,7 +66,7 @@ func (n Network) Connect(address string, options ...grpc.DialOption) (*grpc.Clie
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return n.Dialer.DialContext(ctx, "tcp", address)
 		}),
-		grpc.WithTransportCredentials(NewCredentials(n.TLS)),
+		grpc.WithTransportCredentials(n.newCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(sharedCodec), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 		grpc.WithStaticStreamWindowSize(windowSize),
 		grpc.WithStaticConnWindowSize(windowSize),
@@ -77,6 +79,13 @@ func (n Network) Connect(address string, options ...grpc.DialOption) (*grpc.Clie
 			MinConnectTimeout: 3 * time.Second,
 		}),
 	}, options...)...)
+}
+
+func (n Network) newCredentials() credentials.TransportCredentials {
+	if n.WrapCredentials == nil {
+		return NewCredentials(n.TLS)
+	}
+	return n.WrapCredentials(NewCredentials(n.TLS))
 }
 
 // NewServer returns a gRPC server with the settings that match Connect. tlsConfig is nil for plaintext.

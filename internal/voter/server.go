@@ -26,7 +26,7 @@ type consensusServer struct {
 }
 
 func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) error {
-	return receiveMessages(s.voter, stream, decodeReport)
+	return receiveMessages(s.voter, stream, s.voter.newReportDecoder(stream.Context()))
 }
 
 func (s consensusServer) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
@@ -106,6 +106,7 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 }
 
 func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, self *forwardStream) error {
+	sender := v.newSender(stream.Context())
 	for {
 		request, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -114,7 +115,7 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 			return err
 		}
 		self.session.Store(request.Session)
-		if err := v.orderRequest(stream.Context(), request); err != nil {
+		if err := v.orderRequest(stream.Context(), sender, request); err != nil {
 			return err
 		}
 	}
@@ -122,11 +123,12 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 
 // orderRequest waits while the writer is busy. The stream is not read
 // meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
-func (v *Voter) orderRequest(ctx context.Context, forwarded *peerpb.ForwardRequest) error {
+func (v *Voter) orderRequest(ctx context.Context, sender *sequencer.Sender, forwarded *peerpb.ForwardRequest) error {
 	request := sequencer.Request{ForwardRequest: forwarded}
 	if !v.options.Config.DisableCompression {
 		request = sequencer.CompressRequest(forwarded)
 	}
+	request.Sender = sender
 	request.LookUpSaved(v.options.Store.Reader)
 	for {
 		var err error

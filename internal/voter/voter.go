@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -38,6 +40,8 @@ type Options struct {
 	// CatchUp feeds Store from the voters at addresses until it is complete and near their head.
 	CatchUp func(ctx context.Context, addresses []string) error
 	Logger  *slog.Logger
+	// Permissions is nil without TLS.
+	Permissions *auth.Permissions
 	// Limits defaults to consensus.DefaultLimits.
 	Limits consensus.Limits
 }
@@ -69,6 +73,8 @@ type Voter struct {
 	disk *Disk
 	// unsyncedSize counts the bytes that were applied since the store was last synced.
 	unsyncedSize atomic.Int64
+	// replacementCounts maps the name in a voter's certificate to the Report.ReplacementCount that it sent last.
+	replacementCounts sync.Map
 
 	// Each of these holds at most one request of the core.
 	diskTasks       chan *consensus.DiskTask

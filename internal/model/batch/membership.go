@@ -92,6 +92,11 @@ func (m *Membership) IsRetired(disk DiskID) bool {
 	return m != nil && slices.Contains(m.RetiredDisks, disk)
 }
 
+// HasVoter reports whether a slot has this name. A nil Membership has no slots.
+func (m *Membership) HasVoter(name string) bool {
+	return m != nil && slices.ContainsFunc(m.Voters, func(voter Voter) bool { return voter.Name == name })
+}
+
 // Encode returns the record as JSON, or nothing if m is nil.
 func (m *Membership) Encode() []byte {
 	if m == nil {

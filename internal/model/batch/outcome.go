@@ -25,7 +25,7 @@ const (
 	OutcomeAlreadyCompacted
 	// OutcomeFutureCursor means that a compaction or a retry named a cursor that the journal has not reached.
 	OutcomeFutureCursor
-	// OutcomeForbidden means that the forwarding replica may not write the keys.
+	// OutcomeForbidden means that the client, or the node that forwarded the request, may not make it.
 	OutcomeForbidden
 
 	// OutcomeInvalid means that the writer did not understand the request. It is the first outcome of FormatVersion2.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -11,16 +12,29 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// DecodeFile decodes the TOML file at path into target. Errors name the line,
-// and a setting that target does not have is an error.
+// ReadText returns the content of a file as UTF-8, without a byte order mark.
+func ReadText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return text, err
+}
+
+// DecodeFile is DecodeText of the file at path.
 func DecodeFile(path string, target any) error {
-	file, err := os.Open(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	text := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	err = toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
+	return DecodeText(path, text, target)
+}
+
+// DecodeText decodes the TOML text of the file at path into target. Errors name
+// the line, and a setting that target does not have is an error.
+func DecodeText(path string, text []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -1,8 +1,6 @@
 package monitoring
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dosmark/tidemark/internal/replica"
@@ -22,8 +20,8 @@ type Sources struct {
 	Endpoint         *datagram.Endpoint
 	// GetMissingVoters is nil on a replica.
 	GetMissingVoters func() []string
-	// GetCertificateExpiry is nil without TLS.
-	GetCertificateExpiry func() time.Time
+	// GetSecurity is nil without TLS.
+	GetSecurity func() Security
 }
 
 // Describe sends nothing, which lets Collect choose the metrics at each scrape.
@@ -44,8 +42,8 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 		output.addFlag("voter_admitted", "1 if this voter counts toward the quorum.", status.IsAdmitted)
 		output.addGauge("voters_missing", "Voters that are down or not admitted, as this voter sees them.", float64(len(s.GetMissingVoters())))
 	}
-	if s.GetCertificateExpiry != nil {
-		output.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(s.GetCertificateExpiry().Unix()))
+	if s.GetSecurity != nil {
+		output.addSecurity(s.GetSecurity())
 	}
 }
 

@@ -57,14 +57,14 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 	monitor.MeasureWrites(refusingForwarder{}).Write(t.Context(), forward.Request{})
 	monitor.callDurations.WithLabelValues("/tidemark.v1.Tidemark/Get", "OK").Observe(0)
 	metrics := serveGet(monitor.NewMetricsHandler(Sources{
-		Endpoint:             datagram.NewEndpoint(nil),
-		GetService:           func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
-		GetStore:             func() store.Stats { return store.Stats{} },
-		GetReplication:       func() replica.Status { return replica.Status{} },
-		Admission:            admission.NewController(admission.Limits{}, slog.Default()),
-		GetPendingWrites:     func() int { return 0 },
-		GetMissingVoters:     func() []string { return []string{"a", "b"} },
-		GetCertificateExpiry: time.Now,
+		Endpoint:         datagram.NewEndpoint(nil),
+		GetService:       func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
+		GetStore:         func() store.Stats { return store.Stats{} },
+		GetReplication:   func() replica.Status { return replica.Status{} },
+		Admission:        admission.NewController(admission.Limits{}, slog.Default()),
+		GetPendingWrites: func() int { return 0 },
+		GetMissingVoters: func() []string { return []string{"a", "b"} },
+		GetSecurity:      func() Security { return Security{CertificateExpiry: time.Now()} },
 	}, func(context.Context) bool { return true }), "/metrics").Body.String()
 
 	require.Contains(t, metrics, `tidemark_write_duration_seconds_count{outcome="refused"} 1`)

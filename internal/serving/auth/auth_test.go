@@ -3,7 +3,9 @@ package auth
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 )
@@ -23,39 +26,43 @@ func TestPermissionsDenyByDefaultAndReload(t *testing.T) {
 		{client = "billing", read = ["billing/"], write = ["billing/rules/"]},
 		{client = "*", read = ["public/"]},
 		{replica = "edge", write = ["billing/"]}]`)
-	permissions, err := LoadPermissions(path)
+	grants, err := LoadGrants(path)
 	require.NoError(t, err)
+	permissions := NewPermissions(grants, PermissionsOptions{FilePath: path, GetState: func() *clusterstate.State { return nil }, Logger: slog.New(slog.DiscardHandler)})
 	getAccess := func(role Role, name string) Access {
 		return permissions.GetAccess(WithIdentity(t.Context(), Identity{Name: name, Role: role}))
 	}
 	prefix := func(text string) kv.Range { return kv.NewPrefixRange([]byte(text)) }
+	checkDelete := func(access Access, text string) error {
+		return access.CheckTransaction(txn.New(txn.NewDelete(prefix(text))))
+	}
 	billing := getAccess(RoleClient, "billing")
 	allowedPut := txn.NewPut([]byte("billing/rules/1"), nil)
 	nestedPut := &txn.Operation{Kind: txn.Kind_KIND_NESTED, Nested: txn.New(txn.NewPut([]byte("billing/1"), nil))}
 
 	for i, err := range []error{
 		billing.CheckRead(prefix("billing/")), billing.CheckRead(prefix("public/a")), billing.CheckTransaction(txn.New(allowedPut)),
-		getAccess(RoleReplica, "edge").CheckWrite(prefix("billing/")), getAccess(RoleReplica, "other").CheckRead(prefix("")),
+		checkDelete(getAccess(RoleReplica, "edge"), "billing/"), getAccess(RoleReplica, "other").CheckRead(prefix("")),
 		getAccess(RoleAdministrator, "ops").CheckCompact(), (*Permissions)(nil).GetAccess(t.Context()).CheckCompact(),
 	} {
 		require.NoError(t, err, "check %d", i)
 	}
 	for i, err := range []error{
 		billing.CheckRead(prefix("billing")), billing.CheckRead(kv.Range{Key: []byte("billing/"), End: []byte{0}}),
-		billing.CheckWrite(prefix("billing/")), billing.CheckCompact(),
+		checkDelete(billing, "billing/"), billing.CheckCompact(),
 		billing.CheckTransaction(&txn.Transaction{Conditions: []*txn.Condition{txn.NewVersionCondition([]byte("secret"), 0)}}),
 		billing.CheckTransaction(&txn.Transaction{Else: []*txn.Operation{allowedPut, nestedPut}}),
-		getAccess(RoleClient, "edge").CheckWrite(prefix("billing/")), getAccess(RoleReplica, "billing").CheckWrite(prefix("billing/rules/")),
+		checkDelete(getAccess(RoleClient, "edge"), "billing/"), checkDelete(getAccess(RoleReplica, "billing"), "billing/rules/"),
 		permissions.GetAccess(t.Context()).CheckRead(prefix("public/")),
 	} {
 		require.ErrorIs(t, err, ErrPermissionDenied, "check %d", i)
 	}
 
 	writeGrants(`grants = [{read = [""]}]`)
-	require.ErrorContains(t, permissions.Reload(), "exactly one of client and replica")
+	require.ErrorContains(t, permissions.ReloadFile(), "exactly one of client and replica")
 	require.NoError(t, billing.CheckRead(prefix("billing/")))
 	writeGrants("")
-	require.NoError(t, permissions.Reload())
+	require.NoError(t, permissions.ReloadFile())
 	require.ErrorIs(t, billing.CheckRead(prefix("billing/")), ErrPermissionDenied)
 }
 
@@ -109,7 +116,8 @@ func TestHandshakeChecksBothCertificates(t *testing.T) {
 
 	identity, err := runHandshake(t, replica, client.NewClientConfig(RoleReplica))
 	require.NoError(t, err)
-	require.Equal(t, Identity{Name: "test", Role: RoleClient}, identity)
+	require.Equal(t, client.GetClient(), identity.GetClient())
+	require.Equal(t, `client "test"`, identity.String())
 	for _, test := range []struct {
 		server   *Credentials
 		client   *tls.Config
@@ -134,13 +142,40 @@ func TestReloadTakesValidCertificatesOnly(t *testing.T) {
 	getSerialNumber := func() string { return voter.current.Load().certificate.Leaf.SerialNumber.String() }
 	original := getSerialNumber()
 
-	_, err = authority.IssueCertificate(voter.GetIdentity(), nil, -time.Minute)
+	_, err = authority.IssueCertificate(Identity{Name: "test", Role: RoleVoter}, nil, -time.Minute)
 	require.NoError(t, err)
-	require.ErrorContains(t, voter.Reload(), "expired")
+	require.ErrorContains(t, voter.Reload(acceptIdentity), "expired")
 	require.Equal(t, original, getSerialNumber())
 
-	_, err = authority.IssueCertificate(voter.GetIdentity(), nil, time.Hour)
+	_, err = authority.IssueCertificate(Identity{Name: "test", Role: RoleVoter}, nil, time.Hour)
 	require.NoError(t, err)
-	require.NoError(t, voter.Reload())
+	require.NoError(t, voter.Reload(acceptIdentity))
 	require.NotEqual(t, original, getSerialNumber())
+}
+
+func TestExpiryCoversTheWholeChain(t *testing.T) {
+	directory, expiry := t.TempDir(), time.Now().Add(time.Minute)
+	creator := &Authority{directory: directory}
+	template := &x509.Certificate{NotAfter: expiry, KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true}
+	require.NoError(t, creator.writePair(creator.getFiles(authorityName), template))
+	authority, err := OpenAuthority(directory)
+	require.NoError(t, err)
+	require.WithinDuration(t, expiry, issueCredentials(t, authority, RoleVoter).GetExpiry(), time.Second)
+}
+
+func TestInvalidPermissionsFileIsRefusedWithItsLine(t *testing.T) {
+	const valid = "[[grants]]\nclient = 'a'\n"
+	for text, expected := range map[string]string{
+		valid + "wirte = ['a/']":                      `file:3: unknown setting "grants.wirte"`,
+		valid + "write = 'a/'":                        "file:3: ",
+		valid + "\n[[grants]]\nread = ['']":           "file:4: grant 2 must set exactly one",
+		valid + "replica = 'b'":                       "file:1: grant 1 must set exactly one",
+		"grants = [\n{client = 'a'},\n{read = ['']}]": "file:3: grant 2 must set exactly one",
+		"\n[grants]\nread = ['']":                     "file:2: ",
+		"\ngrants.read = ['']":                        "file:2: ",
+		"grants = [{}]\nGrants = []\n[[GRANTS]]":      "file:",
+	} {
+		_, err := parseGrantsFile("file", []byte(text))
+		require.ErrorContains(t, err, expected, text)
+	}
 }

@@ -3,12 +3,14 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/node/config"
 )
 
@@ -20,9 +22,16 @@ type Credentials struct {
 }
 
 type keyMaterial struct {
+	// filesPEM is the content of the certificate, key and CA files.
+	filesPEM    [3]string
 	certificate tls.Certificate
-	identity    Identity
+	client      identity.Client
+	// renewalTime is when the files were read.
+	renewalTime time.Time
+	expiry      time.Time
 	authorities *x509.CertPool
+	// isAuthority holds the DER encoding of each certificate in authorities.
+	isAuthority map[string]bool
 }
 
 // LoadCredentials reads and verifies files. It returns nil if TLS is off.
@@ -31,55 +40,107 @@ func LoadCredentials(files config.TLS) (*Credentials, error) {
 		return nil, err
 	}
 	credentials := &Credentials{files: files}
-	return credentials, credentials.Reload()
+	return credentials, credentials.Reload(acceptIdentity)
 }
 
-// Reload reads the files again, for new connections. After an error the previous ones stay in use.
-func (c *Credentials) Reload() error {
-	certificate, err := tls.LoadX509KeyPair(c.files.CertificateFile, c.files.KeyFile)
-	if err != nil {
-		return fmt.Errorf("load certificate %s with key %s: %w", c.files.CertificateFile, c.files.KeyFile, err)
+func acceptIdentity(identity.Client) error { return nil }
+
+// Reload reads the files again, and takes them if they are valid and checkIdentity accepts
+// the certificate. After an error the previous ones stay in use.
+func (c *Credentials) Reload(checkIdentity func(identity.Client) error) (err error) {
+	var filesPEM [3]string
+	for i, path := range [...]string{c.files.CertificateFile, c.files.KeyFile, c.files.CAFile} {
+		text, err := config.ReadText(path)
+		if err != nil {
+			return err
+		}
+		filesPEM[i] = string(text)
 	}
-	authoritiesPEM, err := os.ReadFile(c.files.CAFile)
-	if err != nil {
-		return err
+	material := c.current.Load()
+	if material == nil || material.filesPEM != filesPEM || time.Now().After(material.expiry) {
+		if material, err = c.parseMaterial(filesPEM); err != nil {
+			return err
+		}
 	}
-	material := &keyMaterial{certificate: certificate, authorities: x509.NewCertPool()}
-	if !material.authorities.AppendCertsFromPEM(authoritiesPEM) {
-		return fmt.Errorf("CA file %s has no PEM certificate", c.files.CAFile)
-	}
-	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
-	if err == nil {
-		material.identity, err = material.verifyChain(chain, x509.ExtKeyUsageClientAuth)
-	}
-	if err != nil {
-		return fmt.Errorf("verify %s against %s: %w", c.files.CertificateFile, c.files.CAFile, err)
+	if err := checkIdentity(material.client); err != nil {
+		return fmt.Errorf("certificate %s: %w", c.files.CertificateFile, err)
 	}
 	c.current.Store(material)
 	return nil
 }
 
-func (m *keyMaterial) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
+	certificate, err := tls.X509KeyPair([]byte(filesPEM[0]), []byte(filesPEM[1]))
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s: %w", c.files.CertificateFile, c.files.KeyFile, err)
+	}
+	authorities, err := ParseCertificates([]byte(filesPEM[2]))
+	if err != nil {
+		return nil, fmt.Errorf("CA file %s: %w", c.files.CAFile, err)
+	}
+	material := &keyMaterial{
+		filesPEM: filesPEM, certificate: certificate, client: ParseClient(certificate.Leaf), renewalTime: time.Now(),
+		authorities: x509.NewCertPool(), isAuthority: map[string]bool{},
+	}
+	for _, authority := range authorities {
+		material.authorities.AddCert(authority)
+		material.isAuthority[string(authority.Raw)] = true
+	}
+	var chains [][]*x509.Certificate
+	presented, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err == nil {
+		chains, err = material.verifyChain(presented, x509.ExtKeyUsageClientAuth)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", c.files.CertificateFile, c.files.CAFile, err)
+	}
+	material.expiry = material.getExpiry(chains)
+	return material, nil
+}
+
+// ParseCertificates returns the certificates of a PEM file, which must have at least one.
+func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
+	var encoded []byte
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			encoded = append(encoded, block.Bytes...)
+		}
+	}
+	if len(encoded) == 0 {
+		return nil, errors.New("it has no PEM certificate")
+	}
+	return x509.ParseCertificates(encoded)
+}
+
+// verifyChain returns every chain from presented[0], which must have a role, to a CA.
+func (m *keyMaterial) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
+	for _, intermediate := range presented[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return Identity{}, err
+	chains, err := presented[0].Verify(options)
+	if err == nil {
+		_, err = parseIdentity(presented[0])
 	}
-	return parseIdentity(chain[0])
+	return chains, err
 }
 
-// GetIdentity returns the identity that the certificate proves.
-func (c *Credentials) GetIdentity() Identity {
-	if c == nil {
-		return Identity{}
+// getExpiry returns the time until which one of chains is valid in full and ends at a CA of m. It is zero if none does.
+func (m *keyMaterial) getExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) && m.isAuthority[string(chain[len(chain)-1].Raw)] {
+			expiry = first.NotAfter
+		}
 	}
-	return c.current.Load().identity
+	return expiry
 }
 
-// GetExpiry returns the time at which the certificate expires.
-func (c *Credentials) GetExpiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
+// GetClient returns the identity that the certificate proves.
+func (c *Credentials) GetClient() identity.Client { return c.current.Load().client }
+
+// GetExpiry returns the time at which the certificate, or one that it depends on, expires.
+func (c *Credentials) GetExpiry() time.Time { return c.current.Load().expiry }
 
 // NewServerConfig returns the configuration of a listener.
 func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
@@ -114,8 +175,8 @@ func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
 		},
 		InsecureSkipVerify: true, // VerifyConnection replaces the default verification.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			server, err := c.current.Load().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
-			if err == nil && !slices.Contains(serverRoles, server.Role) {
+			_, err := c.current.Load().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			if server := ParseClient(state.PeerCertificates[0]); err == nil && !slices.Contains(serverRoles, Role(server.Role)) {
 				return fmt.Errorf("server is %v, expected a role in %q", server, serverRoles)
 			}
 			return err

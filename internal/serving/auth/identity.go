@@ -3,6 +3,7 @@ package auth
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+
+	"github.com/dosmark/tidemark/internal/model/identity"
 )
 
 // Role is the organizational unit (OU) of a certificate.
@@ -17,10 +20,10 @@ type Role string
 
 // The roles that a certificate can have.
 const (
-	RoleVoter         Role = "voter"
-	RoleReplica       Role = "replica"
-	RoleClient        Role = "client"
-	RoleAdministrator Role = "administrator"
+	RoleVoter         Role = identity.RoleVoter
+	RoleReplica       Role = identity.RoleReplica
+	RoleClient        Role = identity.RoleClient
+	RoleAdministrator Role = identity.RoleAdministrator
 )
 
 // Roles lists every role.
@@ -31,13 +34,24 @@ type Identity struct {
 	// Name is the certificate's common name (CN).
 	Name string
 	Role Role
+	// keyFingerprint is what a revocation names. It is the key that leaks, and a hash of the whole
+	// certificate would not do: anyone can turn an ECDSA signature into another valid one.
+	keyFingerprint string
 }
 
-func (i Identity) String() string {
-	if i.Role == "" {
-		return "a caller without a certificate"
-	}
-	return fmt.Sprintf("%s %q", i.Role, i.Name)
+const keyFingerprintSize = 16
+
+func (i Identity) String() string { return i.GetClient().String() }
+
+// GetClient returns the identity in the form that travels with a request.
+func (i Identity) GetClient() identity.Client {
+	return identity.Client{Name: i.Name, Role: string(i.Role), Certificate: i.keyFingerprint}
+}
+
+// ParseClient returns the subject of certificate, or zero if it has no role. It verifies nothing.
+func ParseClient(certificate *x509.Certificate) identity.Client {
+	subject, _ := parseIdentity(certificate)
+	return subject.GetClient()
 }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
@@ -45,7 +59,8 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
 		return Identity{}, fmt.Errorf("certificate %q has organizational units %q, expected exactly one of %q", name, units, Roles)
 	}
-	return Identity{Name: name, Role: Role(units[0])}, nil
+	hash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	return Identity{Name: name, Role: Role(units[0]), keyFingerprint: string(hash[:keyFingerprintSize])}, nil
 }
 
 // GetConnectionIdentity returns the identity of the client on a server's
@@ -77,3 +92,6 @@ func GetIdentity(ctx context.Context) Identity {
 	}
 	return Identity{}
 }
+
+// GetClient is GetIdentity(ctx).GetClient().
+func GetClient(ctx context.Context) identity.Client { return GetIdentity(ctx).GetClient() }

@@ -1,89 +1,133 @@
 package auth
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/dosmark/tidemark/internal/model/access"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/node/config"
 )
 
-// ErrPermissionDenied is wrapped by every error of Access.
-var ErrPermissionDenied = errors.New("permission denied")
+// ErrPermissionDenied is wrapped by every denial.
+var ErrPermissionDenied = access.ErrDenied
 
-// grant is one table of the permissions file.
-type grant struct {
-	// Exactly one of Client and Replica names the holder; "*" is everyone with that role.
-	Client  string `toml:"client"`
-	Replica string `toml:"replica"`
-	// Read and Write are key prefixes; "" is every key.
-	Read  []string `toml:"read"`
-	Write []string `toml:"write"`
+// Denials past this rate are only counted, so that a caller cannot fill the disk through the log.
+const (
+	denialLogInterval = 100 * time.Millisecond
+	denialLogBurst    = 100
+)
+
+// PermissionsOptions holds what Permissions needs of its node.
+type PermissionsOptions struct {
+	// FilePath names the permissions file, if any. It is in force until the journal has grants.
+	FilePath    string
+	Credentials *Credentials
+	// GetState returns the node's newest cluster state.
+	GetState func() *clusterstate.State
+	// IsMember reports whether the voter with this name is in the membership, or is joining it.
+	IsMember func(name string) bool
+	Logger   *slog.Logger
 }
 
-const wildcardName = "*"
-
-type rights struct {
-	readable []kv.Range
-	writable []kv.Range
-}
-
-// Permissions maps identities to the key prefixes that they may read and write.
-// A nil *Permissions allows everything, which is the behaviour without TLS.
+// Permissions checks a node's callers against its newest cluster state, and records the
+// denials. A nil *Permissions allows everything, which is the behaviour without TLS.
 type Permissions struct {
-	path   string
-	rights atomic.Pointer[map[Identity]rights]
+	options    PermissionsOptions
+	fileGrants atomic.Pointer[access.Grants]
+	// fileText is what ReloadFile last accepted. Only that method uses it.
+	fileText    []byte
+	policies    access.PolicyCache
+	deniedCount atomic.Int64
+	denialLog   *rate.Limiter
 }
 
-// LoadPermissions reads a permissions file. An empty path grants nothing.
-func LoadPermissions(path string) (*Permissions, error) {
-	permissions := &Permissions{path: path}
-	return permissions, permissions.Reload()
+// NewPermissions takes the result of LoadGrants for options.FilePath.
+func NewPermissions(fileGrants *access.Grants, options PermissionsOptions) *Permissions {
+	permissions := &Permissions{options: options, denialLog: rate.NewLimiter(rate.Every(denialLogInterval), denialLogBurst)}
+	permissions.fileGrants.Store(fileGrants)
+	return permissions
 }
 
-// Reload reads the file again. After an error the previous grants stay in force.
-func (p *Permissions) Reload() error {
-	var file struct {
-		Grants []grant `toml:"grants"`
+// ReloadFile reads the permissions file again. After an error it keeps the previous content.
+func (p *Permissions) ReloadFile() error {
+	if p.options.FilePath == "" {
+		return nil
 	}
-	if p.path != "" {
-		if err := config.DecodeFile(p.path, &file); err != nil {
-			return err
-		}
+	text, err := config.ReadText(p.options.FilePath)
+	if err != nil || len(text) > 0 && bytes.Equal(text, p.fileText) {
+		return err
 	}
-	byHolder := map[Identity]rights{}
-	for i, grant := range file.Grants {
-		if (grant.Client == "") == (grant.Replica == "") {
-			return fmt.Errorf("%s: grant %d must set exactly one of client and replica", p.path, i+1)
-		}
-		holder := Identity{Name: grant.Client, Role: RoleClient}
-		if grant.Replica != "" {
-			holder = Identity{Name: grant.Replica, Role: RoleReplica}
-		}
-		byHolder[holder] = rights{
-			readable: appendPrefixRanges(byHolder[holder].readable, grant.Read),
-			writable: appendPrefixRanges(byHolder[holder].writable, grant.Write),
-		}
+	grants, err := parseGrantsFile(p.options.FilePath, text)
+	if err == nil {
+		p.fileText = text
+		p.fileGrants.Store(grants)
 	}
-	p.rights.Store(&byHolder)
+	return err
+}
+
+// GetFileGrants returns the content of the permissions file.
+func (p *Permissions) GetFileGrants() *access.Grants { return p.fileGrants.Load() }
+
+// IsFileIgnored reports whether the permissions file has other grants than those in force.
+func (p *Permissions) IsFileIgnored() bool {
+	return p.options.FilePath != "" && p.GetPolicy().Grants.GetRow() != p.GetFileGrants().GetRow()
+}
+
+// GetPolicy returns the policy in force on this node.
+func (p *Permissions) GetPolicy() access.Policy {
+	return p.policies.GetPolicy(p.options.GetState(), p.GetFileGrants())
+}
+
+// CheckCertificate returns an error if the certificate of peer is revoked, or is that of a voter outside
+// the membership. Voters of format version 1 may share a certificate, so names count only after the upgrade.
+func (p *Permissions) CheckCertificate(peer identity.Client) error {
+	if p == nil {
+		return nil
+	}
+	policy := p.GetPolicy()
+	if err := policy.CheckCertificate(peer); err != nil {
+		return err
+	}
+	if peer.Role == identity.RoleVoter && policy.IsInJournal && !p.options.IsMember(peer.Name) {
+		return access.NewMembershipError(peer)
+	}
 	return nil
 }
 
-func appendPrefixRanges(ranges []kv.Range, prefixes []string) []kv.Range {
-	for _, prefix := range prefixes {
-		ranges = append(ranges, kv.NewPrefixRange([]byte(prefix)))
+// RecordDenial counts and logs denial, unless it is nil.
+func (p *Permissions) RecordDenial(caller identity.Client, denial error) {
+	if p == nil || denial == nil {
+		return
 	}
-	return ranges
+	if deniedCount := p.deniedCount.Add(1); p.denialLog.Allow() {
+		p.options.Logger.Warn("denied a call", "role", caller.Role, "name", caller.Name, "error", denial, "denied_count", deniedCount)
+	}
 }
 
-// Access checks the requests of one caller against the grants in force at each check.
+// GetDeniedCount returns the number of recorded denials.
+func (p *Permissions) GetDeniedCount() int64 { return p.deniedCount.Load() }
+
+// Access checks the requests of one caller against the policy in force at each check. The zero value allows everything.
 type Access struct {
+	caller *callerRights
+}
+
+// callerRights is immutable, so that goroutines can share an Access.
+type callerRights struct {
 	permissions *Permissions
-	identity    Identity
+	client      identity.Client
+	policy      access.Policy
+	rights      access.Rights
 }
 
 // GetAccess returns the access of the caller in ctx. It may be kept for the life of a stream.
@@ -91,67 +135,60 @@ func (p *Permissions) GetAccess(ctx context.Context) Access {
 	if p == nil {
 		return Access{}
 	}
-	return Access{permissions: p, identity: GetIdentity(ctx)}
+	client, policy := GetClient(ctx), p.GetPolicy()
+	return Access{&callerRights{permissions: p, client: client, policy: policy, rights: policy.GetRights(client)}}
 }
 
-func (a Access) isUnrestricted() bool {
-	return a.permissions == nil || a.identity.Role == RoleVoter || a.identity.Role == RoleAdministrator
+// GetClient returns the caller's identity, which is zero without TLS.
+func (a Access) GetClient() identity.Client {
+	if a.caller == nil {
+		return identity.Client{}
+	}
+	return a.caller.client
 }
 
-// CheckRead returns an error unless one readable prefix covers all of keys.
-// A replica may read everything, since it holds a copy.
+// CanRead is CheckRead for a question that is no call, and records no denial.
+func (a Access) CanRead(keys kv.Range) bool {
+	return a.caller == nil || a.caller.getRights(a.caller.permissions.GetPolicy()).CheckRead(keys) == nil
+}
+
+// CheckRead is access.Rights.CheckRead.
 func (a Access) CheckRead(keys kv.Range) error {
-	if a.isUnrestricted() || a.identity.Role == RoleReplica {
+	if a.caller == nil {
 		return nil
 	}
-	return a.checkRange("read", keys, func(r rights) []kv.Range { return r.readable })
+	err := a.caller.getRights(a.caller.permissions.GetPolicy()).CheckRead(keys)
+	a.caller.permissions.RecordDenial(a.caller.client, err)
+	return err
 }
 
-// CheckWrite returns an error unless one writable prefix covers all of keys.
-func (a Access) CheckWrite(keys kv.Range) error {
-	if a.isUnrestricted() {
-		return nil
-	}
-	return a.checkRange("write", keys, func(r rights) []kv.Range { return r.writable })
-}
+// CheckCompact is access.Rights.CheckCompact.
+func (a Access) CheckCompact() error { return a.checkForwarded((*access.Rights).CheckCompact) }
 
-// CheckCompact returns an error unless the caller may write every key, since compaction affects all of them.
-func (a Access) CheckCompact() error { return a.CheckWrite(kv.NewPrefixRange(nil)) }
-
-// CheckTransaction checks conditions as reads and operations as writes. It
-// checks both branches, so that the answer reveals nothing about the data.
+// CheckTransaction is access.Rights.CheckTransaction.
 func (a Access) CheckTransaction(transaction *txn.Transaction) error {
-	if a.isUnrestricted() {
+	return a.checkForwarded(func(rights *access.Rights) error { return rights.CheckTransaction(transaction) })
+}
+
+// checkForwarded applies check to the caller and to this node, as the writer
+// will. The writer's refusal is final, but only this one may name the key.
+func (a Access) checkForwarded(check func(*access.Rights) error) error {
+	if a.caller == nil {
 		return nil
 	}
-	for _, condition := range transaction.GetConditions() {
-		if err := a.CheckRead(condition.GetRange()); err != nil {
-			return err
-		}
+	permissions := a.caller.permissions
+	policy := permissions.GetPolicy()
+	err := cmp.Or(permissions.CheckCertificate(a.caller.client), check(a.caller.getRights(policy)))
+	if err == nil && policy.IsInJournal {
+		err = check(new(policy.GetRights(permissions.options.Credentials.GetClient())))
 	}
-	for _, operation := range slices.Concat(transaction.GetThen(), transaction.GetElse()) {
-		if err := a.checkOperation(operation); err != nil {
-			return err
-		}
-	}
-	return nil
+	permissions.RecordDenial(a.caller.client, err)
+	return err
 }
 
-func (a Access) checkOperation(operation *txn.Operation) error {
-	if operation.Kind == txn.Kind_KIND_NESTED {
-		return a.CheckTransaction(operation.Nested)
+func (c *callerRights) getRights(policy access.Policy) *access.Rights {
+	if policy == c.policy {
+		return &c.rights
 	}
-	return a.CheckWrite(operation.GetRange())
-}
-
-func (a Access) checkRange(action string, keys kv.Range, selectRanges func(rights) []kv.Range) error {
-	byHolder := *a.permissions.rights.Load()
-	for _, name := range [...]string{a.identity.Name, wildcardName} {
-		for _, granted := range selectRanges(byHolder[Identity{Name: name, Role: a.identity.Role}]) {
-			if granted.ContainsRange(keys) {
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("%w: %v may not %s %v", ErrPermissionDenied, a.identity, action, keys)
+	return new(policy.GetRights(c.client))
 }

@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,12 +14,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 var (
@@ -35,8 +37,8 @@ func TestDifferential(t *testing.T) {
 			run := &differentialRun{
 				t:         t,
 				generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1},
-				reference: newRecorder(t, testnode.StartEtcd(t)),
-				subject:   newRecorder(t, testnode.Start(t, testnode.Options{}).Address),
+				reference: newRecorder(t, testnode.StartEtcd(t), nil),
+				subject:   newRecorder(t, testnode.Start(t, testnode.Options{}).Address, testtls.GetClientConfig()),
 				outcomes:  map[string]int{},
 			}
 			// This watch sees every event, and makes etcd answer progress requests.
@@ -168,8 +170,8 @@ type recorder struct {
 	events     map[int64][]*mvccpb.Event
 }
 
-func newRecorder(t *testing.T, address string) *recorder {
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func newRecorder(t *testing.T, address string, tlsConfig *tls.Config) *recorder {
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(transport.NewCredentials(tlsConfig)))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	_, err = pb.NewKVClient(connection).Range(testnode.NewContext(t), &pb.RangeRequest{Key: []byte("a")}, grpc.WaitForReady(true))

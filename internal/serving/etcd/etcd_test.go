@@ -18,9 +18,12 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
 // These tests cover what TestDifferential cannot: faults, extensions and intended differences.
+
+func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
 func startClient(t *testing.T) (*testnode.Node, *clientv3.Client, context.Context) {
 	node := testnode.Start(t, testnode.Options{})

@@ -84,7 +84,7 @@ var (
 	ErrUnreadable        = errors.New("the writer could not read a value that the transaction needs")
 	ErrAlreadyCompacted  = errors.New("the cursor is already compacted")
 	ErrFutureCursor      = errors.New("the journal has not reached the cursor")
-	ErrForbidden         = errors.New("the voters' permissions do not let this replica forward writes to these keys")
+	ErrForbidden         = errors.New("the writer does not allow it")
 	ErrInvalid           = errors.New("the writer does not accept the request")
 )
 

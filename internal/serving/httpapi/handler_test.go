@@ -3,18 +3,24 @@ package httpapi_test
 import (
 	"bufio"
 	"cmp"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
+
+func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
 // exchange is one request, which is a POST if it has a body, and its expected response.
 type exchange struct {
@@ -102,9 +108,12 @@ func TestBadInputNamesTheCauseAndChangesNothing(t *testing.T) {
 func TestRequestBodiesShareAMemoryLimit(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	var uploads []net.Conn
-	for range 9 { // Each announces a body of the largest size, and the node agrees to receive it.
-		connection, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
+	for i := range 9 { // Each announces a body of the largest size, and the node agrees to receive it.
+		connection, err := net.Dial("tcp", path.Base(node.URL))
 		require.NoError(t, err)
+		if tlsConfig := testtls.Current.NewClientConfig(auth.RoleClient, fmt.Sprint("uploader-", i)); tlsConfig != nil {
+			connection = tls.Client(connection, tlsConfig)
+		}
 		defer connection.Close()
 		fmt.Fprint(connection, "POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n",
 			"Content-Length: 8388608\r\nExpect: 100-continue\r\n\r\n")
@@ -131,6 +140,9 @@ func TestUnknownOutcomeIsAServerError(t *testing.T) {
 
 func TestWebPagesCannotWriteOrRebind(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
+	if testtls.Current == nil { // With TLS the browser refuses the certificate instead.
+		runExchanges(t, node, []exchange{{"/v1/list", "", map[string]string{"Host": "page.example:80"}, 403, "page.example"}})
+	}
 	const put = `{"key": "a"}`
 	runExchanges(t, node, []exchange{
 		{"/v1/put", put, map[string]string{"Content-Type": "text/plain"}, 415, "Content-Type"},
@@ -139,7 +151,6 @@ func TestWebPagesCannotWriteOrRebind(t *testing.T) {
 		{"/v1/put", put, map[string]string{"Origin": "http://page.example"}, 403, "Origin"},
 		{"/v1/put", put, map[string]string{"Origin": "null"}, 403, "Origin"},
 		{"/v1/put?key=a", "", map[string]string{"X-HTTP-Method-Override": "POST"}, 501, "Method Not Allowed"},
-		{"/v1/list", "", map[string]string{"Host": "page.example:80"}, 403, "page.example"},
 		{"/v1/list", "", map[string]string{"Host": "LOCALHOST:80"}, 200, `"records":[]`},
 		{"/v1/list", "", map[string]string{"Host": "[::1]:80"}, 200, `"records":[]`},
 		{"/v1/list", "", map[string]string{"Host": "node.example"}, 200, `"records":[]`},

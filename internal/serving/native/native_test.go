@@ -14,7 +14,10 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
+
+func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
 func startClient(t *testing.T) (*testnode.Node, api.TidemarkClient) {
 	node := testnode.Start(t, testnode.Options{})

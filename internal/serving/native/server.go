@@ -42,6 +42,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		Epoch:       status.Epoch,
 		TrimCursor:  status.TrimCursor,
 		KeyCount:    status.KeyCount,
+		Warnings:    status.Warnings,
 		Phase:       status.Phase,
 		CopiedBytes: uint64(status.CopiedBytes),
 		TotalBytes:  uint64(status.TotalBytes),

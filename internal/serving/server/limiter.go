@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -36,6 +37,9 @@ const (
 // goroutines, and their messages in transit and while they are decoded. Services
 // between nodes share the gRPC server, and are never refused because of clients.
 type Limiter struct {
+	// Permissions, if set, records the denied calls of methods between nodes.
+	Permissions *auth.Permissions
+
 	controller *admission.Controller
 	logger     *slog.Logger
 	// callPools holds the pool for the full name of each client method. It is complete before the server starts.
@@ -67,10 +71,10 @@ func identifyClient(state *tls.ConnectionState, remoteAddress string) admission.
 	return admission.Client(remoteAddress)
 }
 
-// NewServer returns a gRPC server, and the registrar for its client services. tlsConfig is nil for plaintext.
-func (l *Limiter) NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) (*grpc.Server, grpc.ServiceRegistrar) {
-	server := transport.NewServer(tlsConfig, append([]grpc.ServerOption{
-		grpc.Creds(meteringCredentials{transport.NewCredentials(tlsConfig), l}),
+// NewServer returns a gRPC server, and the registrar for its client services.
+func (l *Limiter) NewServer(security credentials.TransportCredentials, options ...grpc.ServerOption) (*grpc.Server, grpc.ServiceRegistrar) {
+	server := transport.NewServer(nil, append([]grpc.ServerOption{
+		grpc.Creds(meteringCredentials{security, l}),
 		grpc.ReadBufferSize(0), // meteredConnection has the buffer.
 		grpc.InTapHandle(l.admitCall),
 		grpc.ChainStreamInterceptor(l.limitStream), // First, so that the others see decoded messages.
@@ -107,7 +111,9 @@ func (l *Limiter) admitPeerCall(ctx context.Context, connection *meteredConnecti
 		return nil // gRPC answers an unknown method without reading its request.
 	}
 	if identity := auth.GetIdentity(ctx); identity.Role == auth.RoleClient {
-		return ConvertReadError(fmt.Errorf("%w: %v may not call %s", auth.ErrPermissionDenied, identity, method))
+		err := fmt.Errorf("%w: %v may not call %.200s", auth.ErrPermissionDenied, identity, method)
+		l.Permissions.RecordDenial(identity.GetClient(), err)
+		return ConvertReadError(err)
 	}
 	connection.isAdmitted = true
 	connection.isPeer.Store(true)

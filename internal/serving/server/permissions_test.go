@@ -9,11 +9,9 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -24,8 +22,8 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
 const grants = `
@@ -63,33 +61,16 @@ func isDenied(err error) bool {
 
 type securedNode struct {
 	*testnode.Node
-	authority   *auth.Authority
-	permissions *auth.Permissions
-	grantsPath  string
+	authority *testtls.Authority
 }
 
 func startSecuredNode(t *testing.T) *securedNode {
-	n := &securedNode{grantsPath: filepath.Join(t.TempDir(), "permissions.toml")}
-	var err error
-	n.authority, err = auth.OpenAuthority(t.TempDir())
-	require.NoError(t, cmp.Or(err, os.WriteFile(n.grantsPath, []byte(grants), 0o600)))
-	n.permissions, err = auth.LoadPermissions(n.grantsPath)
-	require.NoError(t, err)
-	credentials := n.issueCredentials(t, auth.Identity{Role: auth.RoleReplica, Name: "node"})
-	n.Node = testnode.Start(t, testnode.Options{Credentials: credentials, Service: service.Options{Permissions: n.permissions}})
-	return n
+	authority := testtls.NewAuthority(t.TempDir(), grants)
+	return &securedNode{testnode.Start(t, testnode.Options{Authority: authority}), authority}
 }
 
-func (n *securedNode) issueCredentials(t *testing.T, identity auth.Identity) *auth.Credentials {
-	files, err := n.authority.IssueCertificate(identity, nil, time.Hour)
-	require.NoError(t, err)
-	credentials, err := auth.LoadCredentials(files)
-	require.NoError(t, err)
-	return credentials
-}
-
-func (n *securedNode) newClientConfig(t *testing.T, identity auth.Identity) *tls.Config {
-	return n.issueCredentials(t, identity).NewClientConfig(auth.RoleReplica)
+func (n *securedNode) newClientConfig(identity auth.Identity) *tls.Config {
+	return n.authority.NewClientConfig(identity.Role, identity.Name)
 }
 
 // call uses key as a key or as a prefix.
@@ -104,7 +85,7 @@ func TestEveryAPIEnforcesPrefixPermissions(t *testing.T) {
 	node := startSecuredNode(t)
 	for identity, has := range identities {
 		t.Run(identity.String(), func(t *testing.T) {
-			tlsConfig, ctx := node.newClientConfig(t, identity), testnode.NewContext(t)
+			tlsConfig, ctx := node.newClientConfig(identity), testnode.NewContext(t)
 			connection := node.Connect(t, tlsConfig)
 			calls := listNativeCalls(ctx, api.NewTidemarkClient(connection))
 			maps.Copy(calls, listEtcdCalls(ctx, pb.NewKVClient(connection), pb.NewWatchClient(connection)))
@@ -272,7 +253,7 @@ func listHTTPCalls(ctx context.Context, url string, tlsConfig *tls.Config) map[s
 
 func TestHTTPCallerWithoutACertificateIsDenied(t *testing.T) {
 	node := startSecuredNode(t)
-	tlsConfig := node.newClientConfig(t, auth.Identity{Role: auth.RoleAdministrator, Name: "root"})
+	tlsConfig := node.newClientConfig(auth.Identity{Role: auth.RoleAdministrator, Name: "root"})
 	tlsConfig.GetClientCertificate = nil
 	for name, call := range listHTTPCalls(testnode.NewContext(t), node.URL, tlsConfig) {
 		require.Equal(t, errDenied, call.send([]byte("team/key")), name)
@@ -281,14 +262,14 @@ func TestHTTPCallerWithoutACertificateIsDenied(t *testing.T) {
 
 func TestWithdrawnPermissionEndsARunningWatch(t *testing.T) {
 	node := startSecuredNode(t)
-	connection := node.Connect(t, node.newClientConfig(t, auth.Identity{Role: auth.RoleClient, Name: "reader"}))
+	connection := node.Connect(t, node.newClientConfig(auth.Identity{Role: auth.RoleClient, Name: "reader"}))
 	stream, err := api.NewTidemarkClient(connection).Watch(testnode.NewContext(t), &api.WatchRequest{Prefix: []byte("team/")})
 	require.NoError(t, err)
 	response, err := stream.Recv()
 	require.NoError(t, err)
 
-	require.NoError(t, os.WriteFile(node.grantsPath, nil, 0o600))
-	require.NoError(t, node.permissions.Reload())
+	require.NoError(t, os.WriteFile(node.authority.GetPermissionsFile(), nil, 0o600))
+	require.NoError(t, node.Permissions.ReloadFile())
 	node.Put(t, "team/key", "written after the withdrawal")
 	for ; err == nil; response, err = stream.Recv() {
 		require.Empty(t, response.Events)

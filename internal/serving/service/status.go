@@ -49,6 +49,8 @@ type Node struct {
 	IsAdmitted bool
 	// Upstream is the name of the node that feeds this one, if any.
 	Upstream string
+	// Warnings names what an operator should correct.
+	Warnings []string
 	// Phase is the step of the bootstrap, and the other three are the progress of its copy of values.
 	Phase                   string
 	CopiedBytes, TotalBytes int64
@@ -94,7 +96,7 @@ func (s *Service) GetStatus() Status {
 
 // MaySeeSizes reports whether the caller in ctx may read every key. Sizes reveal the lengths of values, and how well they compress.
 func (s *Service) MaySeeSizes(ctx context.Context) bool {
-	return s.options.Permissions.GetAccess(ctx).CheckRead(kv.NewPrefixRange(nil)) == nil
+	return s.options.Permissions.GetAccess(ctx).CanRead(kv.NewPrefixRange(nil))
 }
 
 // GetCallerStatus is GetStatus with zero for each size that the caller in ctx may not see.

@@ -116,6 +116,7 @@ func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) error {
 		return err
 	}
 	access := s.options.Permissions.GetAccess(ctx)
+	request.Client = access.GetClient()
 	if request.Transaction == nil {
 		return access.CheckCompact()
 	}

@@ -181,7 +181,11 @@ func (c *Cluster) configureVoter(ctx context.Context, voter *member, isNew bool)
 		PreferredWriterRegion: c.layout.Topology.PreferredWriterRegion,
 	}
 	settings.Retention = c.options.VoterRetention
-	settings.TLS, settings.PermissionsFile = c.security.voter, c.security.permissionsFile
+	files, err := c.security.issueVoterCertificate(voter.Name)
+	if err != nil {
+		return err
+	}
+	settings.TLS, settings.PermissionsFile = files, c.security.permissionsFile
 	for _, peer := range c.listVoters() {
 		settings.Voters = append(settings.Voters, config.Slot{Name: peer.Name, Region: peer.Region, Address: peer.Address})
 	}

@@ -18,13 +18,14 @@ const (
 
 // security holds the files of a cluster with TLS. The zero value means plaintext.
 type security struct {
-	voter, replica, administrator config.TLS
-	permissionsFile               string
+	authority              *auth.Authority
+	replica, administrator config.TLS
+	permissionsFile        string
 	// client has the administrator role.
 	client *tls.Config
 }
 
-// issueCertificates makes one certificate for each role.
+// issueCertificates makes one certificate for each role but that of voters, which need one each.
 func (c *Cluster) issueCertificates() (security, error) {
 	authority, err := auth.OpenAuthority(c.getPath("tls"))
 	if err != nil {
@@ -35,11 +36,18 @@ func (c *Cluster) issueCertificates() (security, error) {
 		err = errors.Join(err, issueError)
 		return files
 	}
-	result := security{voter: issue(auth.RoleVoter), replica: issue(auth.RoleReplica), permissionsFile: c.getPath("tls", "permissions.toml")}
+	result := security{authority: authority, replica: issue(auth.RoleReplica), permissionsFile: c.getPath("tls", "permissions.toml")}
 	result.administrator = issue(auth.RoleAdministrator)
 	credentials, loadError := auth.LoadCredentials(result.administrator)
 	result.client = credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)
 	return result, errors.Join(err, loadError, os.WriteFile(result.permissionsFile, []byte(permissions), 0o644))
+}
+
+func (s security) issueVoterCertificate(name string) (config.TLS, error) {
+	if s.authority == nil {
+		return config.TLS{}, nil
+	}
+	return s.authority.IssueCertificate(auth.Identity{Name: name, Role: auth.RoleVoter}, []string{"127.0.0.1"}, certificateLifetime)
 }
 
 // GetCertificateFiles returns the files of two roles, which are empty without TLS.

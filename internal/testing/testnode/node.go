@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
@@ -31,6 +32,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -40,13 +42,13 @@ const Timeout = 30 * time.Second
 
 // Options configures a Node. The zero value is a plaintext node with the default limits.
 type Options struct {
-	// Service may set Clock, Permissions, ServeStale and FetchValues.
+	// Service may set Clock, ServeStale and FetchValues.
 	Service service.Options
 	Limits  admission.Limits
 	// Store may set FS, Retention and SegmentSize.
 	Store store.Options
-	// Credentials secure the two client listeners.
-	Credentials *auth.Credentials
+	// Authority secures the two client listeners, and has the grants. It defaults to testtls.Current.
+	Authority *testtls.Authority
 	// StartPaused makes Start return with the writer paused, before the node serves.
 	StartPaused bool
 }
@@ -58,7 +60,9 @@ type Node struct {
 	Store     *store.Store
 	Liveness  *liveness.Tracker
 	Writer    *Writer
-	Admission *admission.Controller
+	// Permissions is nil without TLS.
+	Permissions *auth.Permissions
+	Admission   *admission.Controller
 	// Address serves the native and etcd APIs, and URL serves HTTP/JSON.
 	Address string
 	URL     string
@@ -97,8 +101,12 @@ func Start(t testing.TB, options Options) *Node {
 	options.Service.DescribeNode = func() service.Node { return service.Node{Name: "test-replica", Region: "test", Address: node.Address} }
 	node.Admission = admission.NewController(options.Limits, logger)
 	options.Service.Admission = node.Admission
-	node.Service = service.New(options.Service)
-	node.serveClients(t, server.NewLimiter(node.Admission, 0, logger), options.Credentials)
+	var credentials *auth.Credentials
+	if authority := cmp.Or(options.Authority, testtls.Current); authority != nil {
+		credentials, options.Service.Permissions = loadSecurity(t, authority, saved.Reader, logger)
+	}
+	node.Service, node.Permissions = service.New(options.Service), options.Service.Permissions
+	node.serveClients(t, server.NewLimiter(node.Admission, 0, logger), credentials)
 
 	var serviceContext context.Context
 	serviceContext, node.StopService = context.WithCancel(t.Context())
@@ -111,8 +119,20 @@ func Start(t testing.TB, options Options) *Node {
 	return node
 }
 
+func loadSecurity(t testing.TB, authority *testtls.Authority, saved *store.Reader, logger *slog.Logger) (*auth.Credentials, *auth.Permissions) {
+	credentials, err := auth.LoadCredentials(authority.GetFiles(auth.RoleVoter, "test-voter"))
+	require.NoError(t, err)
+	grants, err := auth.LoadGrants(authority.GetPermissionsFile())
+	require.NoError(t, err)
+	return credentials, auth.NewPermissions(grants, auth.PermissionsOptions{
+		FilePath: authority.GetPermissionsFile(), Credentials: credentials, Logger: logger,
+		GetState: func() *clusterstate.State { return saved.GetHead().State },
+		IsMember: func(name string) bool { return saved.GetHead().Membership.HasVoter(name) },
+	})
+}
+
 func (n *Node) serveClients(t testing.TB, limiter *server.Limiter, credentials *auth.Credentials) {
-	grpcServer, registrar := limiter.NewServer(credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
+	grpcServer, registrar := limiter.NewServer(transport.NewCredentials(credentials.NewServerConfig(tls.RequireAndVerifyClientCert)))
 	nativeServer := native.Register(registrar, n.Service)
 	etcd.Register(registrar, n.Service)
 	n.Address = serveGRPC(t, grpcServer)
@@ -149,10 +169,10 @@ func (n *Node) WaitUntilServing(t testing.TB) {
 	WaitUntil(t, "the node is live", func() bool { return !n.Service.GetHeader().IsStale() })
 }
 
-// Connect returns a connection to Address. tlsConfig is nil for plaintext.
+// Connect returns a connection to Address. A nil tlsConfig selects testtls.GetClientConfig.
 func (n *Node) Connect(t testing.TB, tlsConfig *tls.Config) *grpc.ClientConn {
 	t.Helper()
-	connection, err := transport.Network{Dialer: &net.Dialer{}, TLS: tlsConfig}.Connect(n.Address)
+	connection, err := transport.Network{Dialer: &net.Dialer{}, TLS: cmp.Or(tlsConfig, testtls.GetClientConfig())}.Connect(n.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection

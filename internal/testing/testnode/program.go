@@ -10,6 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/dosmark/tidemark/internal/testing/testtls"
+
 	"github.com/dosmark/tidemark/internal/testing/loopback"
 )
 
@@ -64,7 +66,7 @@ func StartEtcd(t testing.TB) string {
 // ConnectEtcdClient returns etcd's own Go client, which the end of the test closes.
 func ConnectEtcdClient(t testing.TB, address string) *clientv3.Client {
 	t.Helper()
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, TLS: testtls.GetClientConfig(), Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client

@@ -573,7 +573,7 @@ var File_internal_transport_peerpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/admin.proto\x12\x10tidemark.peer.v1\"-\n" +
+	"%internal/transport/peerpb/admin.proto\x12\x10tidemark.peer.v1\x1a(internal/transport/peerpb/security.proto\"-\n" +
 	"\rAdminRedirect\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x13\n" +
 	"\x11ListVotersRequest\"\xad\x01\n" +
@@ -602,10 +602,13 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x0eUpgradeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
 	"\x0fUpgradeResponse\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion2\xb1\x03\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion2\xb2\x05\n" +
 	"\x05Admin\x12W\n" +
 	"\n" +
-	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12L\n" +
+	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12I\n" +
+	"\tGetPolicy\x12\".tidemark.peer.v1.GetPolicyRequest\x1a\x18.tidemark.peer.v1.Policy\x12S\n" +
+	"\vApplyGrants\x12$.tidemark.peer.v1.ApplyGrantsRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12_\n" +
+	"\x11RevokeCertificate\x12*.tidemark.peer.v1.RevokeCertificateRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12L\n" +
 	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12]\n" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12R\n" +
 	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
@@ -625,33 +628,44 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 
 var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
-	(*AdminRedirect)(nil),        // 0: tidemark.peer.v1.AdminRedirect
-	(*ListVotersRequest)(nil),    // 1: tidemark.peer.v1.ListVotersRequest
-	(*ListVotersResponse)(nil),   // 2: tidemark.peer.v1.ListVotersResponse
-	(*VoterSlot)(nil),            // 3: tidemark.peer.v1.VoterSlot
-	(*HandOverRequest)(nil),      // 4: tidemark.peer.v1.HandOverRequest
-	(*EpochChange)(nil),          // 5: tidemark.peer.v1.EpochChange
-	(*ReplaceVoterRequest)(nil),  // 6: tidemark.peer.v1.ReplaceVoterRequest
-	(*ReplaceVoterResponse)(nil), // 7: tidemark.peer.v1.ReplaceVoterResponse
-	(*ForceQuorumRequest)(nil),   // 8: tidemark.peer.v1.ForceQuorumRequest
-	(*UpgradeRequest)(nil),       // 9: tidemark.peer.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),      // 10: tidemark.peer.v1.UpgradeResponse
+	(*AdminRedirect)(nil),            // 0: tidemark.peer.v1.AdminRedirect
+	(*ListVotersRequest)(nil),        // 1: tidemark.peer.v1.ListVotersRequest
+	(*ListVotersResponse)(nil),       // 2: tidemark.peer.v1.ListVotersResponse
+	(*VoterSlot)(nil),                // 3: tidemark.peer.v1.VoterSlot
+	(*HandOverRequest)(nil),          // 4: tidemark.peer.v1.HandOverRequest
+	(*EpochChange)(nil),              // 5: tidemark.peer.v1.EpochChange
+	(*ReplaceVoterRequest)(nil),      // 6: tidemark.peer.v1.ReplaceVoterRequest
+	(*ReplaceVoterResponse)(nil),     // 7: tidemark.peer.v1.ReplaceVoterResponse
+	(*ForceQuorumRequest)(nil),       // 8: tidemark.peer.v1.ForceQuorumRequest
+	(*UpgradeRequest)(nil),           // 9: tidemark.peer.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),          // 10: tidemark.peer.v1.UpgradeResponse
+	(*GetPolicyRequest)(nil),         // 11: tidemark.peer.v1.GetPolicyRequest
+	(*ApplyGrantsRequest)(nil),       // 12: tidemark.peer.v1.ApplyGrantsRequest
+	(*RevokeCertificateRequest)(nil), // 13: tidemark.peer.v1.RevokeCertificateRequest
+	(*Policy)(nil),                   // 14: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),             // 15: tidemark.peer.v1.PolicyChange
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
 	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
 	1,  // 2: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	4,  // 3: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 4: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	8,  // 5: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	9,  // 6: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	2,  // 7: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	5,  // 8: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 9: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5,  // 10: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	10, // 11: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
+	11, // 3: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	12, // 4: tidemark.peer.v1.Admin.ApplyGrants:input_type -> tidemark.peer.v1.ApplyGrantsRequest
+	13, // 5: tidemark.peer.v1.Admin.RevokeCertificate:input_type -> tidemark.peer.v1.RevokeCertificateRequest
+	4,  // 6: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 7: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	8,  // 8: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	9,  // 9: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	2,  // 10: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	14, // 11: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	15, // 12: tidemark.peer.v1.Admin.ApplyGrants:output_type -> tidemark.peer.v1.PolicyChange
+	15, // 13: tidemark.peer.v1.Admin.RevokeCertificate:output_type -> tidemark.peer.v1.PolicyChange
+	5,  // 14: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 15: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	5,  // 16: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	10, // 17: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	10, // [10:18] is the sub-list for method output_type
+	2,  // [2:10] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -662,6 +676,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 	if File_internal_transport_peerpb_admin_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_security_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

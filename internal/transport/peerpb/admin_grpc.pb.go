@@ -19,11 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_ListVoters_FullMethodName   = "/tidemark.peer.v1.Admin/ListVoters"
-	Admin_HandOver_FullMethodName     = "/tidemark.peer.v1.Admin/HandOver"
-	Admin_ReplaceVoter_FullMethodName = "/tidemark.peer.v1.Admin/ReplaceVoter"
-	Admin_ForceQuorum_FullMethodName  = "/tidemark.peer.v1.Admin/ForceQuorum"
-	Admin_Upgrade_FullMethodName      = "/tidemark.peer.v1.Admin/Upgrade"
+	Admin_ListVoters_FullMethodName        = "/tidemark.peer.v1.Admin/ListVoters"
+	Admin_GetPolicy_FullMethodName         = "/tidemark.peer.v1.Admin/GetPolicy"
+	Admin_ApplyGrants_FullMethodName       = "/tidemark.peer.v1.Admin/ApplyGrants"
+	Admin_RevokeCertificate_FullMethodName = "/tidemark.peer.v1.Admin/RevokeCertificate"
+	Admin_HandOver_FullMethodName          = "/tidemark.peer.v1.Admin/HandOver"
+	Admin_ReplaceVoter_FullMethodName      = "/tidemark.peer.v1.Admin/ReplaceVoter"
+	Admin_ForceQuorum_FullMethodName       = "/tidemark.peer.v1.Admin/ForceQuorum"
+	Admin_Upgrade_FullMethodName           = "/tidemark.peer.v1.Admin/Upgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -35,6 +38,10 @@ const (
 // UNAVAILABLE with an AdminRedirect.
 type AdminClient interface {
 	ListVoters(ctx context.Context, in *ListVotersRequest, opts ...grpc.CallOption) (*ListVotersResponse, error)
+	// GetPolicy is linearizable.
+	GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*Policy, error)
+	ApplyGrants(ctx context.Context, in *ApplyGrantsRequest, opts ...grpc.CallOption) (*PolicyChange, error)
+	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*PolicyChange, error)
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest, opts ...grpc.CallOption) (*ReplaceVoterResponse, error)
 	ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error)
@@ -53,6 +60,36 @@ func (c *adminClient) ListVoters(ctx context.Context, in *ListVotersRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListVotersResponse)
 	err := c.cc.Invoke(ctx, Admin_ListVoters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*Policy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Policy)
+	err := c.cc.Invoke(ctx, Admin_GetPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ApplyGrants(ctx context.Context, in *ApplyGrantsRequest, opts ...grpc.CallOption) (*PolicyChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PolicyChange)
+	err := c.cc.Invoke(ctx, Admin_ApplyGrants_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*PolicyChange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PolicyChange)
+	err := c.cc.Invoke(ctx, Admin_RevokeCertificate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +145,10 @@ func (c *adminClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...g
 // UNAVAILABLE with an AdminRedirect.
 type AdminServer interface {
 	ListVoters(context.Context, *ListVotersRequest) (*ListVotersResponse, error)
+	// GetPolicy is linearizable.
+	GetPolicy(context.Context, *GetPolicyRequest) (*Policy, error)
+	ApplyGrants(context.Context, *ApplyGrantsRequest) (*PolicyChange, error)
+	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*PolicyChange, error)
 	HandOver(context.Context, *HandOverRequest) (*EpochChange, error)
 	ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error)
 	ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error)
@@ -124,6 +165,15 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) ListVoters(context.Context, *ListVotersRequest) (*ListVotersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListVoters not implemented")
+}
+func (UnimplementedAdminServer) GetPolicy(context.Context, *GetPolicyRequest) (*Policy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPolicy not implemented")
+}
+func (UnimplementedAdminServer) ApplyGrants(context.Context, *ApplyGrantsRequest) (*PolicyChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApplyGrants not implemented")
+}
+func (UnimplementedAdminServer) RevokeCertificate(context.Context, *RevokeCertificateRequest) (*PolicyChange, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
 }
 func (UnimplementedAdminServer) HandOver(context.Context, *HandOverRequest) (*EpochChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method HandOver not implemented")
@@ -172,6 +222,60 @@ func _Admin_ListVoters_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListVoters(ctx, req.(*ListVotersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetPolicy(ctx, req.(*GetPolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ApplyGrants_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApplyGrantsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ApplyGrants(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ApplyGrants_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ApplyGrants(ctx, req.(*ApplyGrantsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCertificateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RevokeCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RevokeCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RevokeCertificate(ctx, req.(*RevokeCertificateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -258,6 +362,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListVoters",
 			Handler:    _Admin_ListVoters_Handler,
+		},
+		{
+			MethodName: "GetPolicy",
+			Handler:    _Admin_GetPolicy_Handler,
+		},
+		{
+			MethodName: "ApplyGrants",
+			Handler:    _Admin_ApplyGrants_Handler,
+		},
+		{
+			MethodName: "RevokeCertificate",
+			Handler:    _Admin_RevokeCertificate_Handler,
 		},
 		{
 			MethodName: "HandOver",

@@ -215,10 +215,8 @@ type ForwardedWrite struct {
 	RetryAfterCursor uint64 `protobuf:"varint,6,opt,name=retry_after_cursor,json=retryAfterCursor,proto3" json:"retry_after_cursor,omitempty"`
 	// If not empty, the batch asks every member of the roster to report to the one at this location.
 	ReportRecipient []byte `protobuf:"bytes,30,opt,name=report_recipient,json=reportRecipient,proto3" json:"report_recipient,omitempty"`
-	// Set by the receiving voter if the sender's certificate may not write these keys.
-	Forbidden     bool `protobuf:"varint,8,opt,name=forbidden,proto3" json:"forbidden,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForwardedWrite) Reset() {
@@ -345,13 +343,6 @@ func (x *ForwardedWrite) GetReportRecipient() []byte {
 		return x.ReportRecipient
 	}
 	return nil
-}
-
-func (x *ForwardedWrite) GetForbidden() bool {
-	if x != nil {
-		return x.Forbidden
-	}
-	return false
 }
 
 type isForwardedWrite_Kind interface {
@@ -601,7 +592,7 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x04 \x01(\x04R\n" +
-	"connection\"\x89\x04\n" +
+	"connection\"\xf1\x03\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
@@ -615,9 +606,8 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12,\n" +
 	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12)\n" +
-	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipient\x12\x1c\n" +
-	"\tforbidden\x18\b \x01(\bR\tforbiddenB\x06\n" +
-	"\x04kind\"{\n" +
+	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipientB\x06\n" +
+	"\x04kindJ\x04\b\b\x10\t\"{\n" +
 	"\vStateUpdate\x126\n" +
 	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
 	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\"H\n" +

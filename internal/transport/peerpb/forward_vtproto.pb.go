@@ -226,16 +226,6 @@ func (m *ForwardedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Forbidden {
-		i--
-		if m.Forbidden {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.RetryAfterCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterCursor))
 		i--
@@ -637,9 +627,6 @@ func (m *ForwardedWrite) SizeVT() (n int) {
 	}
 	if m.RetryAfterCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterCursor))
-	}
-	if m.Forbidden {
-		n += 2
 	}
 	l = len(m.ReportRecipient)
 	if l > 0 {
@@ -1424,26 +1411,6 @@ func (m *ForwardedWrite) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &ForwardedWrite_CloseRequest{CloseRequest: b}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forbidden", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Forbidden = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)

@@ -4,6 +4,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -32,6 +35,11 @@ type Server struct {
 	Forwarder *forward.Forwarder
 	// Voter is nil on a replica.
 	Voter *voter.Voter
+	// Permissions is nil without TLS.
+	Permissions *auth.Permissions
+	// Network connects to voters.
+	Network transport.Network
+	Logger  *slog.Logger
 }
 
 // Register adds the Admin service to server.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -24,6 +25,7 @@ func (s *Server) saveRequest(ctx context.Context, request forward.Request) error
 	if s.Voter == nil {
 		return s.convertError(errNotVoter)
 	}
+	request.Client = auth.GetClient(ctx) // The writer authorizes it in order.
 	switch result := s.Forwarder.Write(ctx, request); {
 	case result.Outcome == forward.Saved:
 		return nil

@@ -7,6 +7,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 // Request is a forwarded request that is ready to be ordered.
 type Request struct {
 	*peerpb.ForwardRequest
+	// Sender is nil without TLS, and then every write is allowed.
+	Sender *Sender
 	// compressedValues has the compressed value of some of the puts.
 	compressedValues map[*txn.Operation][]byte
 	// lookups is empty, or has one element for each write.
@@ -40,6 +43,7 @@ type Sequencer struct {
 	state      *pendingState
 	executor   executor
 	duplicates duplicateFilter
+	authorizer authorizer
 }
 
 // New returns a sequencer whose first batch follows last. saved must hold every
@@ -52,6 +56,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 		state:      state,
 		executor:   executor{state: state},
 		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
+		authorizer: authorizer{membership: saved.GetHead().Membership},
 	}
 }
 
@@ -67,6 +72,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if s.state.getValuesSize() > maxPendingSize {
 		s.executor.compressedValues = nil
 	}
+	s.seedGrants(request.Sender)
 	for i, write := range request.Writes {
 		formatVersion := s.builder.GetCluster().FormatVersion
 		err := validateWrite(write, formatVersion)
@@ -83,7 +89,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 			s.builder.AppendEntry(entry, nil)
 		} else {
 			s.state.selectLookup(request.lookups, i)
-			s.orderWrite(entry, write, request.GetWriteClient(i))
+			s.orderWrite(entry, write, request.Sender, request.GetWriteClient(i))
 		}
 		if s.builder.GetEntriesSize() >= targetBatchSize {
 			emit(s.Seal(nil))
@@ -103,6 +109,7 @@ func (s *Sequencer) HasEntries() bool { return s.builder.GetEntriesSize() > 0 }
 // Seal returns the open batch, which may be empty, with membership if that is not nil.
 func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
 	sealed := s.builder.Seal(membership)
+	s.authorizer.membership = cmp.Or(membership, s.authorizer.membership)
 	s.state.dropSaved()
 	if sealed.GetIndex()%sessionLifetime == 0 {
 		s.duplicates.forgetIdleSessions(s.getOpenIndex())
@@ -112,13 +119,13 @@ func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
 
 func (s *Sequencer) getOpenIndex() uint64 { return s.builder.GetPrevious().Index + 1 }
 
-func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, client *peerpb.Client) {
+func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, sender *Sender, client *peerpb.Client) {
 	var changes []batch.Change
 	switch {
 	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write, client):
 		// A retry: entry has its answer.
-	case write.Forbidden:
-		entry.Outcome = batch.OutcomeForbidden
+	case !s.authorizeWrite(&entry, write, sender, client):
+		// entry has the refusal.
 	case write.GetCloseRequest():
 		entry.Outcome = batch.OutcomeClosed
 	case write.GetCompactCursor() != 0:
@@ -127,6 +134,7 @@ func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, 
 		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
 	case write.GetUpgradeVersion() != 0:
 		s.builder.Upgrade(write.GetUpgradeVersion())
+		s.seedGrants(sender)
 	case write.GetTransaction() != nil:
 		if entry.Outcome, changes = s.executor.executeTransaction(write.GetTransaction(), entry.Cursor+1); len(changes) > 0 {
 			entry.Cursor, entry.Author = entry.Cursor+1, []byte(client.GetName())

@@ -1,0 +1,156 @@
+// Package access decides what an identity may do in one cluster state. The node that takes
+// a call asks it about its newest state, and the writer about the state before each write.
+package access
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+)
+
+// ErrDenied is wrapped by every error of Rights.
+var ErrDenied = errors.New("permission denied")
+
+// Policy is the grants and the revocations in force. Two values that compare equal decide alike.
+type Policy struct {
+	Grants *Grants
+	// Revocations maps an identity.Client.Certificate to a description for operators.
+	Revocations *clusterstate.Rows
+	// IsInJournal is false while Grants come from a node's file, in a cluster of format version 1.
+	IsInJournal bool
+}
+
+// PolicyCache keeps the decoded grants of one cluster state. It is safe for concurrent use.
+type PolicyCache struct {
+	latest atomic.Pointer[decodedGrants]
+}
+
+type decodedGrants struct {
+	rows   *clusterstate.Rows
+	grants *Grants
+}
+
+// GetPolicy returns the policy of state, with fileGrants if state has no grants yet.
+func (c *PolicyCache) GetPolicy(state *clusterstate.State, fileGrants *Grants) Policy {
+	policy := Policy{Grants: fileGrants, Revocations: state.GetRows(clusterstate.Revocations)}
+	if rows := state.GetRows(clusterstate.Permissions); rows.GetCount() > 0 {
+		latest := c.latest.Load()
+		if latest == nil || latest.rows != rows {
+			grants, _ := ParseGrants(rows.GetValue(grantsKey)) // A malformed row grants nothing, and an administrator can replace it.
+			latest = &decodedGrants{rows, grants}
+			c.latest.Store(latest)
+		}
+		policy.Grants, policy.IsInJournal = latest.grants, true
+	}
+	return policy
+}
+
+// CheckCertificate returns an error if the certificate of caller is revoked.
+func (p Policy) CheckCertificate(caller identity.Client) error {
+	if p.Revocations.GetValue(caller.Certificate) != "" {
+		return fmt.Errorf("%w: the certificate of %v is revoked", ErrDenied, caller)
+	}
+	return nil
+}
+
+// Rights is what one identity may do under one Policy. Its checks need no lookup.
+type Rights struct {
+	caller        identity.Client
+	revocation    error
+	own, wildcard prefixLists
+	// A replica reads every key, since it holds a copy.
+	readsAll, writesAll bool
+}
+
+// GetRights returns the rights of caller, who has none without a certificate.
+func (p Policy) GetRights(caller identity.Client) Rights {
+	if err := p.CheckCertificate(caller); err != nil {
+		return Rights{caller: caller, revocation: err}
+	}
+	writesAll := caller.Role == identity.RoleVoter || caller.Role == identity.RoleAdministrator
+	return Rights{
+		caller: caller, writesAll: writesAll, readsAll: writesAll || caller.Role == identity.RoleReplica,
+		own: p.Grants.byHolder[holder{caller.Role, caller.Name}], wildcard: p.Grants.byHolder[holder{caller.Role, wildcardName}],
+	}
+}
+
+// CheckCertificate returns an error if the certificate is revoked.
+func (r *Rights) CheckCertificate() error { return r.revocation }
+
+// CheckRead returns an error unless one readable prefix covers all of keys.
+func (r *Rights) CheckRead(keys kv.Range) error {
+	if r.readsAll || r.own.readable.coversRange(keys) || r.wildcard.readable.coversRange(keys) {
+		return nil
+	}
+	return r.newDenial("read", keys)
+}
+
+// CheckWrite returns an error unless one writable prefix covers all of keys.
+func (r *Rights) CheckWrite(keys kv.Range) error {
+	if r.writesAll || r.own.writable.coversRange(keys) || r.wildcard.writable.coversRange(keys) {
+		return nil
+	}
+	return r.newDenial("write", keys)
+}
+
+// CheckCompact returns an error unless the caller may write every key, since compaction affects all of them.
+func (r *Rights) CheckCompact() error { return r.CheckWrite(kv.NewPrefixRange(nil)) }
+
+// CheckTransaction checks conditions as reads and operations as writes. It
+// checks both branches, so that the answer reveals nothing about the data.
+func (r *Rights) CheckTransaction(transaction *txn.Transaction) error {
+	for _, condition := range transaction.GetConditions() {
+		if err := r.CheckRead(condition.GetRange()); err != nil {
+			return err
+		}
+	}
+	for _, branch := range [...][]*txn.Operation{transaction.GetThen(), transaction.GetElse()} {
+		for _, operation := range branch {
+			if err := r.checkOperation(operation); err != nil {
+				return err
+			}
+		}
+	}
+	return r.revocation
+}
+
+func (r *Rights) checkOperation(operation *txn.Operation) error {
+	if operation.Kind == txn.Kind_KIND_NESTED {
+		return r.CheckTransaction(operation.Nested)
+	}
+	return r.CheckWrite(operation.GetRange())
+}
+
+func (r *Rights) newDenial(action string, keys kv.Range) error {
+	if r.revocation != nil {
+		return r.revocation
+	}
+	return &MissingGrantError{Caller: r.caller, Action: action, Keys: keys.String()}
+}
+
+// MissingGrantError names the grant that a call lacks. It wraps ErrDenied.
+type MissingGrantError struct {
+	Caller identity.Client
+	// Action is "read" or "write", and Keys describes its object.
+	Action, Keys string
+}
+
+func (e *MissingGrantError) Error() string {
+	message := fmt.Sprintf("%v: %v may not %s %s", ErrDenied, e.Caller, e.Action, e.Keys)
+	if e.Caller.Role == identity.RoleReplica {
+		message += fmt.Sprintf(", so it cannot forward the write: that needs a grant with replica = %q and a write prefix that covers it", e.Caller.Name)
+	}
+	return message
+}
+
+func (e *MissingGrantError) Unwrap() error { return ErrDenied }
+
+// NewMembershipError returns the denial of a voter certificate whose name has no slot.
+func NewMembershipError(caller identity.Client) error {
+	return fmt.Errorf("%w: %v is not in the cluster's membership", ErrDenied, caller)
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/access"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/node/monitoring"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+)
+
+// securityInterval is the time between two checks of the files and the open connections.
+const securityInterval = 500 * time.Millisecond
+
+// securityStatus is the result of the latest check.
+type securityStatus struct {
+	reloadError   error
+	isFileIgnored bool
+	policy        access.Policy
+	// changeCount counts the checks that found another policy than the previous one.
+	changeCount int64
+}
+
+// monitorSecurity applies changes of the files, the policy and the time to the node's connections, until ctx ends.
+func (n *Node) monitorSecurity(ctx context.Context) {
+	for n.credentials != nil && clock.Sleep(ctx, securityInterval) {
+		previous := n.securityStatus.Load()
+		status := &securityStatus{
+			reloadError:   errors.Join(n.credentials.Reload(n.checkRenewedIdentity), n.permissions.ReloadFile()),
+			isFileIgnored: n.permissions.IsFileIgnored(), policy: n.permissions.GetPolicy(), changeCount: previous.changeCount,
+		}
+		n.connections.CloseInvalid()
+		// The first policy that a node gets, from its file or from the journal, is no change.
+		if previous.policy.Grants != nil && status.policy.IsInJournal == previous.policy.IsInJournal && status.policy != previous.policy {
+			status.changeCount++
+			n.logger.Info("permissions changed", "is_in_journal", status.policy.IsInJournal, "revocation_count", status.policy.Revocations.GetCount())
+		}
+		if warnings := n.listSecurityWarnings(status); len(warnings) > 0 && fmt.Sprint(warnings) != fmt.Sprint(n.listSecurityWarnings(previous)) {
+			n.logger.Error("a file is not in force", "warnings", warnings)
+		}
+		n.securityStatus.Store(status)
+	}
+}
+
+func (n *Node) checkRenewedIdentity(own identity.Client) error {
+	return errors.Join(n.checkOwnIdentity(own), n.permissions.GetPolicy().CheckCertificate(own))
+}
+
+// listSecurityWarnings takes nil without TLS.
+func (n *Node) listSecurityWarnings(status *securityStatus) (warnings []string) {
+	if status != nil && status.reloadError != nil {
+		warnings = append(warnings, fmt.Sprintf("cannot reload a file: %v", status.reloadError))
+	}
+	if status != nil && status.isFileIgnored {
+		warnings = append(warnings, fmt.Sprintf("%s differs from the cluster's permissions and has no effect: "+
+			"put it in force with tidemark admin permissions apply, or remove the setting", n.settings.PermissionsFile))
+	}
+	return warnings
+}
+
+func (n *Node) getSecurityMetrics() monitoring.Security {
+	status := n.securityStatus.Load()
+	return monitoring.Security{
+		CertificateExpiry: n.credentials.GetExpiry(), HasReloadFailed: status.reloadError != nil, IsFileIgnored: status.isFileIgnored,
+		DeniedCount: n.permissions.GetDeniedCount(), ChangeCount: status.changeCount,
+	}
+}

@@ -1,0 +1,178 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/dosmark/tidemark/internal/model/identity"
+)
+
+const (
+	// denialGracePeriod keeps a new connection of a denied caller open, so that it can
+	// learn the reason from any region. Each of its calls is checked meanwhile.
+	denialGracePeriod = time.Second
+	// rotationPeriod spreads out the replacement of a node's connections after its certificate is
+	// renewed. If all of them ended at once, with the old certificate, that would look like a crash.
+	rotationPeriod = 10 * time.Second
+)
+
+var errRenewed = errors.New("this node has a new certificate")
+
+// Connections holds a node's open TLS connections, in both directions. TLS verifies a
+// certificate only once, so CloseInvalid ends those whose certificate has stopped counting.
+type Connections struct {
+	credentials *Credentials
+	permissions *Permissions
+	logger      *slog.Logger
+	// bySocket maps the net.Conn under TLS to its *trackedPeer.
+	bySocket sync.Map
+}
+
+// trackedPeer is the other end of a connection. Only CloseInvalid uses it once it is stored.
+type trackedPeer struct {
+	identity     identity.Client
+	certificates []*x509.Certificate
+	usage        x509.ExtKeyUsage
+	openTime     time.Time
+	// chains is the result of the latest verification, if any.
+	chains [][]*x509.Certificate
+	// ownCertificate is the one that this node had when the connection opened.
+	ownCertificate *x509.Certificate
+	rotationDelay  time.Duration
+}
+
+// NewConnections returns an empty set.
+func NewConnections(credentials *Credentials, permissions *Permissions, logger *slog.Logger) *Connections {
+	return &Connections{credentials: credentials, permissions: permissions, logger: logger}
+}
+
+func (c *Connections) addSocket(socket net.Conn, state *tls.ConnectionState, usage x509.ExtKeyUsage) {
+	if len(state.PeerCertificates) > 0 {
+		c.bySocket.Store(socket, &trackedPeer{
+			identity: ParseClient(state.PeerCertificates[0]), certificates: state.PeerCertificates, usage: usage, openTime: time.Now(),
+			chains: state.VerifiedChains, ownCertificate: c.credentials.current.Load().certificate.Leaf, rotationDelay: rand.N(rotationPeriod),
+		})
+	}
+}
+
+// CloseInvalid closes each connection whose peer's certificate has expired, has lost its
+// CA, or fails Permissions.CheckCertificate. One goroutine at a time may call it.
+func (c *Connections) CloseInvalid() {
+	material, now := c.credentials.current.Load(), time.Now()
+	closedCounts := map[string]int{}
+	for socket, value := range c.bySocket.Range {
+		peer := value.(*trackedPeer)
+		if err := c.checkPeer(peer, material, now); err != nil {
+			c.bySocket.Delete(socket)
+			socket.(net.Conn).Close()
+			closedCounts[peer.identity.String()+": "+err.Error()]++
+		}
+	}
+	for reason, count := range closedCounts {
+		c.logger.Info("closed connections", "count", count, "reason", reason)
+	}
+}
+
+func (c *Connections) checkPeer(peer *trackedPeer, material *keyMaterial, now time.Time) (err error) {
+	// Signatures are verified again only if no known chain is left, as when a CA's certificate was renewed.
+	if now.After(material.getExpiry(peer.chains)) {
+		if peer.chains, err = material.verifyChain(peer.certificates, peer.usage); err != nil {
+			return err
+		}
+	}
+	isNode := peer.identity.Role == identity.RoleVoter || peer.identity.Role == identity.RoleReplica
+	switch {
+	case isNode && !peer.ownCertificate.Equal(material.certificate.Leaf) && now.Sub(material.renewalTime) >= peer.rotationDelay:
+		return errRenewed
+	case now.Sub(peer.openTime) < denialGracePeriod:
+		return nil
+	default:
+		return c.checkCertificate(peer.identity, peer.usage)
+	}
+}
+
+// checkCertificate does not hold a server to the membership, which this node may be about to learn from it.
+func (c *Connections) checkCertificate(peer identity.Client, usage x509.ExtKeyUsage) error {
+	if usage == x509.ExtKeyUsageServerAuth {
+		return c.permissions.GetPolicy().CheckCertificate(peer)
+	}
+	return c.permissions.CheckCertificate(peer)
+}
+
+// TrackHTTP adds the connections of server, after its existing ConnState hook. A nil c does nothing.
+func (c *Connections) TrackHTTP(server *http.Server) {
+	if c == nil {
+		return
+	}
+	previousHook := server.ConnState
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		previousHook(connection, state)
+		secured := connection.(*tls.Conn)
+		if state == http.StateClosed {
+			c.bySocket.Delete(secured.NetConn())
+		} else if _, isTracked := c.bySocket.Load(secured.NetConn()); state == http.StateActive && !isTracked {
+			c.addSocket(secured.NetConn(), new(secured.ConnectionState()), x509.ExtKeyUsageClientAuth)
+		}
+	}
+}
+
+// TrackGRPC returns credentials that add their connections, and do not connect to a
+// server whose certificate is revoked. A nil c returns inner.
+func (c *Connections) TrackGRPC(inner credentials.TransportCredentials) credentials.TransportCredentials {
+	if c == nil {
+		return inner
+	}
+	return trackingCredentials{inner, c}
+}
+
+type trackingCredentials struct {
+	credentials.TransportCredentials
+	connections *Connections
+}
+
+func (t trackingCredentials) Clone() credentials.TransportCredentials {
+	return trackingCredentials{t.TransportCredentials.Clone(), t.connections}
+}
+
+func (t trackingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := t.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	t.connections.addSocket(socket, new(info.(credentials.TLSInfo).State), x509.ExtKeyUsageClientAuth)
+	return trackedConnection{secured, socket, t.connections}, info, nil
+}
+
+func (t trackingCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	state := info.(credentials.TLSInfo).State
+	if err := t.connections.checkCertificate(ParseClient(state.PeerCertificates[0]), x509.ExtKeyUsageServerAuth); err != nil {
+		return nil, nil, errors.Join(err, secured.Close())
+	}
+	t.connections.addSocket(socket, &state, x509.ExtKeyUsageServerAuth)
+	return trackedConnection{secured, socket, t.connections}, info, nil
+}
+
+type trackedConnection struct {
+	net.Conn
+	socket      net.Conn
+	connections *Connections
+}
+
+func (c trackedConnection) Close() error {
+	c.connections.bySocket.Delete(c.socket)
+	return c.Conn.Close()
+}

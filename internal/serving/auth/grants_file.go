@@ -1,0 +1,69 @@
+package auth
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/dosmark/tidemark/internal/model/access"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/node/config"
+)
+
+// maxGrantsSize leaves room for the rest of the request that carries the grants.
+const maxGrantsSize = kv.MaxTransactionSize - 1<<10
+
+// GrantsFile is the content of a permissions file.
+type GrantsFile struct {
+	Grants []access.Grant `toml:"grants,omitempty" json:"grants"`
+}
+
+// LoadGrants reads a permissions file, and refuses all of it if a line is invalid. An empty path grants nothing.
+func LoadGrants(path string) (*access.Grants, error) {
+	if path == "" {
+		return access.NewGrants(), nil
+	}
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseGrantsFile(path, text)
+}
+
+func parseGrantsFile(path string, text []byte) (*access.Grants, error) {
+	var file GrantsFile
+	if err := config.DecodeText(path, text, &file); err != nil {
+		return nil, err
+	}
+	for i, grant := range file.Grants {
+		if (grant.Client == "") == (grant.Replica == "") {
+			return nil, fmt.Errorf("%s:%d: grant %d must set exactly one of client and replica", path, findGrantLine(text, i), i+1)
+		}
+	}
+	grants := access.NewGrants(file.Grants...)
+	if size := len(grants.GetRow().Value); size > maxGrantsSize {
+		return nil, fmt.Errorf("%s: names and prefixes take %d bytes; the limit is %d", path, size, maxGrantsSize)
+	}
+	return grants, nil
+}
+
+// findGrantLine returns the line on which a grant starts, as a table header or an inline table.
+func findGrantLine(text []byte, grantIndex int) int {
+	var parser unstable.Parser
+	var starts []unstable.Range
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		key := expression.Key()
+		switch key.Next(); {
+		case !strings.EqualFold(string(key.Node().Data), "grants"):
+		case expression.Kind == unstable.KeyValue && expression.Value().Kind == unstable.Array:
+			for tables := expression.Value().Children(); tables.Next(); {
+				starts = append(starts, tables.Node().Raw)
+			}
+		default:
+			starts = append(starts, key.Node().Raw)
+		}
+	}
+	return parser.Shape(starts[grantIndex]).Start.Line
+}

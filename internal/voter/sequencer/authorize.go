@@ -1,0 +1,123 @@
+package sequencer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/access"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// Sender is the node that forwarded a request over TLS. It vouches for the identities of its
+// clients, and its own rights bound them: replica certificates are on thousands of machines.
+type Sender struct {
+	Identity identity.Client
+	// GetFileGrants returns the grants in the writer's permissions file.
+	GetFileGrants func() *access.Grants
+	// RecordDenial must not block.
+	RecordDenial func(client identity.Client, denial error)
+}
+
+// authorizer holds the rights that the previous write was checked against. Consecutive
+// writes mostly share the policy, the sender and the client, and then need no lookup.
+type authorizer struct {
+	policies access.PolicyCache
+	// membership is the latest one in the order, saved or not.
+	membership *batch.Membership
+
+	policy                     access.Policy
+	sender                     *Sender
+	client                     *peerpb.Client
+	senderRights, clientRights access.Rights
+}
+
+// seedGrants puts the writer's permissions file in the journal, as soon as its format can hold
+// it. Every node passes a barrier before it serves, so none serves a new cluster without grants.
+func (s *Sequencer) seedGrants(sender *Sender) {
+	cluster := s.builder.GetCluster()
+	if sender != nil && cluster.FormatVersion >= batch.FormatVersion2 && cluster.State.GetRows(clusterstate.Permissions).GetCount() == 0 {
+		s.builder.ChangeState(sender.GetFileGrants().GetRow())
+	}
+}
+
+// authorizeWrite reports whether sender and client may make write in the cluster state that
+// all earlier writes leave. If not, it gives entry the refusal. sender is nil without TLS.
+func (s *Sequencer) authorizeWrite(entry *batch.Entry, write *peerpb.ForwardedWrite, sender *Sender, client *peerpb.Client) bool {
+	if sender == nil || write.IsBarrier() {
+		return true
+	}
+	s.authorizer.selectRights(s.builder.GetCluster().State, sender, client)
+	err := s.authorizer.checkWrite(write)
+	if err == nil {
+		return true
+	}
+	sender.RecordDenial(cmp.Or(client.Decode(), sender.Identity), err)
+	if missing, isMissing := errors.AsType[*access.MissingGrantError](err); isMissing {
+		// The journal reaches every replica, so it must not hold a key of a refused write (I2).
+		err = &access.MissingGrantError{Caller: missing.Caller, Action: missing.Action, Keys: "a key of the request"}
+	}
+	entry.Outcome, entry.Reason = batch.OutcomeForbidden, []byte(err.Error())
+	return false
+}
+
+func (a *authorizer) selectRights(state *clusterstate.State, sender *Sender, client *peerpb.Client) {
+	policy := a.policies.GetPolicy(state, sender.GetFileGrants())
+	if policy != a.policy || sender != a.sender {
+		a.senderRights = policy.GetRights(sender.Identity)
+	}
+	if policy != a.policy || client != a.client {
+		a.clientRights = policy.GetRights(client.Decode())
+	}
+	a.policy, a.sender, a.client = policy, sender, client
+}
+
+func (a *authorizer) checkWrite(write *peerpb.ForwardedWrite) error {
+	sender, clientRole := a.sender.Identity, a.client.GetRole()
+	isVoter := sender.Role == identity.RoleVoter
+	switch {
+	case isVoter && a.lacksSlot(sender.Name):
+		return access.NewMembershipError(sender)
+	case clientRole == identity.RoleVoter && a.lacksSlot(a.client.Name):
+		return access.NewMembershipError(a.client.Decode())
+	case isAdministrative(write) && (!isVoter || clientRole != "" && clientRole != identity.RoleAdministrator):
+		return fmt.Errorf("%w: only an administrator may change the cluster, and only through a voter", access.ErrDenied)
+	}
+	if err := checkRights(&a.senderRights, write); err != nil {
+		return err
+	}
+	// A node names no client for a request of its own. Nor does a node of format
+	// version 1 for any, so such a replica cannot write once the cluster is upgraded.
+	if clientRole == "" && (isVoter || !a.policy.IsInJournal) {
+		return nil
+	}
+	return checkRights(&a.clientRights, write)
+}
+
+func (a *authorizer) lacksSlot(voterName string) bool {
+	return a.policy.IsInJournal && !a.membership.HasVoter(voterName)
+}
+
+// isAdministrative reports whether write changes the cluster. Replicas maintain the roster themselves.
+func isAdministrative(write *peerpb.ForwardedWrite) bool {
+	return write.GetUpgradeVersion() != 0 || slices.ContainsFunc(write.GetStateUpdate().GetChanges(), func(row *peerpb.StateRow) bool {
+		return row.Table != uint32(clusterstate.Roster)
+	})
+}
+
+func checkRights(rights *access.Rights, write *peerpb.ForwardedWrite) error {
+	switch kind := write.Kind.(type) {
+	case *peerpb.ForwardedWrite_Transaction:
+		return rights.CheckTransaction(kind.Transaction)
+	case *peerpb.ForwardedWrite_CompactCursor:
+		return rights.CheckCompact()
+	case *peerpb.ForwardedWrite_CloseRequest, *peerpb.ForwardedWrite_StateUpdate, *peerpb.ForwardedWrite_UpgradeVersion:
+		return rights.CheckCertificate()
+	default:
+		return fmt.Errorf("%w: no rule allows a request of kind %T", access.ErrDenied, kind)
+	}
+}
