@@ -28,7 +28,7 @@ type Target struct {
 
 // ConnectTarget is Connect for a stream between nodes. To another region it uses a datagram session.
 func (n Network) ConnectTarget(target Target, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	security := NewCredentials(n.TLS)
+	security := n.newCredentials()
 	if n.Endpoint != nil && target.Region != "" && target.Region != n.Region {
 		security = dialingCredentials{security, n, target}
 	}
