@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -65,7 +66,7 @@ func (n *Node) attachToPeer(ctx context.Context, peer *peerpb.Peer, relayLimit i
 
 // receiveReports passes each report of peer to onReport, and returns why the stream ended.
 func (n *Node) receiveReports(ctx context.Context, peer *peerpb.Peer, request *peerpb.AttachRequest, onReport func(*report)) error {
-	return n.pool.UseConnection(peer.Address, func(connection *grpc.ClientConn) error {
+	return n.pool.UseTarget(transport.Target{Address: peer.Address, Region: peer.Region, Class: transport.ClassControl}, func(connection *grpc.ClientConn) error {
 		stream, err := peerpb.NewReplicationClient(connection).Attach(ctx)
 		if err != nil {
 			return err

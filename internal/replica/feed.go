@@ -120,7 +120,7 @@ func (f *feed) startSubscription(ctx context.Context, source *peerpb.Peer, onLat
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	started, merger := &subscription{source: source, cancel: cancel, ended: make(chan struct{})}, f.merger
-	request := fanout.Subscription{Pool: n.pool, Address: source.Address, AfterIndex: head.Index, ConnectionCount: n.getConnectionCount(source)}
+	request := fanout.Subscription{Pool: n.pool, Address: source.Address, Region: source.Region, AfterIndex: head.Index, ConnectionCount: 1}
 	f.group.Go(func() {
 		defer close(started.ended)
 		err := request.Receive(ctx, func(ctx context.Context, received batch.Batch) error {

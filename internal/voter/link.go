@@ -12,19 +12,14 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 const (
-	// reportConnectionCount is the number of connections that take turns to carry reports.
-	// A lost packet then delays an acknowledgement only until the next report.
-	reportConnectionCount = 4
-	// maxCopiedSize excludes the batches of a bulk load, which needs the bandwidth more than a copy.
-	maxCopiedSize = 256 << 10
 	// maxQueuedSize bounds the bytes that wait for a peer: a window, and its retransmission.
 	maxQueuedSize = 2 * consensus.DefaultWindowSize
 
@@ -45,16 +40,16 @@ const (
 type linkSet struct {
 	ctx     context.Context
 	options Options
-	links   map[string]*link
-	senders *sync.WaitGroup
+	links   map[transport.Target]*link
+	senders sync.WaitGroup
+	// lastQueued is the newest batch that was queued on any link.
+	lastQueued batch.Position
+	onDrained  func()
 }
 
 // link sends to one peer. Its queues never block: the protocol tolerates loss.
 type link struct {
-	address string
-	network transport.Network
-	loss    *stripe.LossMonitor
-	cancel  context.CancelFunc
+	cancel context.CancelFunc
 	// isUsed and idleTime let closeIdleLinks find links without traffic.
 	isUsed   bool
 	idleTime time.Duration
@@ -64,19 +59,21 @@ type link struct {
 	latestReport atomic.Pointer[consensus.Report]
 	appends      chan *consensus.Append
 	queuedSize   atomic.Int64
-	// copies passes a batch from one connection to an idle one, while the link is lossy.
-	copies chan *consensus.Append
+	lastQueued   batch.Position
+	// onDrained is called when queuedSize falls below maxQuorumBacklogSize.
+	onDrained func()
 }
 
-func newLinkSet(ctx context.Context, options Options) linkSet {
+func newLinkSet(ctx context.Context, options Options, onDrained func()) *linkSet {
 	ctx = metadata.AppendToOutgoingContext(ctx, clusterMetadataKey, options.Config.Cluster, senderMetadataKey, options.Config.Name)
-	return linkSet{ctx: ctx, options: options, links: map[string]*link{}, senders: &sync.WaitGroup{}}
+	return &linkSet{ctx: ctx, options: options, links: map[transport.Target]*link{}, onDrained: onDrained}
 }
 
-func (s linkSet) sendEnvelope(envelope consensus.Envelope) {
-	l := s.links[envelope.Address]
+func (s *linkSet) sendEnvelope(envelope consensus.Envelope) {
+	target := transport.Target{Address: envelope.Address, Region: envelope.Region}
+	l := s.links[target]
 	if l == nil {
-		l = s.openLink(envelope.Address)
+		l = s.openLink(target)
 	}
 	l.isUsed = true
 	switch message := envelope.Message.(type) {
@@ -88,51 +85,50 @@ func (s linkSet) sendEnvelope(envelope consensus.Envelope) {
 		if l.queuedSize.Load() < maxQueuedSize && trySend(l.appends, message) {
 			l.queuedSize.Add(int64(message.Batch.GetSize()))
 		}
+		if l.lastQueued = message.Batch.GetPosition(); l.lastQueued.Epoch > s.lastQueued.Epoch || l.lastQueued.Index > s.lastQueued.Index {
+			s.lastQueued = l.lastQueued
+		}
 	}
 }
 
-func (s linkSet) openLink(address string) *link {
+func (s *linkSet) openLink(target transport.Target) *link {
 	ctx, cancel := context.WithCancel(s.ctx)
 	l := &link{
-		address: address,
-		cancel:  cancel,
-		reports: make(chan *consensus.Report, 1),
-		appends: make(chan *consensus.Append, consensus.MaxInFlightCount),
-		copies:  make(chan *consensus.Append),
+		onDrained: s.onDrained,
+		cancel:    cancel,
+		reports:   make(chan *consensus.Report, 1),
+		appends:   make(chan *consensus.Append, consensus.MaxInFlightCount),
 	}
-	l.network, l.loss = stripe.MonitorLoss(s.options.Network)
-	s.links[address] = l
+	s.links[target] = l
 	s.senders.Go(func() { l.repeatReports(ctx) })
-	// A channel serves its waiting receivers in order, so the connections take turns.
-	for range reportConnectionCount {
-		s.senders.Go(func() { s.runConnection(ctx, l, l.sendReports) })
-	}
-	for range stripe.WANConnectionCount {
-		s.senders.Go(func() { s.runConnection(ctx, l, l.sendAppends) })
-	}
+	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassControl, l.sendReports) })
+	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassJournal, l.sendAppends) })
 	return l
 }
 
-func (s linkSet) closeIdleLinks() {
+func (s *linkSet) closeIdleLinks() {
 	now := s.options.Clock.GetElapsed()
-	for address, l := range s.links {
+	for target, l := range s.links {
 		if l.isUsed {
 			l.isUsed, l.idleTime = false, now
 		} else if now > l.idleTime+linkIdleTimeout {
 			l.cancel()
-			delete(s.links, address)
+			delete(s.links, target)
 		}
 	}
 }
 
 // waitForSenders returns when all connections are closed, which follows the end of ctx.
-func (s linkSet) waitForSenders() { s.senders.Wait() }
+func (s *linkSet) waitForSenders() { s.senders.Wait() }
 
 // runConnection calls runStream on a connection of its own, again and again, until ctx ends.
-func (s linkSet) runConnection(ctx context.Context, l *link, runStream func(context.Context, peerpb.ConsensusClient) error) {
-	connection, err := l.network.Connect(l.address, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+func (s *linkSet) runConnection(
+	ctx context.Context, target transport.Target, class transport.Class, runStream func(context.Context, peerpb.ConsensusClient) error,
+) {
+	target.Class = class
+	connection, err := s.options.Network.ConnectTarget(target, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
-		s.options.Logger.Error("cannot connect to a voter", "address", l.address, "error", err)
+		s.options.Logger.Error("cannot connect to a voter", "address", target.Address, "error", err)
 		return
 	}
 	defer connection.Close()
@@ -144,7 +140,7 @@ func (s linkSet) runConnection(ctx context.Context, l *link, runStream func(cont
 		if delay = reconnectDelay; status.Code(err) != codes.Unavailable && ctx.Err() == nil {
 			level, delay = slog.LevelWarn, rejectionDelay
 		}
-		s.options.Logger.Log(ctx, level, "stream to a voter ended", "address", l.address, "error", err)
+		s.options.Logger.Log(ctx, level, "stream to a voter ended", "address", target.Address, "error", err)
 	}
 }
 
@@ -194,19 +190,21 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 	}
 	ctx = watchStream(ctx, stream)
 	for {
-		var message *consensus.Append
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case message = <-l.copies:
-		case message = <-l.appends:
-			l.queuedSize.Add(-int64(message.Batch.GetSize()))
-			if message.Batch.GetSize() <= maxCopiedSize && l.loss.IsLossy() {
-				trySend(l.copies, message)
+		case message := <-l.appends:
+			err := sendInParts(stream, message.Epoch, message.Batch)
+			l.releaseBytes(message.Batch.GetSize())
+			if err != nil {
+				<-ctx.Done()
 			}
 		}
-		if sendInParts(stream, message.Epoch, message.Batch) != nil {
-			<-ctx.Done()
-		}
+	}
+}
+
+func (l *link) releaseBytes(size int) {
+	if remainingSize := l.queuedSize.Add(-int64(size)); remainingSize < maxQuorumBacklogSize && remainingSize+int64(size) >= maxQuorumBacklogSize {
+		l.onDrained()
 	}
 }

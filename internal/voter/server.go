@@ -134,7 +134,10 @@ func (v *Voter) orderRequest(ctx context.Context, sender *sequencer.Sender, forw
 		var err error
 		var retry <-chan struct{}
 		isRunning := v.runCycle(func(core *Core) {
-			if err = core.Forward(request); errors.Is(err, ErrBusy) {
+			if err = ErrBusy; !v.isBacklogged() {
+				err = core.Forward(request)
+			}
+			if errors.Is(err, ErrBusy) {
 				retry = v.forwardRetry.GetChannel()
 			}
 		})

@@ -62,7 +62,7 @@ type Voter struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, or 0 if it is not set.
 	timerDeadline time.Duration
-	links         linkSet
+	links         *linkSet
 	// inboundCounts is the number of open Consensus streams from each peer.
 	inboundCounts  map[string]int
 	forwardStreams map[*forwardStream]struct{}
@@ -156,7 +156,7 @@ func (v *Voter) Register(server *grpc.Server) {
 func (v *Voter) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	v.lock.Run(func() {
-		v.isRunning, v.links = true, newLinkSet(ctx, v.options)
+		v.isRunning, v.links = true, newLinkSet(ctx, v.options, v.forwardRetry.Broadcast)
 		v.timer = time.AfterFunc(0, v.handleTimer)
 	})
 
@@ -224,7 +224,7 @@ func (v *Voter) dispatchOutput(output Output) {
 		v.unsyncedSize.Add(int64(b.GetSize()))
 	}
 	v.sendRefusals(output.Refusals)
-	if !v.core.IsWriter() || v.core.CanPropose() {
+	if !v.core.IsWriter() || v.core.CanPropose() && !v.isBacklogged() {
 		v.forwardRetry.Broadcast()
 	}
 	if output.StartCatchUp {

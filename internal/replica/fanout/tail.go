@@ -70,6 +70,7 @@ func ReadGroup(reader *store.Reader, first, step uint64) (*peerpb.BatchGroup, er
 type Subscription struct {
 	Pool            *transport.Pool
 	Address         string
+	Region          string
 	AfterIndex      uint64
 	ConnectionCount int
 }
@@ -82,7 +83,7 @@ func (s Subscription) Receive(ctx context.Context, deliver func(context.Context,
 	for index := range s.ConnectionCount {
 		request := &peerpb.SubscribeRequest{AfterIndex: s.AfterIndex, Stripe: uint32(index), StripeCount: uint32(s.ConnectionCount)}
 		group.Go(func() error {
-			return s.Pool.UseConnection(s.Address, func(connection *grpc.ClientConn) error {
+			return s.Pool.UseTarget(transport.Target{Address: s.Address, Region: s.Region, Class: transport.ClassJournal}, func(connection *grpc.ClientConn) error {
 				return receiveStripe(ctx, connection, request, deliver)
 			})
 		})

@@ -13,8 +13,6 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 const (
@@ -51,19 +49,13 @@ type Forwarder struct {
 
 	// activated wakes Run when the session gets its first pending request.
 	activated syncutil.Signal
-	// sendable wakes one lane when the session may have a message to send.
-	sendable syncutil.Wakeup
-	// copies passes a message from one lane to an idle one, while loss reports a lossy path.
-	// The writer orders the copy that arrives first.
-	copies chan *peerpb.ForwardRequest
-	loss   *stripe.LossMonitor
+	// sendable wakes a stream of each lane when the session may have a message for it.
+	sendable [laneCount]syncutil.Wakeup
 }
 
 // New returns a forwarder, which sends nothing until Run is called.
 func New(options Options) *Forwarder {
-	f := &Forwarder{options: options, session: NewSession(rand.Uint64()), sendable: syncutil.NewWakeup(), copies: make(chan *peerpb.ForwardRequest)}
-	f.options.Network, f.loss = stripe.MonitorLoss(options.Network)
-	return f
+	return &Forwarder{options: options, session: NewSession(rand.Uint64()), sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()}}
 }
 
 // Submit forwards request and calls callback once, within ResultTimeout.
@@ -116,19 +108,22 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
 	update(f.session)
-	completions, isSendDue := f.session.TakeCompletions(), f.scheduleSend()
+	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), len(f.session.sendQueues[bulkLane]) > 0
 	f.mutex.Unlock()
 	if isSendDue {
-		f.sendable.Notify()
+		f.sendable[liveLane].Notify()
+	}
+	if hasBulk {
+		f.sendable[bulkLane].Notify()
 	}
 	for _, completion := range completions {
 		completion.Callback(completion.Result)
 	}
 }
 
-// scheduleSend reports whether a lane should send now, and otherwise sets a timer for what is queued. It requires mutex.
+// scheduleSend reports whether the live lane should send now, and otherwise sets a timer for what is queued. It requires mutex.
 func (f *Forwarder) scheduleSend() (isDue bool) {
-	queuedCount := len(f.session.sendQueue)
+	queuedCount := len(f.session.sendQueues[liveLane])
 	if queuedCount == 0 || queuedCount >= gatherCount || f.session.GetPendingCount() < busyPendingCount {
 		return queuedCount > 0
 	}
@@ -143,12 +138,12 @@ func (f *Forwarder) endGathering() {
 	f.mutex.Lock()
 	f.isGathering = false
 	f.mutex.Unlock()
-	f.sendable.Notify()
+	f.sendable[liveLane].Notify()
 }
 
 // Run reads results from the store and keeps the connections to the writer, until ctx ends.
 func (f *Forwarder) Run(ctx context.Context) {
-	lanes := laneGroup{forwarder: f}
+	connections := connectionSet{forwarder: f}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -156,13 +151,13 @@ func (f *Forwarder) Run(ctx context.Context) {
 		if changed := f.options.Store.GetChangeChannel(); f.GetPendingCount() > 0 {
 			wake = changed
 			f.readJournal()
-			lanes.connectToWriter(ctx)
+			connections.connectToWriter(ctx)
 		}
 		select {
 		case <-wake:
 		case <-ticker.C:
 			f.updateSession(func(session *Session) { session.Tick(f.options.Clock.GetElapsed()) })
-			lanes.closeIfIdle()
+			connections.maintainConnections()
 		case <-ctx.Done():
 		}
 	}
@@ -170,7 +165,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 		f.isStopped = true
 		session.CancelAll(errStopped)
 	})
-	lanes.closeAll()
+	connections.closeAll()
 }
 
 // readJournal gives the session every batch up to the store's head.

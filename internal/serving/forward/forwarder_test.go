@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,6 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe/losstest"
 )
 
 // messageCollector is a Forwarding server that hands each message to the test.
@@ -47,11 +45,7 @@ func (c *testCluster) startWriter() <-chan *peerpb.ForwardRequest {
 }
 
 func (c *testCluster) startForwarder(ctx context.Context) *Forwarder {
-	return c.startForwarderWithDialer(ctx, &net.Dialer{})
-}
-
-func (c *testCluster) startForwarderWithDialer(ctx context.Context, dialer transport.Dialer) *Forwarder {
-	forwarder := New(Options{Store: c.store.Reader, Network: transport.Network{Dialer: dialer}, Clock: &clock.Manual{}, Logger: slog.Default()})
+	forwarder := New(Options{Store: c.store.Reader, Network: transport.Network{Dialer: &net.Dialer{}}, Clock: &clock.Manual{}, Logger: slog.Default()})
 	var running sync.WaitGroup
 	running.Go(func() { forwarder.Run(ctx) })
 	c.t.Cleanup(running.Wait)
@@ -105,30 +99,6 @@ func TestBusyForwarderSendsALoneWrite(t *testing.T) {
 			writeCount -= len((<-messages).Writes)
 		}
 		require.Zero(t, writeCount)
-	}
-}
-
-func TestWriteIsSentTwiceAfterPacketLoss(t *testing.T) {
-	cluster, dialer := newTestCluster(t), &losstest.Dialer{}
-	messages, forwarder := cluster.startWriter(), cluster.startForwarderWithDialer(t.Context(), dialer)
-	submitWrite := func() { forwarder.Submit(Request{Transaction: put}, func(Result) {}) }
-	submitWrite()
-	cluster.saveMessage(<-messages)
-	require.Empty(t, messages)
-
-	// The forwarder's clock stands still, so no timeout resends a write.
-	receivedSequences, hasCopy := map[uint64]bool{}, false
-	for deadline := time.Now().Add(time.Minute); !hasCopy; {
-		require.True(t, time.Now().Before(deadline), "no write arrived twice")
-		dialer.DropPackets(submitWrite)
-		for len(messages) > 0 {
-			message := <-messages
-			hasCopy = hasCopy || receivedSequences[message.Writes[0].Sequence]
-			if !hasCopy {
-				cluster.saveMessage(message)
-			}
-			receivedSequences[message.Writes[0].Sequence] = true
-		}
 	}
 }
 

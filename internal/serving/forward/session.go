@@ -41,8 +41,8 @@ type Session struct {
 	pendingCount  int
 	pendingSize   int
 	pendingLimit  int
-	// sendQueue holds the sequence numbers of the requests with isQueued, and of some completed ones.
-	sendQueue   []uint64
+	// sendQueues holds, by lane, the sequence numbers of the requests with isQueued, and of some completed ones.
+	sendQueues  [laneCount][]uint64
 	completions []Completion
 }
 
@@ -112,10 +112,17 @@ func (s *Session) CancelAll(cause error) {
 
 // TakeMessage returns the next message for the writer of GetApplied().Epoch, or nil if nothing is queued.
 func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
+	if message := s.takeLaneMessage(liveLane, now); message != nil {
+		return message
+	}
+	return s.takeLaneMessage(bulkLane, now)
+}
+
+func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequest {
 	var writes []*peerpb.ForwardedWrite
 	var clients []identity.Client
-	for size := 0; len(s.sendQueue) > 0 && size < maxMessageSize; s.sendQueue = s.sendQueue[1:] {
-		if pending := s.findRequest(s.sendQueue[0]); pending != nil {
+	for size := 0; len(s.sendQueues[l]) > 0 && size < maxMessageSize; s.sendQueues[l] = s.sendQueues[l][1:] {
+		if pending := s.findRequest(s.sendQueues[l][0]); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minWriteSize)
@@ -241,7 +248,8 @@ func (s *Session) visitRequests(visit func(*pendingRequest)) {
 func (s *Session) enqueueRequest(pending *pendingRequest) {
 	if !pending.isQueued {
 		pending.isQueued = true
-		s.sendQueue = append(s.sendQueue, pending.write.Sequence)
+		queue := &s.sendQueues[pending.getLane()]
+		*queue = append(*queue, pending.write.Sequence)
 	}
 }
 
@@ -262,7 +270,7 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 		s.window = s.window[1:]
 		s.firstSequence++
 	}
-	for len(s.sendQueue) > 0 && s.findRequest(s.sendQueue[0]) == nil {
-		s.sendQueue = s.sendQueue[1:]
+	for queue := &s.sendQueues[pending.getLane()]; len(*queue) > 0 && s.findRequest((*queue)[0]) == nil; {
+		*queue = (*queue)[1:]
 	}
 }

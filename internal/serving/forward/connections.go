@@ -1,0 +1,126 @@
+package forward
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/transport"
+)
+
+const (
+	// idleTimeout closes unused connections, so that the voters' cost does not grow with the fleet.
+	idleTimeout = time.Minute
+	// standbyDelay is how long a forwarder is in use before it connects to the writer's
+	// possible successors. That excludes a replica that only passes its start barrier.
+	standbyDelay = time.Second
+	// bulkStreamCount streams share the bulk lane, because the writer decodes each stream on one processor.
+	bulkStreamCount = 4
+)
+
+// connectionSet holds the connections to the voters, and the streams to the writer of one epoch. Only Run uses it.
+type connectionSet struct {
+	forwarder *Forwarder
+	// connections is nil while the forwarder is idle.
+	connections               map[transport.Target]*grpc.ClientConn
+	firstUseTime, lastUseTime time.Duration
+
+	// membership is that at the start of the streams, which belong to epoch and end with ctx. It is nil without streams.
+	membership  *batch.Membership
+	epoch       uint64
+	hasBulkLane bool
+	ctx         context.Context
+	cancel      context.CancelFunc
+	streams     sync.WaitGroup
+}
+
+// connectToWriter opens the lanes to the current writer that the pending requests need.
+func (c *connectionSet) connectToWriter(ctx context.Context) {
+	f := c.forwarder
+	head := f.options.Store.GetHead()
+	f.mutex.Lock()
+	sessionEpoch, needsBulkLane := f.session.GetApplied().Epoch, len(f.session.sendQueues[bulkLane]) > 0
+	f.mutex.Unlock()
+	// If the epochs differ, the store has changed and Run is about to call again.
+	if head.Membership == nil || head.Epoch != sessionEpoch {
+		return
+	}
+	if c.lastUseTime = f.options.Clock.GetElapsed(); c.connections == nil {
+		c.connections, c.firstUseTime = map[transport.Target]*grpc.ClientConn{}, c.lastUseTime
+	}
+	if c.membership == nil || c.epoch != head.Epoch {
+		c.stopStreams()
+		c.membership, c.epoch = head.Membership, head.Epoch
+		c.ctx, c.cancel = context.WithCancel(ctx)
+		c.startLane(liveLane, transport.ClassJournal, 1)
+	}
+	if needsBulkLane && !c.hasBulkLane {
+		c.hasBulkLane = true
+		c.startLane(bulkLane, transport.ClassBulk, bulkStreamCount)
+	}
+}
+
+func (c *connectionSet) startLane(l lane, class transport.Class, streamCount int) {
+	if connection := c.connectToVoter(c.membership.GetWriter(), class); connection != nil {
+		for range streamCount {
+			c.streams.Go(func() { c.forwarder.runLane(c.ctx, connection, l, c.epoch) })
+		}
+	}
+}
+
+// connectToVoter returns a connection that is open or being opened. It logs an invalid address, and returns nil.
+func (c *connectionSet) connectToVoter(voter batch.Voter, class transport.Class) *grpc.ClientConn {
+	target := transport.Target{Address: voter.Address, Region: voter.Region, Class: class}
+	if c.connections[target] == nil {
+		connection, err := c.forwarder.options.Network.ConnectTarget(target)
+		if err != nil {
+			c.forwarder.options.Logger.Error("cannot connect to a voter", "address", voter.Address, "error", err)
+			return nil
+		}
+		c.connections[target] = connection
+	}
+	c.connections[target].Connect()
+	return c.connections[target]
+}
+
+// maintainConnections keeps a busy forwarder connected to every voter, which saves three round trips in a failover.
+func (c *connectionSet) maintainConnections() {
+	if c.connections == nil || c.forwarder.options.Clock.GetElapsed()-c.lastUseTime >= idleTimeout {
+		c.closeAll()
+		return
+	}
+	voters := c.forwarder.options.Store.GetHead().Membership.Voters
+	c.closeConnections(func(target transport.Target) bool {
+		return !slices.ContainsFunc(voters, func(voter batch.Voter) bool { return voter.Address == target.Address })
+	})
+	if c.lastUseTime-c.firstUseTime >= standbyDelay {
+		for _, voter := range voters {
+			c.connectToVoter(voter, transport.ClassJournal)
+		}
+	}
+}
+
+func (c *connectionSet) closeConnections(isObsolete func(transport.Target) bool) {
+	maps.DeleteFunc(c.connections, func(target transport.Target, connection *grpc.ClientConn) bool {
+		return isObsolete(target) && connection.Close() == nil
+	})
+}
+
+func (c *connectionSet) stopStreams() {
+	if c.membership != nil {
+		c.cancel()
+		c.streams.Wait()
+		c.membership, c.hasBulkLane = nil, false
+	}
+}
+
+func (c *connectionSet) closeAll() {
+	c.stopStreams()
+	c.closeConnections(func(transport.Target) bool { return true })
+	c.connections = nil
+}
