@@ -1,7 +1,7 @@
 // Package client is the Go client of Tidemark.
 //
-// A Client uses one node at a time and fails over to the next endpoint when that
-// node is unreachable, silent or stale. Across failovers:
+// A Client uses one endpoint at a time, which may be a load balancer, and fails over
+// when a node that it has reached there is unreachable, silent or stale. Across failovers:
 //
 //   - No read shows a state older than one that the Client has already returned,
 //     or older than its own saved writes.

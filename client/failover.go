@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
@@ -22,8 +23,6 @@ const (
 	// live one. It exceeds a writer failover, during which every node is stale.
 	staleTimeout = 2 * time.Second
 )
-
-var errStale = errors.New("the node is stale and another is live")
 
 // maintainSession keeps one session open until the Client's lifetime ends.
 func (c *Client) maintainSession() {
@@ -60,10 +59,10 @@ func (c *Client) runSession(s *session) (successor *session) {
 	tasks.Go(func() { c.writes.sendBatches(s) })
 	tasks.Go(func() {
 		if successor = c.findLiveSuccessor(s); successor != nil {
-			s.cancel(errStale)
+			s.endSession(errStale)
 		}
 	})
-	s.closeConnections(s.receiveWriteResults(c.writes.handleResults))
+	s.endSession(s.receiveMessages(s.writeConnection, silenceTimeout, c.writes.handleResults))
 	c.publishSession(nil, fmt.Errorf("endpoint %s: %w", s.endpoint, context.Cause(s.ctx)))
 	tasks.Wait()
 	c.writes.requeueUnanswered()
@@ -80,7 +79,8 @@ func (c *Client) connectAny(firstIndex int) *session {
 	for delay := retryDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		var clusterError error
 		for offset := range endpointCount {
-			s, err := c.openSession(c.lifetime, (firstIndex+offset)%endpointCount)
+			const mustBeLive = false
+			s, err := c.openSession(c.lifetime, (firstIndex+offset)%endpointCount, mustBeLive)
 			if err == nil {
 				return s
 			}
@@ -98,30 +98,62 @@ func (c *Client) connectAny(firstIndex int) *session {
 	}
 }
 
-// findLiveSuccessor returns a session with a live node once current's node has
-// stayed stale, or nil when current ends. A stale node still serves reads, so it
-// is kept while there is no better one.
+// findLiveSuccessor returns a session with live nodes once current has stayed stale, or nil
+// when current ends. A stale node still serves reads, so it is kept while there is no better one.
+// The last candidate is current's own endpoint, which may be a load balancer.
 func (c *Client) findLiveSuccessor(current *session) *session {
 	endpointCount := len(c.options.Endpoints)
 	lastLive := time.Now()
-	for sleepWithJitter(current.ctx, staleTimeout/4) == nil {
-		if !current.stale.Load() {
+	// The search slows down in a long outage, when every client of every node takes part in it.
+	for sleepWithJitter(current.ctx, min(max(time.Since(lastLive)/8, staleTimeout/8), staleTimeout)) == nil {
+		if !current.isStale() {
 			lastLive = time.Now()
 		}
 		if time.Since(lastLive) < staleTimeout {
 			continue
 		}
-		for offset := 1; offset < endpointCount; offset++ {
-			candidate, err := c.openSession(current.ctx, (current.endpointIndex+offset)%endpointCount)
-			if err != nil {
-				continue
-			}
-			if !candidate.stale.Load() {
+		for offset := range endpointCount {
+			const mustBeLive = true
+			if candidate, err := c.openSession(current.ctx, (current.endpointIndex+1+offset)%endpointCount, mustBeLive); err == nil {
 				return candidate
 			}
-			candidate.closeConnections(nil)
 		}
-		lastLive = time.Now()
+	}
+	return nil
+}
+
+// readFunc makes one unary read.
+type readFunc[Response any] func(context.Context, api.TidemarkClient, *api.ReadOptions) (Response, error)
+
+// readWithRetry is callWithRetry for a unary read. Each node trims its history by itself, and a
+// new replica has none, so a read of a trimmed state is also offered to the other endpoints.
+func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadOption, read readFunc[Response]) (Response, error) {
+	return callWithRetry(ctx, c, func(s *session) (Response, error) {
+		readOptions, endpoints := c.buildReadOptions(s, options...), c.options.Endpoints
+		response, err := read(ctx, s.useReadConnection(0), readOptions)
+		for offset := 1; offset < len(endpoints) && status.Code(err) == codes.OutOfRange; offset++ {
+			if c.callEndpoint(ctx, endpoints[(s.endpointIndex+offset)%len(endpoints)], func(ctx context.Context, stub api.TidemarkClient) (err error) {
+				response, err = read(ctx, stub, readOptions)
+				return err
+			}) == nil {
+				return response, nil
+			}
+		}
+		return response, err
+	})
+}
+
+// callEndpoint runs call on a connection of its own, within connectTimeout.
+func (c *Client) callEndpoint(ctx context.Context, endpoint string, call func(context.Context, api.TidemarkClient) error) error {
+	channel, err := c.dialEndpoint(endpoint)
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := call(ctx, api.NewTidemarkClient(channel)); err != nil {
+		return fmt.Errorf("endpoint %s: %w", endpoint, convertStatus(err))
 	}
 	return nil
 }

@@ -156,7 +156,10 @@ func (n *fakeNode) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 	if string(request.Key) == forbiddenKey {
 		return nil, status.Error(codes.PermissionDenied, "permission denied")
 	}
-	header, events, _ := n.awaitState(ctx)
+	header, events, faults := n.awaitState(ctx)
+	if header.Cursor = cmp.Or(request.Options.AtCursor, header.Cursor); header.Cursor < faults.trimCursor {
+		return nil, status.Error(codes.OutOfRange, "trimmed")
+	}
 	return &api.GetResponse{Header: header, Record: findRecord(events, request.Key, header.Cursor)}, nil
 }
 

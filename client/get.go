@@ -85,8 +85,8 @@ func (c *Client) GetAsync(ctx context.Context, key string, callback func(GetResu
 }
 
 func (c *Client) getUnary(ctx context.Context, key string, options ...ReadOption) (GetResult, error) {
-	response, err := callWithRetry(ctx, c, func(s *session) (*api.GetResponse, error) {
-		return s.reader.Get(ctx, &api.GetRequest{Key: []byte(key), Options: c.buildReadOptions(s, options...)})
+	response, err := readWithRetry(ctx, c, options, func(ctx context.Context, stub api.TidemarkClient, options *api.ReadOptions) (*api.GetResponse, error) {
+		return stub.Get(ctx, &api.GetRequest{Key: []byte(key), Options: options})
 	})
 	if err != nil {
 		return GetResult{}, err

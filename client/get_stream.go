@@ -33,11 +33,11 @@ type pendingGet struct {
 // getStream coalesces concurrent gets into the batches of one StreamGets call,
 // which starts with the first get.
 type getStream struct {
-	client   *Client
-	session  *session
-	stub     api.TidemarkClient
-	sendable syncutil.Wakeup
-	hasSpace syncutil.Signal
+	client          *Client
+	session         *session
+	connectionIndex int
+	sendable        syncutil.Wakeup
+	hasSpace        syncutil.Signal
 
 	mutex sync.Mutex
 	// batches holds every unanswered get, oldest first. The first sentCount are in flight.
@@ -49,8 +49,8 @@ type getStream struct {
 	closed  bool
 }
 
-func newGetStream(c *Client, s *session, stub api.TidemarkClient) *getStream {
-	return &getStream{client: c, session: s, stub: stub, sendable: syncutil.NewWakeup()}
+func newGetStream(s *session, connectionIndex int) *getStream {
+	return &getStream{client: s.client, session: s, connectionIndex: connectionIndex, sendable: syncutil.NewWakeup()}
 }
 
 // enqueueGet returns false if the get was not queued and should be offered again.
@@ -160,13 +160,12 @@ func (g *getStream) closeQueue() {
 func (g *getStream) serveBatches() {
 	var sender sync.WaitGroup
 	answeredCount := 0
-	stream, err := g.stub.StreamGets(g.session.ctx)
+	stream, err := g.session.useReadConnection(g.connectionIndex).StreamGets(g.session.ctx)
 	if err == nil {
 		sender.Go(func() { g.sendBatches(stream) })
 		answeredCount, err = g.receiveResults(stream)
 	}
-	g.session.cancel(convertStatus(err))
-	g.session.ended.Store(true)
+	g.session.endSession(convertStatus(err))
 	sender.Wait()
 	g.closeQueue()
 	g.client.retryGets(slices.Concat(g.batches...)[answeredCount:])

@@ -58,9 +58,9 @@ type listedPage struct {
 }
 
 func (l lister) readPage(ctx context.Context, startKey []byte, isNextKeyOnly bool) (listedPage, error) {
-	response, err := callWithRetry(ctx, l.client, func(s *session) (*api.ListResponse, error) {
-		return s.reader.List(ctx, &api.ListRequest{
-			Prefix: l.prefix, StartKey: startKey, NextKeyOnly: isNextKeyOnly, Options: l.client.buildReadOptions(s, l.options...),
+	response, err := readWithRetry(ctx, l.client, l.options, func(ctx context.Context, stub api.TidemarkClient, options *api.ReadOptions) (*api.ListResponse, error) {
+		return stub.List(ctx, &api.ListRequest{
+			Prefix: l.prefix, StartKey: startKey, NextKeyOnly: isNextKeyOnly, Options: options,
 		})
 	})
 	if err != nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/dosmark/tidemark/api"
 )
@@ -62,9 +61,9 @@ func (c *Client) MultiGet(ctx context.Context, keys []string, options ...ReadOpt
 	for i, key := range keys {
 		request.Keys[i] = []byte(key)
 	}
-	response, err := callWithRetry(ctx, c, func(s *session) (*api.MultiGetResponse, error) {
-		request.Options = c.buildReadOptions(s, options...)
-		return s.reader.MultiGet(ctx, request)
+	response, err := readWithRetry(ctx, c, options, func(ctx context.Context, stub api.TidemarkClient, options *api.ReadOptions) (*api.MultiGetResponse, error) {
+		request.Options = options
+		return stub.MultiGet(ctx, request)
 	})
 	if err != nil {
 		return Page{}, err
@@ -81,24 +80,13 @@ func (c *Client) GetStatus(ctx context.Context) (nodeStatus *api.NodeStatus, err
 		endpoints = append([]string{s.endpoint}, endpoints...)
 	}
 	for _, endpoint := range endpoints {
-		if nodeStatus, err = c.getEndpointStatus(ctx, endpoint); err == nil {
+		err = c.callEndpoint(ctx, endpoint, func(ctx context.Context, stub api.TidemarkClient) (err error) {
+			nodeStatus, err = stub.GetStatus(ctx, &api.GetStatusRequest{})
+			return err
+		})
+		if err == nil {
 			break
 		}
 	}
 	return nodeStatus, err
-}
-
-func (c *Client) getEndpointStatus(ctx context.Context, endpoint string) (*api.NodeStatus, error) {
-	connection, err := c.dialEndpoint(endpoint)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	nodeStatus, err := api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})
-	if err != nil {
-		return nil, fmt.Errorf("endpoint %s: %w", endpoint, convertStatus(err))
-	}
-	return nodeStatus, nil
 }

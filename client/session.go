@@ -4,27 +4,34 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/api"
 )
 
-// silenceTimeout ends a session whose node sends nothing. A healthy node sends
-// a message on the write stream at least every 500 ms.
-const silenceTimeout = 2 * time.Second
+const (
+	// silenceTimeout ends a session whose node sends nothing on the write connection.
+	silenceTimeout = 2 * time.Second
+	// readSilenceTimeout is longer, because large responses can delay the probe of a read connection.
+	readSilenceTimeout = 4 * time.Second
+	// connectTimeout bounds the handshakes of a session, and its wait for the node to reach the Client's cursor.
+	connectTimeout = 3 * time.Second
+	// maxDialCount is how often one read connection is dialed to pass a load balancer's stale nodes.
+	maxDialCount = 16
+)
 
-// connectTimeout bounds the handshakes of a session, and its wait for the node
-// to reach the Client's cursor.
-const connectTimeout = 3 * time.Second
+var (
+	errMalformedResponse = errors.New("the node's response does not match the request")
+	errStale             = errors.New("the node is stale")
+)
 
-var errSilent = fmt.Errorf("no response for %v", silenceTimeout)
-
-// session is the set of connections to one node. Its write stream is also the
-// health probe: when that stream fails, the session and all its calls end.
+// session is the set of connections to one endpoint. When one of them fails, the session and all its calls end.
 type session struct {
+	client        *Client
 	endpointIndex int
 	endpoint      string
 	clusterID     string
@@ -36,103 +43,112 @@ type session struct {
 	// ended mirrors ctx for the path of every get.
 	ended atomic.Bool
 
-	// connections[0] carries only the write stream, so that large reads cannot
-	// delay the health probe.
-	connections []*grpc.ClientConn
-	writeStream api.Tidemark_StreamWritesClient
-	// reader serves unary reads and watches.
-	reader     api.TidemarkClient
-	getStreams []*getStream
+	// writeConnection carries no reads, so that large ones cannot delay writes.
+	writeConnection *connection
+	// Each of readConnections has one of getStreams. The first also serves unary reads and watches.
+	readConnections []*connection
+	getStreams      []*getStream
 	// getStreamIndex, modulo the number of streams, selects the one for the next get.
 	getStreamIndex atomic.Uint32
-
-	// stale is the node's latest report.
-	stale atomic.Bool
 }
 
-// openSession connects to an endpoint, and returns once the node has shown that
-// it belongs to the Client's cluster and has reached the Client's cursor.
-func (c *Client) openSession(ctx context.Context, endpointIndex int) (*session, error) {
-	s := &session{endpointIndex: endpointIndex, endpoint: c.options.Endpoints[endpointIndex]}
+// openSession connects to an endpoint, and returns once the node has shown that it belongs to the Client's
+// cluster and has reached the Client's cursor. With mustBeLive, every connection has reached a live node.
+func (c *Client) openSession(ctx context.Context, endpointIndex int, mustBeLive bool) (*session, error) {
+	s := &session{client: c, endpointIndex: endpointIndex, endpoint: c.options.Endpoints[endpointIndex]}
 	s.ctx, s.cancel = context.WithCancelCause(c.lifetime)
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { s.cancel(fmt.Errorf("not ready within %v", connectTimeout)) })
 
-	err := c.connectSession(s)
+	err := s.openWriteConnection(mustBeLive)
+	if err == nil {
+		err = s.addReadConnections(mustBeLive)
+	}
 	if !keepOpen() {
 		<-s.ctx.Done()
 		err = context.Cause(s.ctx)
 	}
 	if err != nil {
-		s.closeConnections(err)
+		s.endSession(err)
 		return nil, fmt.Errorf("endpoint %s: %w", s.endpoint, err)
 	}
 	return s, nil
 }
 
-func (c *Client) connectSession(s *session) error {
-	for range 1 + c.options.GetConnections {
-		connection, err := c.dialEndpoint(s.endpoint)
-		if err != nil {
-			return err
-		}
-		s.connections = append(s.connections, connection)
+func (s *session) openWriteConnection(mustBeLive bool) (err error) {
+	if s.writeConnection, err = s.client.newConnection(s.ctx, s.endpoint); err != nil {
+		return err
 	}
-	for _, connection := range s.connections[1:] {
-		s.getStreams = append(s.getStreams, newGetStream(c, s, api.NewTidemarkClient(connection)))
-	}
-	s.reader = api.NewTidemarkClient(s.connections[1])
-
-	var err error
-	if s.writeStream, err = api.NewTidemarkClient(s.connections[0]).StreamWrites(s.ctx); err != nil {
-		return convertStatus(err)
-	}
-	for {
-		message, err := s.writeStream.Recv()
-		if err != nil {
-			return convertStatus(err)
+	checkHeader := func(header *api.Header) error {
+		if expected := s.client.options.ClusterID; expected != "" && header.GetClusterId() != expected {
+			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, header.GetClusterId())
 		}
-		header := message.GetHeader()
-		s.clusterID = header.GetClusterId()
-		if expected := c.options.ClusterID; expected != "" && s.clusterID != expected {
-			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, s.clusterID)
+		if mustBeLive && header.GetStale() {
+			return errStale
 		}
-		if header.GetCursor() >= c.GetCursor() {
-			s.openingCursor = header.GetCursor()
-			s.stale.Store(header.GetStale())
-			return nil
-		}
+		return nil
 	}
+	header, err := s.writeConnection.openStream(s.ctx, func(header *api.Header) bool {
+		return checkHeader(header) != nil || header.GetCursor() >= s.client.GetCursor()
+	})
+	if err != nil {
+		return err
+	}
+	s.clusterID, s.openingCursor = header.GetClusterId(), header.GetCursor()
+	return checkHeader(header)
 }
 
-// receiveWriteResults passes each message of the write stream to handle, until
-// the stream fails or is silent. Time spent in handle does not count as silence.
-func (s *session) receiveWriteResults(handle func(*api.WriteResultBatch) error) error {
-	timer := time.AfterFunc(silenceTimeout, func() { s.cancel(errSilent) })
-	defer timer.Stop()
-	for {
-		message, err := s.writeStream.Recv()
-		timer.Stop()
-		if err != nil {
-			return convertStatus(err)
-		}
-		if header := message.GetHeader(); header != nil {
-			s.stale.Store(header.GetStale())
-		}
-		if err := handle(message); err != nil {
+func (s *session) addReadConnections(mustBeLive bool) error {
+	s.readConnections = make([]*connection, s.client.options.GetConnections)
+	var dials errgroup.Group
+	for index := range s.readConnections {
+		s.getStreams = append(s.getStreams, newGetStream(s, index))
+		dials.Go(func() (err error) {
+			s.readConnections[index], err = s.dialReadConnection(mustBeLive)
 			return err
-		}
-		timer.Reset(silenceTimeout)
+		})
 	}
+	return dials.Wait()
 }
 
-func (s *session) closeConnections(cause error) {
+func (s *session) dialReadConnection(mustBeLive bool) (*connection, error) {
+	for range maxDialCount {
+		candidate, err := s.client.newConnection(s.ctx, s.endpoint)
+		if err != nil || !mustBeLive {
+			return candidate, err
+		}
+		if header, err := candidate.openStream(s.ctx, acceptAnyHeader); err == nil && !header.GetStale() {
+			s.probeConnection(candidate)
+			return candidate, nil
+		}
+		candidate.channel.Close()
+	}
+	return nil, errStale
+}
+
+func acceptAnyHeader(*api.Header) bool { return true }
+
+// useReadConnection returns the stub of one read connection, which is probed from then on.
+func (s *session) useReadConnection(index int) api.TidemarkClient {
+	s.probeConnection(s.readConnections[index])
+	return s.readConnections[index].stub
+}
+
+func (s *session) probeConnection(c *connection) {
+	c.startProbe.Do(func() {
+		go func() {
+			s.endSession(s.receiveMessages(c, readSilenceTimeout, func(*api.WriteResultBatch) error { return nil }))
+		}()
+	})
+}
+
+// isStale reports whether any connection in use has reached a stale node.
+func (s *session) isStale() bool {
+	return s.writeConnection.isStale.Load() || slices.ContainsFunc(s.readConnections, func(c *connection) bool { return c.isStale.Load() })
+}
+
+func (s *session) endSession(cause error) {
 	s.cancel(cause)
 	s.ended.Store(true)
-	for _, connection := range s.connections {
-		_ = connection.Close() // Fails only if it is already closed.
-	}
 }
-
-var errMalformedResponse = errors.New("the node's response does not match the request")

@@ -114,7 +114,7 @@ func (w *watcher) followSessions(ctx context.Context) error {
 
 // followStream publishes the updates of one stream, and returns why it ended.
 func (w *watcher) followStream(ctx context.Context, s *session) error {
-	stream, err := s.reader.Watch(ctx, &api.WatchRequest{Prefix: []byte(w.prefix), AfterCursor: w.cursor, ClusterId: s.clusterID})
+	stream, err := s.useReadConnection(0).Watch(ctx, &api.WatchRequest{Prefix: []byte(w.prefix), AfterCursor: w.cursor, ClusterId: s.clusterID})
 	if err != nil {
 		return err
 	}

@@ -143,7 +143,7 @@ func (q *writeQueue) sendBatches(s *session) {
 			case <-q.hasUnsent:
 			case <-s.ctx.Done():
 			}
-		} else if s.writeStream.Send(batch) != nil {
+		} else if s.writeConnection.stream.Send(batch) != nil {
 			return // Recv reports the cause.
 		}
 	}
