@@ -14,15 +14,13 @@ type State interface {
 	ScanRecords(keys kv.Range, withValues bool, visit func(kv.Record) bool) error
 }
 
-// EvaluateConditions reports whether all conditions hold in state. The writer
-// decides with it, and a node that needs the branches of a saved transaction
-// repeats it on the state before that transaction.
+// EvaluateConditions reports whether all conditions hold in state. A node that
+// needs the branches of a saved transaction calls it with the state before that transaction.
 func EvaluateConditions(state State, conditions []*Condition) (bool, error) {
 	for _, condition := range conditions {
-		comparesValue := condition.Field == Field_FIELD_VALUE
-		holds := !comparesValue && condition.holdsFor(kv.Record{}) // The result for an empty range.
-		err := state.ScanRecords(condition.GetRange(), comparesValue, func(record kv.Record) bool {
-			holds = condition.holdsFor(record)
+		holds := condition.HoldsForEmptyRange()
+		err := state.ScanRecords(condition.GetRange(), condition.Field == Field_FIELD_VALUE, func(record kv.Record) bool {
+			holds = condition.HoldsFor(record)
 			return holds
 		})
 		if err != nil || !holds {
@@ -33,27 +31,34 @@ func EvaluateConditions(state State, conditions []*Condition) (bool, error) {
 }
 
 // AppendSelectedOperations appends the puts and deletes of the branches that
-// state selects, in order. It also reports whether the outermost conditions hold.
-func AppendSelectedOperations(selected []*Operation, state State, transaction *Transaction) ([]*Operation, bool, error) {
-	holds, err := EvaluateConditions(state, transaction.GetConditions())
-	if err != nil {
-		return nil, false, err
-	}
-	branch := transaction.GetElse()
-	if holds {
-		branch = transaction.GetThen()
+// evaluate selects, in order. It also reports whether the outermost conditions hold.
+func AppendSelectedOperations(selected []*Operation, transaction *Transaction, evaluate func(*Condition) (bool, error)) (_ []*Operation, holds bool, err error) {
+	branch, holds := transaction.GetThen(), true
+	for _, condition := range transaction.GetConditions() {
+		if holds, err = evaluate(condition); err != nil {
+			return nil, false, err
+		} else if !holds {
+			branch = transaction.GetElse()
+			break
+		}
 	}
 	for _, operation := range branch {
 		if operation.Kind != Kind_KIND_NESTED {
 			selected = append(selected, operation)
-		} else if selected, _, err = AppendSelectedOperations(selected, state, operation.Nested); err != nil {
+		} else if selected, _, err = AppendSelectedOperations(selected, operation.Nested, evaluate); err != nil {
 			return nil, false, err
 		}
 	}
 	return selected, holds, nil
 }
 
-func (c *Condition) holdsFor(record kv.Record) bool {
+// HoldsForEmptyRange reports whether the condition holds if its range has no key.
+func (c *Condition) HoldsForEmptyRange() bool {
+	return c.Field != Field_FIELD_VALUE && c.HoldsFor(kv.Record{})
+}
+
+// HoldsFor reports whether one record satisfies the condition.
+func (c *Condition) HoldsFor(record kv.Record) bool {
 	switch order := c.compareWithOperand(record); c.Relation {
 	case Relation_RELATION_EQUAL:
 		return order == 0

@@ -65,6 +65,7 @@ func (w *Writer) orderHeldRequests() {
 		assert.NoError(w.t, w.sequencer.Add(sequencer.Request{ForwardRequest: request}, w.applyBatch))
 	}
 	w.held = nil
+	w.sequencer.RunScansNow(w.applyBatch)
 	w.applyBatch(w.sequencer.Seal(nil))
 }
 

@@ -64,6 +64,22 @@ func (f *duplicateFilter) markOrdered(request *peerpb.ForwardRequest, sequence, 
 	return isNew
 }
 
+// unmarkOrdered undoes the last call of markOrdered, which returned true.
+func (window *sessionWindow) unmarkOrdered(sequence uint64) {
+	offset := sequence - window.firstSequence
+	window.ordered[offset/64] &^= 1 << (offset % 64)
+}
+
+// refreshMark reports whether a write that was marked earlier may be ordered at openIndex,
+// and records that. It may not once its mark is gone, since a copy could then follow it.
+func (window *sessionWindow) refreshMark(sequence, openIndex uint64) bool {
+	if window.lastIndex+sessionLifetime < openIndex || sequence < window.firstSequence {
+		return false
+	}
+	window.lastIndex = openIndex
+	return true
+}
+
 func (f *duplicateFilter) forgetIdleSessions(openIndex uint64) {
 	maps.DeleteFunc(f.sessions, func(_ uint64, window *sessionWindow) bool {
 		return window.lastIndex+sessionLifetime < openIndex

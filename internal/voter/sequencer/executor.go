@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -11,140 +10,191 @@ import (
 )
 
 var (
-	errTooLarge    = errors.New("transaction covers too many keys")
-	errKeyNotFound = errors.New("key is absent")
+	errTooLarge     = errors.New("transaction covers too many keys")
+	errKeyNotFound  = errors.New("key is absent")
+	errScanMissing  = errors.New("transaction needs a scan")
+	errScanOutdated = errors.New("a scan must be repeated")
 )
 
 // executor computes the effects of one transaction at a time. It does not
 // modify state, so a transaction that fails halfway leaves nothing to undo.
+// From the store it reads only the metadata of single keys; all else comes from scans.
 type executor struct {
 	state *pendingState
-	// compressedValues belongs to the current request.
-	compressedValues map[*txn.Operation][]byte
 
 	// The remaining fields belong to the current transaction.
-	version      uint64
-	scannedCount int
-	operations   []*txn.Operation
+	compressedValues map[*txn.Operation][]byte
+	scans            *scanSet
+	version          uint64
+	// scannedCount and scannedSize sum over the scans that were used.
+	scannedCount, scannedSize int
+	operations                []*txn.Operation
 	// changes has one element for each key written, in order of first write.
 	changes []batch.Change
-	// indexByKey indexes changes. It is nil for a single operation, which cannot write a key twice.
+	// indexByKey has each key of a put, with its index in changes or -1.
+	// It is nil for a single operation, which cannot write a key twice.
 	indexByKey map[string]int
 	// putIndexes are the changes that a later delete may have to undo.
 	putIndexes []int
+	deleted    kv.RangeSet
 }
 
-// executeTransaction returns the outcome of transaction and its changes at the
-// cursor version. The changes are valid until the next call.
-func (e *executor) executeTransaction(transaction *txn.Transaction, version uint64) (batch.Outcome, []batch.Change) {
+// executeTransaction computes the changes of write at the cursor version, which are valid
+// until the next call. If it returns errScanMissing, it has added requests to scans.
+func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64) (conditionsHold bool, err error) {
 	*e = executor{
-		state: e.state, compressedValues: e.compressedValues, version: version,
+		state: e.state, compressedValues: write.compressedValues, scans: scans, version: version,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],
 	}
-	var conditionsHold bool
-	var err error
-	if e.operations, conditionsHold, err = txn.AppendSelectedOperations(e.operations, e, transaction); err == nil {
+	if e.state.getValuesSize() > maxPendingSize {
+		e.compressedValues = nil
+	}
+	if e.operations, conditionsHold, err = txn.AppendSelectedOperations(e.operations, write.GetTransaction(), e.evaluateCondition); err == nil {
+		err = e.checkOperationScans()
+	}
+	if len(scans.requested) > 0 {
+		return false, errScanMissing
+	}
+	if err == nil {
 		err = e.executeOperations()
 	}
-	switch {
-	case errors.Is(err, errTooLarge):
-		return batch.OutcomeTooLarge, nil
-	case errors.Is(err, errKeyNotFound):
-		return batch.OutcomeKeyNotFound, nil
-	case err != nil:
-		return batch.OutcomeUnreadable, nil
-	case conditionsHold:
-		return batch.OutcomeApplied, e.changes
-	default:
-		return batch.OutcomeConditionFailed, e.changes
-	}
+	return conditionsHold, err
 }
 
-// ScanRecords implements txn.State: it reads the state before the transaction, within kv.MaxScannedKeyCount.
-func (e *executor) ScanRecords(keys kv.Range, withValues bool, visit func(kv.Record) bool) error {
-	err := e.state.scanRecords(keys, withValues, func(record kv.Record) bool {
-		e.scannedCount++
-		return e.scannedCount <= kv.MaxScannedKeyCount && visit(record)
-	})
-	if e.scannedCount > kv.MaxScannedKeyCount {
-		return errTooLarge
+// evaluateCondition assumes that a condition without a scan holds, so that one pass requests the scans after it too.
+func (e *executor) evaluateCondition(condition *txn.Condition) (bool, error) {
+	keys, comparesValue := condition.GetRange(), condition.Field == txn.Field_FIELD_VALUE
+	if keys.IsSingleKey() && !comparesValue {
+		metadata, err := e.state.getMetadata(keys.Key)
+		return condition.HoldsFor(kv.Record{Metadata: metadata}), err
 	}
-	return err
+	found, err := e.useScan(condition, scan{keys: keys, withValues: comparesValue, condition: condition, witnessLimit: e.state.witnessLimit})
+	if found == nil {
+		return true, err
+	}
+	return found.evaluateCondition()
+}
+
+func (e *executor) checkOperationScans() error {
+	for _, operation := range e.operations {
+		if keys := operation.GetRange(); operation.KeepValue || !keys.IsSingleKey() {
+			if _, err := e.useScan(operation, scan{keys: keys, withValues: operation.KeepValue}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// useScan returns the scan of element. If there is none, it requests one like template and returns nil.
+func (e *executor) useScan(element any, template scan) (*scan, error) {
+	found := e.scans.byElement[element]
+	if found == nil {
+		e.scans.requested = append(e.scans.requested, scanRequest{element: element, scan: new(template)})
+		return nil, nil
+	}
+	if found.err != nil {
+		return nil, found.err
+	}
+	if e.scannedCount, e.scannedSize = e.scannedCount+found.keyCount, e.scannedSize+found.size; exceedsLimits(e.scannedCount, e.scannedSize) {
+		return nil, errTooLarge
+	}
+	return found, nil
 }
 
 func (e *executor) executeOperations() error {
 	if len(e.operations) > 1 {
 		e.indexByKey = make(map[string]int, len(e.operations))
+		for _, operation := range e.operations {
+			if operation.Kind == txn.Kind_KIND_PUT {
+				e.indexByKey[string(operation.Key)] = -1
+			}
+		}
 	}
 	for _, operation := range e.operations {
-		var err error
+		execute := e.executeDelete
 		if operation.Kind == txn.Kind_KIND_PUT {
-			err = e.executePut(operation)
-		} else {
-			err = e.executeDelete(operation.GetRange())
+			execute = e.executePut
 		}
-		if err != nil {
+		if err := execute(operation); err != nil {
 			return err
 		}
 	}
 	// A key that was created and deleted again has not changed.
-	e.changes = slices.DeleteFunc(e.changes, func(change batch.Change) bool { return !change.Exists() && !change.Previous.Exists() })
+	if len(e.putIndexes) > 0 {
+		e.changes = slices.DeleteFunc(e.changes, func(change batch.Change) bool { return !change.Exists() && !change.Previous.Exists() })
+	}
 	size := 0
 	for i := range e.changes {
-		size += len(e.changes[i].Key) + len(e.changes[i].Value) + batch.MaxMutationOverhead
+		size += len(e.changes[i].Key) + len(e.changes[i].Value)
 	}
-	if size > kv.MaxEffectSize {
+	// The ranges may have grown since they were scanned.
+	if exceedsLimits(len(e.changes)-len(e.operations), size) {
 		return errTooLarge
 	}
 	return nil
 }
 
 func (e *executor) executePut(put *txn.Operation) error {
-	index, isWritten := e.indexByKey[string(put.Key)]
+	index, isListed := e.indexByKey[string(put.Key)]
+	isWritten := isListed && index >= 0
 	if !isWritten {
-		current, err := e.state.getRecord(put.Key, put.KeepValue)
+		metadata, err := e.state.getMetadata(put.Key)
 		if err != nil {
 			return err
 		}
-		current.Key = put.Key
-		index = e.addChange(batch.Change{Record: current, Previous: current.Metadata})
+		index = len(e.changes)
+		e.addFirstChange(batch.Change{Record: kv.Record{Key: put.Key, Metadata: metadata}, Previous: metadata})
 	}
 	e.putIndexes = append(e.putIndexes, index)
 	change := &e.changes[index]
-	if !put.KeepValue {
+	switch {
+	case !put.KeepValue:
 		change.Value, change.CompressedValue = put.Value, e.compressedValues[put]
-	} else if !change.Exists() {
+	case !change.Exists():
 		return errKeyNotFound
+	case !isWritten:
+		current, _ := e.scans.byElement[put].passing.Min()
+		change.Value = current.Value
 	}
 	change.Metadata = change.ApplyPut(e.version, change.Value)
 	return nil
 }
 
-func (e *executor) executeDelete(keys kv.Range) error {
+func (e *executor) executeDelete(operation *txn.Operation) error {
+	keys := operation.GetRange()
 	for _, index := range e.putIndexes {
 		if change := &e.changes[index]; keys.ContainsKey(change.Key) {
 			change.Record = kv.Record{Key: change.Key}
 		}
 	}
-	var deletes []batch.Change
-	err := e.ScanRecords(keys, false, func(record kv.Record) bool {
-		if _, isWritten := e.indexByKey[string(record.Key)]; !isWritten {
-			deletes = append(deletes, batch.Change{Record: kv.Record{Key: bytes.Clone(record.Key)}, Previous: record.Metadata})
+	deleteRecord := func(record kv.Record) bool {
+		if record.Exists() && !e.deleted.ContainsKey(record.Key) {
+			e.addFirstChange(batch.Change{Record: kv.Record{Key: record.Key}, Previous: record.Metadata})
 		}
 		return true
-	})
-	slices.SortFunc(deletes, func(a, b batch.Change) int { return bytes.Compare(a.Key, b.Key) })
-	for _, change := range deletes {
-		e.addChange(change)
 	}
-	return err
+	if keys.IsSingleKey() {
+		metadata, err := e.state.getMetadata(keys.Key)
+		if err != nil {
+			return err
+		}
+		deleteRecord(kv.Record{Key: keys.Key, Metadata: metadata})
+	} else {
+		records := e.scans.byElement[operation].passing
+		e.changes = slices.Grow(e.changes, records.Len())
+		records.Scan(deleteRecord)
+	}
+	e.deleted.AddRange(keys)
+	return nil
 }
 
-// addChange appends the first change of a key, and returns its index.
-func (e *executor) addChange(change batch.Change) int {
-	if e.indexByKey != nil {
+// addFirstChange appends change, unless a put has written its key.
+func (e *executor) addFirstChange(change batch.Change) {
+	if index, isListed := e.indexByKey[string(change.Key)]; isListed && index >= 0 {
+		return
+	} else if isListed {
 		e.indexByKey[string(change.Key)] = len(e.changes)
 	}
 	e.changes = append(e.changes, change)
-	return len(e.changes) - 1
 }

@@ -16,6 +16,9 @@ type overlay struct {
 	retainedCountByAuthor map[string]int
 	// valuesSize sums the values that were set, replaced ones included.
 	valuesSize int
+	// largeDeletes holds the ranges whose deleted keys records does not list, and largeDeleteIndex the batch of the last.
+	largeDeletes     []*kv.RangeSet
+	largeDeleteIndex uint64
 	// lastIndex is that of the last batch with an entry.
 	lastIndex uint64
 }
@@ -36,13 +39,27 @@ func (o *overlay) findRecord(key []byte) *kv.Record {
 	if index, found := o.indexByKey[string(key)]; found {
 		return &o.records[index]
 	}
+	for _, deleted := range o.largeDeletes {
+		if deleted.ContainsKey(key) {
+			return &kv.Record{Key: key}
+		}
+	}
 	return nil
+}
+
+func (o *overlay) deleteRanges(batchIndex uint64, deleted kv.RangeSet) {
+	for i := range o.records {
+		if record := &o.records[i]; deleted.ContainsKey(record.Key) {
+			*record = kv.Record{Key: record.Key}
+		}
+	}
+	o.largeDeletes, o.largeDeleteIndex = append(o.largeDeletes, &deleted), batchIndex
 }
 
 func (o *overlay) setRecord(record kv.Record) {
 	o.valuesSize += len(record.Value)
-	if existing := o.findRecord(record.Key); existing != nil {
-		*existing = record
+	if index, found := o.indexByKey[string(record.Key)]; found {
+		o.records[index] = record
 		return
 	}
 	o.indexByKey[string(record.Key)] = len(o.records)

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -26,18 +27,27 @@ type pendingState struct {
 	// current cursor, and requestCapacity is the size of the request table.
 	currentRequestCount int
 	requestCapacity     int
+	// A transaction with more than largeDeleteCount changes is kept as its ranges. Tests lower both limits.
+	largeDeleteCount, witnessLimit int
 }
 
 func newPendingState(saved *store.Reader, lastIndex uint64) *pendingState {
 	state := &pendingState{saved: saved, droppedIndex: lastIndex, newer: newOverlay(&overlay{}), compactCursor: saved.GetHead().CompactCursor}
 	state.currentRequestCount, state.requestCapacity = saved.CountRequestsAtHead()
+	state.largeDeleteCount, state.witnessLimit = 4096, 1024
 	return state
 }
 
-func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes []batch.Change) {
+func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes []batch.Change, deleted kv.RangeSet) {
 	p.newer.lastIndex = batchIndex
+	isLargeDelete := len(changes) > p.largeDeleteCount
+	if isLargeDelete {
+		p.newer.deleteRanges(batchIndex, deleted)
+	}
 	for i := range changes {
-		p.newer.setRecord(changes[i].Record)
+		if !isLargeDelete || changes[i].Exists() {
+			p.newer.setRecord(changes[i].Record)
+		}
 	}
 	if len(changes) > 0 {
 		p.currentRequestCount = 0
@@ -96,46 +106,34 @@ func (p *pendingState) lookupRequest(id batch.RequestID) (result batch.RequestRe
 	return result, isKnown, p.saved.GetEvictedRequestCursor()
 }
 
-func (p *pendingState) getRecord(key []byte, withValue bool) (kv.Record, error) {
+func (p *pendingState) getMetadata(key []byte) (kv.Metadata, error) {
 	if record := p.findRecord(key); record != nil {
-		return *record, nil
-	}
-	if withValue {
-		return p.saved.Get(key, store.HeadCursor, nil)
+		return record.Metadata, nil
 	}
 	if bytes.Equal(key, p.lookup.key) {
-		return kv.Record{Key: key, Metadata: p.lookup.metadata}, nil
+		return p.lookup.metadata, nil
 	}
-	metadata, err := p.saved.GetMetadata(key, store.HeadCursor)
-	return kv.Record{Key: key, Metadata: metadata}, err
+	return p.saved.GetMetadata(key, store.HeadCursor)
 }
 
-// scanRecords visits the saved records in keys that no pending write replaces, then the pending ones.
-func (p *pendingState) scanRecords(keys kv.Range, withValues bool, visit func(kv.Record) bool) error {
-	if keys.IsSingleKey() {
-		record, err := p.getRecord(keys.Key, withValues)
-		if err == nil && record.Exists() {
-			visit(record)
+// getUnlistedIndex returns the last batch that may have changes of keys which visitRecords omits.
+func (p *pendingState) getUnlistedIndex(keys *kv.RangeSet) uint64 {
+	for _, effects := range [...]*overlay{&p.newer, &p.older} {
+		if slices.ContainsFunc(effects.largeDeletes, keys.OverlapsSet) {
+			return effects.largeDeleteIndex
 		}
-		return err
 	}
-	continues := true
-	err := p.saved.Scan(keys, store.ScanOptions{WithValues: withValues}, func(record kv.Record) bool {
-		if p.findRecord(record.Key) == nil {
-			continues = visit(record)
-		}
-		return continues
-	})
-	if err != nil || !continues {
-		return err
-	}
-	// Ranges are rare, so they scan every pending write, and puts keep no order.
+	return p.droppedIndex
+}
+
+// visitRecords visits the latest pending record of each of keys. Ranges are
+// rare, so they pass over every pending write, and puts keep no order.
+func (p *pendingState) visitRecords(keys *kv.RangeSet, visit func(kv.Record)) {
 	for _, records := range [...][]kv.Record{p.older.records, p.newer.records} {
 		for i := range records {
-			if record := &records[i]; keys.ContainsKey(record.Key) && record.Exists() && p.findRecord(record.Key) == record && !visit(*record) {
-				return nil
+			if record := &records[i]; keys.ContainsKey(record.Key) && p.findRecord(record.Key) == record {
+				visit(*record)
 			}
 		}
 	}
-	return nil
 }

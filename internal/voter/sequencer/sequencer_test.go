@@ -45,6 +45,7 @@ func (w *testWriter) deliverRequest(request *peerpb.ForwardRequest) (entries []b
 	prepared := CompressRequest(request)
 	prepared.LookUpSaved(w.store.Reader)
 	require.NoError(w.t, w.Add(prepared, w.emitBatch))
+	w.RunScansNow(w.emitBatch)
 	w.emitBatch(w.Seal(nil))
 	for _, sealed := range w.unsaved[first:] {
 		entries = slices.AppendSeq(entries, sealed.GetEntries())
@@ -80,7 +81,9 @@ func (m model) ScanRecords(keys kv.Range, _ bool, visit func(kv.Record) bool) er
 }
 
 func (m model) executeTransaction(transaction *txn.Transaction, version uint64) (model, batch.Outcome) {
-	operations, holds, _ := txn.AppendSelectedOperations(nil, m, transaction)
+	operations, holds, _ := txn.AppendSelectedOperations(nil, transaction, func(condition *txn.Condition) (bool, error) {
+return txn.EvaluateConditions(m, []*txn.Condition{condition})
+})
 	next := maps.Clone(m)
 	for _, operation := range operations {
 		current, value := next[string(operation.Key)], operation.Value
@@ -169,6 +172,8 @@ func TestAgeOfLookupsChangesNoBatch(t *testing.T) {
 			for len(waiting) > rapid.IntRange(0, 8).Draw(t, "waiting") {
 				require.NoError(t, writer.Add(waiting[0], writer.emitBatch))
 				require.NoError(t, twin.Add(Request{ForwardRequest: waiting[0].ForwardRequest}, twin.emitBatch))
+				writer.RunScansNow(writer.emitBatch)
+				twin.RunScansNow(twin.emitBatch)
 				sealed := writer.Seal(nil)
 				require.Equal(t, twin.Seal(nil), sealed)
 				writer.emitBatch(sealed)
