@@ -1,44 +1,89 @@
+// Package layering tests the import rules that docs/architecture.md describes.
 package layering
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-const internalPrefix = "github.com/dosmark/tidemark/internal/"
+const modulePrefix = "github.com/dosmark/tidemark/"
 
-func listDependencies(t *testing.T, pattern string) []string {
-	output, err := exec.Command("go", "list", "-deps", pattern).Output()
+// allowedImports lists what each directory of internal may import besides itself.
+var allowedImports = map[string][]string{
+	"platform":  {},
+	"model":     {"platform"},
+	"store":     {"platform", "model"},
+	"transport": {"platform", "model"},
+	"replica":   {"platform", "model", "store", "transport"},
+	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "node/config", "api"},
+	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "serving/admission", "serving/auth", "serving/forward", "node/config"},
+	"node":      {"platform", "model", "store", "transport", "replica", "serving", "voter", "cli/backup", "api"},
+	// The commands dev and check run test tools.
+	"cli":     {"platform", "model", "store", "transport", "replica", "serving", "voter", "node", "testing", "api", "client"},
+	"testing": {"platform", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "api", "client", "embed"},
+}
+
+// listPackages maps each package in pattern to this module's packages in its field, Imports or Deps.
+// Names are relative to internal, or else to the module.
+func listPackages(t *testing.T, pattern, field string) map[string][]string {
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, modulePrefix+pattern).Output()
 	require.NoError(t, err)
-	return strings.Fields(string(output))
+	packages := map[string][]string{}
+	for line := range strings.Lines(string(output)) {
+		var names []string
+		for path := range strings.FieldsSeq(line) {
+			if name, isInModule := strings.CutPrefix(path, modulePrefix); isInModule {
+				names = append(names, strings.TrimPrefix(name, "internal/"))
+			}
+		}
+		packages[names[0]] = names[1:]
+	}
+	require.NotEmpty(t, packages)
+	return packages
+}
+
+func isInAny(name string, directories ...string) bool {
+	return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(name+"/", directory+"/") })
+}
+
+func assertNoDependency(t *testing.T, pattern string, directories ...string) {
+	for _, directory := range directories {
+		require.DirExists(t, "../../internal/"+directory)
+	}
+	for name, dependencies := range listPackages(t, pattern, "Deps") {
+		for _, dependency := range dependencies {
+			assert.False(t, isInAny(dependency, directories...), "%s depends on %s", name, dependency)
+		}
+	}
+}
+
+func TestEachLayerImportsOnlyWhatItMay(t *testing.T) {
+	for name, imports := range listPackages(t, "internal/...", "Imports") {
+		layer, _, _ := strings.Cut(name, "/")
+		require.Contains(t, allowedImports, layer)
+		for _, imported := range imports {
+			assert.True(t, isInAny(imported, layer) || isInAny(imported, allowedImports[layer]...), "%s imports %s", name, imported)
+		}
+	}
 }
 
 // I2: the packages that hold unsaved batches are out of reach of all code that serves data.
 func TestServingCodeCannotImportUnsavedData(t *testing.T) {
-	voterDependencies := listDependencies(t, internalPrefix+"voter")
 	for _, serving := range []string{"store/...", "serving/...", "replica/...", "cli/backup", "node/statuspage"} {
-		dependencies := listDependencies(t, internalPrefix+serving)
-		for _, unsaved := range []string{"voter/wal", "voter/consensus", "voter/sequencer", "voter"} {
-			require.Contains(t, voterDependencies, internalPrefix+unsaved)
-			require.NotContains(t, dependencies, internalPrefix+unsaved, "%s imports %s", serving, unsaved)
-		}
+		assertNoDependency(t, "internal/"+serving, "voter")
 	}
+}
+
+func TestLibrariesLinkNoFaultOrTestPackage(t *testing.T) {
+	assertNoDependency(t, "embed", "testing", "model/batch/batchtest")
+	assertNoDependency(t, "client", "testing", "model/batch", "model/compression")
 }
 
 func TestProgramHoldsNoTestSupport(t *testing.T) {
-	dependencies := listDependencies(t, "github.com/dosmark/tidemark/cmd/tidemark")
-	for _, support := range []string{"testing/sim", "testing/testnode", "model/batch/batchtest", "testing/bench"} {
-		require.NotContains(t, dependencies, internalPrefix+support)
-	}
-}
-
-func TestLibrariesLinkNoTestingPackage(t *testing.T) {
-	for _, library := range []string{"client", "embed"} {
-		for _, dependency := range listDependencies(t, "github.com/dosmark/tidemark/"+library) {
-			require.NotContains(t, dependency, internalPrefix+"testing/", "%s imports it", library)
-		}
-	}
+	assertNoDependency(t, "cmd/tidemark", "testing/sim", "testing/testnode", "testing/bench", "model/batch/batchtest")
 }

@@ -1,0 +1,43 @@
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
+INSTALL := GOBIN=$(CURDIR)/.tools/bin go install
+
+# These packages run whole clusters against time bounds, so each needs the machine to itself.
+QUIET_PACKAGES := ./test ./test/audit ./internal/testing/bench/...
+PARALLEL_PACKAGES = $(filter-out $(shell go list $(QUIET_PACKAGES)),$(shell go list ./...))
+GENERATED_FILES = $(shell find api internal -name '*.pb*.go')
+
+.NOTPARALLEL:
+.PHONY: build test test-parallel test-quiet test-race lint generate check-generated
+
+build:
+	go build -o bin/ ./cmd/...
+
+test: test-parallel test-quiet
+
+test-parallel:
+	@go test $(PARALLEL_PACKAGES)
+
+test-quiet:
+	go test -p 1 -timeout 60m $(QUIET_PACKAGES)
+
+test-race:
+	@go test -race -short $(PARALLEL_PACKAGES)
+	go build -race -o .tools/bin/tidemark-race ./cmd/tidemark
+	GORACE=halt_on_error=1 go test ./test -run 'TestRollingRestart' -executable $(CURDIR)/.tools/bin/tidemark-race
+
+lint:
+	$(INSTALL) github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.13.2
+	for module in $$(git ls-files '*go.mod'); do (cd "$$(dirname "$$module")" && golangci-lint run ./... && go vet ./...) || exit; done
+
+generate:
+	$(INSTALL) github.com/bufbuild/buf/cmd/buf@v1.75.0
+	$(INSTALL) google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+	$(INSTALL) google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
+	$(INSTALL) github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+	$(INSTALL) github.com/grpc-ecosystem/grpc-gateway/v2/protoc-gen-grpc-gateway@v2.35.0
+	buf generate
+	go generate ./...
+
+check-generated: generate
+	git diff --exit-code --stat -- $(GENERATED_FILES)
+	@git ls-files --error-unmatch $(GENERATED_FILES) >/dev/null
