@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
@@ -26,7 +26,7 @@ func runWithCluster(m *testing.M) int {
 	if err != nil {
 		log.Fatal(err)
 	}
-	cluster, err := nodetest.StartCluster(directory)
+	cluster, err := testcluster.StartCluster(directory)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -14,8 +14,8 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
@@ -26,7 +26,7 @@ func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
 // startVoters runs three voters in this process, and returns the address of one with a client of it.
 func startVoters(t testing.TB) (string, *client.Client) {
-	cluster, err := nodetest.StartCluster(t.TempDir())
+	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	writer, err := client.New(client.Options{Endpoints: cluster.Endpoints[:1], TLS: testtls.GetClientConfig()})

@@ -11,13 +11,13 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 func TestAccessFollowsThePolicyAndFailsClosed(t *testing.T) {
 	ctx := testnode.NewContext(t)
-	voters, err := nodetest.StartCluster(t.TempDir())
+	voters, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	stopVoters := sync.OnceFunc(func() { require.NoError(t, voters.Stop()) })
 	defer stopVoters()

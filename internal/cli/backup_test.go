@@ -15,7 +15,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -30,7 +30,7 @@ func runRestore(t *testing.T, backupPath string, settings *config.Voter, flags .
 }
 
 func startRestoredShell(t *testing.T, backupPath string) testShell {
-	cluster, err := nodetest.NewCluster(t.TempDir())
+	cluster, err := testcluster.NewCluster(t.TempDir())
 	require.NoError(t, err)
 	_, stderr := runRestore(t, backupPath, cluster.Voters[0], "--start-cursor", "1")
 	require.Contains(t, stderr, "expected more than the backup's cursor")
@@ -73,7 +73,7 @@ func TestEveryRestoreKeepsVersionsAndRefusesOldCursors(t *testing.T) {
 }
 
 // startReplica returns once the replica serves. stop shuts it down gracefully.
-func startReplica(t *testing.T, cluster *nodetest.Cluster, settings config.Replica) (shell testShell, stop func()) {
+func startReplica(t *testing.T, cluster *testcluster.Cluster, settings config.Replica) (shell testShell, stop func()) {
 	settings.Region, settings.Join = "edge", cluster.Endpoints
 	replica, err := node.OpenReplica(&settings, node.Environment{Logger: cluster.Logger})
 	require.NoError(t, err)
@@ -91,7 +91,7 @@ func startReplica(t *testing.T, cluster *nodetest.Cluster, settings config.Repli
 
 func TestBackupAndExportAreCurrentUnlessStaleIsAllowed(t *testing.T) {
 	t.Parallel()
-	cluster, err := nodetest.StartCluster(t.TempDir())
+	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	stale, _ := startReplica(t, cluster, config.Replica{Node: config.Node{DataDirectory: t.TempDir()}})
 	stale.runWrite("put a allow")

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/node/nodetest"
 	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
 
 // testShell runs client commands against one cluster.
@@ -20,14 +20,14 @@ type testShell struct {
 	endpoint string
 }
 
-func newTestShell(t *testing.T, cluster *nodetest.Cluster) testShell {
+func newTestShell(t *testing.T, cluster *testcluster.Cluster) testShell {
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	return testShell{t: t, endpoint: strings.Join(cluster.Endpoints, ",")}
 }
 
 func startTestShell(t *testing.T) testShell {
 	t.Parallel()
-	cluster, err := nodetest.StartCluster(t.TempDir())
+	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	return newTestShell(t, cluster)
 }

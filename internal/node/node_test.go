@@ -14,8 +14,8 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -45,7 +45,7 @@ func startLimitedCluster(t *testing.T, maxConnections int) *testCluster {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(c.getGrantsPath(), []byte(testGrants), 0o600))
 
-	cluster, err := nodetest.NewCluster(c.directory)
+	cluster, err := testcluster.NewCluster(c.directory)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	c.voters, cluster.Logger = cluster.Voters, c.environment.Logger

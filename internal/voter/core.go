@@ -70,6 +70,8 @@ type Output struct {
 	Applied []batch.Batch
 	// Refusals answer the writes of Aborted and of the open batch.
 	Refusals []*peerpb.ForwardRefusal
+	// ScanTasks run outside the cycle. The completion of each is an input.
+	ScanTasks []*sequencer.ScanTask
 }
 
 // NewCore returns a Core that is not yet admitted.
@@ -108,6 +110,9 @@ func (c *Core) Tick(now time.Duration) {
 
 // GetDeadline returns the time by which the caller must begin the next cycle.
 func (c *Core) GetDeadline() time.Duration {
+	if c.CanPropose() && c.sequencer.HasCompletedScanTask() {
+		return c.now
+	}
 	if c.canSeal() {
 		return min(c.Node.GetDeadline(), c.getNextSealTime())
 	}
@@ -146,12 +151,17 @@ func (c *Core) Flush() Output {
 		head := c.store.GetHead()
 		c.sequencer, c.sequencerEpoch = sequencer.New(c.store.Reader, head.ClusterID, epoch, head.Position), epoch
 	}
+	var scanTasks []*sequencer.ScanTask
+	if c.CanPropose() {
+		c.sequencer.OrderDeferred(c.proposeBatch)
+		scanTasks = c.sequencer.TakeScanTasks()
+	}
 	if c.canSeal() {
 		if change := c.GetMembershipChange(); change != nil || c.now >= c.getNextSealTime() {
 			c.proposeBatch(c.sequencer.Seal(change))
 		}
 	}
-	output := Output{Output: c.Node.Flush(), Applied: c.applied}
+	output := Output{Output: c.Node.Flush(), Applied: c.applied, ScanTasks: scanTasks}
 	c.applied = nil
 	if c.sequencer != nil && !c.IsWriterOf(c.sequencerEpoch) {
 		if failure := c.GetFailure(); failure != nil {

@@ -214,6 +214,12 @@ func (v *Voter) dispatchOutput(output Output) {
 	if len(output.ApplyTask) > 0 {
 		v.applyTasks <- output.ApplyTask
 	}
+	for _, task := range output.ScanTasks {
+		go func() {
+			task.Run()
+			v.runCycle(func(*Core) { task.Complete() })
+		}()
+	}
 	for _, envelope := range output.Messages {
 		v.links.sendEnvelope(envelope)
 	}

@@ -25,10 +25,10 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -84,7 +84,7 @@ func TestRecordArchive(t *testing.T) {
 		t.Skip("-record is not set")
 	}
 	directory, ctx := t.TempDir(), testnode.NewContext(t)
-	cluster, err := nodetest.StartCluster(directory)
+	cluster, err := testcluster.StartCluster(directory)
 	require.NoError(t, err)
 	writer := connectClient(t, cluster.Endpoints)
 	for _, transaction := range transactions {
@@ -157,7 +157,7 @@ func TestVotersResume(t *testing.T) {
 	for _, keepsStores := range []bool{true, false} { // Without their stores, the voters must read their logs.
 		t.Run(fmt.Sprint("keepsStores=", keepsStores), func(t *testing.T) {
 			runOnEachRelease(t, func(t *testing.T, directory string) {
-				cluster, err := nodetest.NewCluster(directory)
+				cluster, err := testcluster.NewCluster(directory)
 				require.NoError(t, err)
 				for _, voter := range cluster.Voters {
 					if !keepsStores {

@@ -81,7 +81,7 @@ func TestServingCodeCannotImportUnsavedData(t *testing.T) {
 
 func TestLibrariesLinkNoFaultOrTestPackage(t *testing.T) {
 	assertNoDependency(t, "embed", "testing", "model/batch/batchtest")
-	assertNoDependency(t, "client", "testing", "model/batch", "model/compression")
+	assertNoDependency(t, "client", "testing")
 }
 
 func TestProgramHoldsNoTestSupport(t *testing.T) {

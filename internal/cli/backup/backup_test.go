@@ -15,7 +15,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/backup"
-	"github.com/dosmark/tidemark/internal/node/nodetest"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
@@ -50,7 +50,7 @@ func readRecords(file []byte) (records []string, err error) {
 }
 
 func TestBackupUnderWrites(t *testing.T) {
-	cluster, err := nodetest.StartCluster(t.TempDir())
+	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
 	defer func() { require.NoError(t, cluster.Stop()) }()
 	c, err := client.New(client.Options{Endpoints: cluster.Endpoints[:1]})

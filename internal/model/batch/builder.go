@@ -11,9 +11,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
-// MaxMutationOverhead bounds the bytes that a mutation needs besides its key and value.
-const MaxMutationOverhead = 2 + 2*binary.MaxVarintLen64 + 8 + 2*3
-
 // Builder encodes a chain of batches in one epoch.
 type Builder struct {
 	clusterID ClusterID

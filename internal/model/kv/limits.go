@@ -15,10 +15,10 @@ const (
 	MaxOperationCount = 1000
 	// MaxTransactionDepth bounds nesting; a transaction without nesting has depth 1.
 	MaxTransactionDepth = 16
-	// MaxEffectSize bounds a transaction after its range deletes are expanded to keys.
+	// MaxEffectSize bounds the keys and values of a transaction after its range deletes are expanded to keys.
 	MaxEffectSize = 20 << 20
 	// MaxScannedKeyCount bounds the keys that a transaction's range deletes and
-	// range conditions cover, and with it the time for which it delays all other writes.
+	// range conditions cover.
 	MaxScannedKeyCount = 250_000
 )
 

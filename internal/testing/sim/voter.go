@@ -114,6 +114,12 @@ func (p *process) flushCore() {
 	if len(output.ApplyTask) > 0 {
 		p.scheduleApplyTask(output.ApplyTask)
 	}
+	for _, task := range output.ScanTasks {
+		p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration), func() {
+			task.Run()
+			p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration), task.Complete)
+		})
+	}
 	for _, envelope := range output.Messages {
 		s.checkMessage(p, envelope.Message)
 		_, isReport := envelope.Message.(*consensus.Report)

@@ -16,7 +16,7 @@ import (
 
 const allowingGrants = `grants = [{client = "test", read = [""], write = [""]}, {replica = "*", write = [""]}]`
 
-// Current secures the nodes and clients of packages nodetest and testnode. It is nil, which
+// Current secures the nodes and clients of packages testcluster and testnode. It is nil, which
 // means plaintext, except in the second run of RunWithoutAndWithTLS.
 var Current *Authority
 

@@ -23,8 +23,8 @@ const (
 type deferredWrite struct {
 	incomingWrite
 	window *sessionWindow
-	size  int
-	scans scanSet
+	size   int
+	scans  scanSet
 	// arrivalIndex is that of the last batch that was sealed before the write arrived.
 	arrivalIndex uint64
 	// minIndex is the batch that the store must hold before the next scan.

@@ -36,6 +36,16 @@ type Request struct {
 	lookups []savedLookup
 }
 
+// incomingWrite is one write of a Request.
+type incomingWrite struct {
+	*peerpb.ForwardedWrite
+	session          uint64
+	sender           *Sender
+	client           *peerpb.Client
+	compressedValues map[*txn.Operation][]byte
+	validationErr    error
+}
+
 // Sequencer orders the writes of one epoch.
 type Sequencer struct {
 	epoch      uint64
@@ -44,6 +54,9 @@ type Sequencer struct {
 	executor   executor
 	duplicates duplicateFilter
 	authorizer authorizer
+	scanQueue  scanQueue
+	// noScans collects the scan requests of a new write.
+	noScans scanSet
 }
 
 // New returns a sequencer whose first batch follows last. saved must hold every
@@ -56,6 +69,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 		state:      state,
 		executor:   executor{state: state},
 		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
+		scanQueue:  scanQueue{clients: map[clientKey]*clientQueue{}},
 		authorizer: authorizer{membership: saved.GetHead().Membership},
 	}
 }
@@ -68,10 +82,6 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
 		return nil
 	}
-	s.executor.compressedValues = request.compressedValues
-	if s.state.getValuesSize() > maxPendingSize {
-		s.executor.compressedValues = nil
-	}
 	s.seedGrants(request.Sender)
 	for i, write := range request.Writes {
 		formatVersion := s.builder.GetCluster().FormatVersion
@@ -83,19 +93,24 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 		if !write.IsBarrier() && !s.duplicates.markOrdered(request.ForwardRequest, write.Sequence, s.getOpenIndex()) {
 			continue
 		}
-		entry := batch.Entry{Origin: batch.Origin{Session: request.Session, Sequence: write.Sequence}}
-		if entry.Cursor = s.builder.GetCursor(); err != nil {
-			entry.Outcome, entry.Reason = batch.OutcomeInvalid, []byte(err.Error())
-			s.builder.AppendEntry(entry, nil)
-		} else {
-			s.state.selectLookup(request.lookups, i)
-			s.orderWrite(entry, write, request.Sender, request.GetWriteClient(i))
+		incoming := incomingWrite{
+			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: request.GetWriteClient(i),
+			compressedValues: request.compressedValues, validationErr: err,
 		}
-		if s.builder.GetEntriesSize() >= targetBatchSize {
-			emit(s.Seal(nil))
+		s.state.selectLookup(request.lookups, i)
+		if s.orderWrite(&incoming, &s.noScans, true) != nil {
+			s.deferWrite(incoming, s.noScans)
+			s.noScans = scanSet{}
 		}
+		s.sealIfFull(emit)
 	}
 	return nil
+}
+
+func (s *Sequencer) sealIfFull(emit func(batch.Batch)) {
+	if s.builder.GetEntriesSize() >= targetBatchSize {
+		emit(s.Seal(nil))
+	}
 }
 
 // AdvanceTime adds elapsed, which is monotonic time since New or the previous call, to the cluster's uptime.
@@ -118,44 +133,3 @@ func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
 }
 
 func (s *Sequencer) getOpenIndex() uint64 { return s.builder.GetPrevious().Index + 1 }
-
-func (s *Sequencer) orderWrite(entry batch.Entry, write *peerpb.ForwardedWrite, sender *Sender, client *peerpb.Client) {
-	var changes []batch.Change
-	switch {
-	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write, client):
-		// A retry: entry has its answer.
-	case !s.authorizeWrite(&entry, write, sender, client):
-		// entry has the refusal.
-	case write.GetCloseRequest():
-		entry.Outcome = batch.OutcomeClosed
-	case write.GetCompactCursor() != 0:
-		s.orderCompaction(&entry, write.GetCompactCursor())
-	case write.GetStateUpdate() != nil:
-		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
-	case write.GetUpgradeVersion() != 0:
-		s.builder.Upgrade(write.GetUpgradeVersion())
-		s.seedGrants(sender)
-	case write.GetTransaction() != nil:
-		if entry.Outcome, changes = s.executor.executeTransaction(write.GetTransaction(), entry.Cursor+1); len(changes) > 0 {
-			entry.Cursor, entry.Author = entry.Cursor+1, []byte(client.GetName())
-		}
-	}
-	// Evicting a result at the current cursor would expire every request that
-	// names that cursor, and so block the writes that could advance it.
-	if !entry.RequestID.IsZero() && !entry.IsRetained && len(changes) == 0 && s.state.isFullAtCursor() {
-		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
-	}
-	s.builder.AppendEntry(entry, changes)
-	s.state.addEntry(s.getOpenIndex(), &entry, changes)
-}
-
-func (s *Sequencer) orderCompaction(entry *batch.Entry, cursor uint64) {
-	switch {
-	case cursor <= s.state.compactCursor:
-		entry.Outcome = batch.OutcomeAlreadyCompacted
-	case cursor > entry.Cursor:
-		entry.Outcome = batch.OutcomeFutureCursor
-	default:
-		entry.CompactCursor = cursor
-	}
-}

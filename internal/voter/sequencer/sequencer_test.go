@@ -82,8 +82,8 @@ func (m model) ScanRecords(keys kv.Range, _ bool, visit func(kv.Record) bool) er
 
 func (m model) executeTransaction(transaction *txn.Transaction, version uint64) (model, batch.Outcome) {
 	operations, holds, _ := txn.AppendSelectedOperations(nil, transaction, func(condition *txn.Condition) (bool, error) {
-return txn.EvaluateConditions(m, []*txn.Condition{condition})
-})
+		return txn.EvaluateConditions(m, []*txn.Condition{condition})
+	})
 	next := maps.Clone(m)
 	for _, operation := range operations {
 		current, value := next[string(operation.Key)], operation.Value

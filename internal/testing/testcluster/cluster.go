@@ -1,5 +1,5 @@
-// Package nodetest runs real nodes inside a test's process, on loopback and without delay.
-package nodetest
+// Package testcluster runs real nodes inside a test's process, on loopback and without delay.
+package testcluster
 
 import (
 	"context"

@@ -1,0 +1,76 @@
+package sequencer
+
+import (
+	"errors"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// orderWrite appends the entry of incoming. It appends nothing if it returns an error:
+// errScanMissing, errScanOutdated or, unless areScansConclusive, errTooLarge.
+func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScansConclusive bool) error {
+	write, sender, client := incoming.ForwardedWrite, incoming.sender, incoming.client
+	entry := batch.Entry{Origin: batch.Origin{Session: incoming.session, Sequence: write.Sequence}}
+	entry.Cursor = s.builder.GetCursor()
+	var changes []batch.Change
+	switch {
+	case incoming.validationErr != nil:
+		entry.Outcome, entry.Reason = batch.OutcomeInvalid, []byte(incoming.validationErr.Error())
+	case len(write.RequestId) > 0 && !s.claimRequestID(&entry, write, client):
+		// A retry: entry has its answer.
+	case !s.authorizeWrite(&entry, write, sender, client):
+		// entry has the refusal.
+	case write.GetCloseRequest():
+		entry.Outcome = batch.OutcomeClosed
+	case write.GetCompactCursor() != 0:
+		s.orderCompaction(&entry, write.GetCompactCursor())
+	case write.GetStateUpdate() != nil:
+		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
+	case write.GetUpgradeVersion() != 0:
+		s.builder.Upgrade(write.GetUpgradeVersion())
+		s.seedGrants(sender)
+	case write.GetTransaction() != nil:
+		conditionsHold, err := s.executor.executeTransaction(incoming, scans, entry.Cursor+1)
+		if errors.Is(err, errScanMissing) || errors.Is(err, errScanOutdated) || errors.Is(err, errTooLarge) && !areScansConclusive {
+			return err
+		}
+		if entry.Outcome, entry.Reason = getTransactionOutcome(conditionsHold, err); err == nil && len(s.executor.changes) > 0 {
+			changes = s.executor.changes
+			entry.Cursor, entry.Author = entry.Cursor+1, []byte(client.GetName())
+		}
+	}
+	// Evicting a result at the current cursor would expire every request that
+	// names that cursor, and so block the writes that could advance it.
+	if !entry.RequestID.IsZero() && !entry.IsRetained && len(changes) == 0 && s.state.isFullAtCursor() {
+		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
+	}
+	s.builder.AppendEntry(entry, changes)
+	s.state.addEntry(s.getOpenIndex(), &entry, changes, s.executor.deleted)
+	return nil
+}
+
+func getTransactionOutcome(conditionsHold bool, err error) (outcome batch.Outcome, reason []byte) {
+	switch {
+	case errors.Is(err, errTooLarge):
+		return batch.OutcomeTooLarge, nil
+	case errors.Is(err, errKeyNotFound):
+		return batch.OutcomeKeyNotFound, nil
+	case err != nil:
+		return batch.OutcomeUnreadable, []byte(err.Error())
+	case conditionsHold:
+		return batch.OutcomeApplied, nil
+	default:
+		return batch.OutcomeConditionFailed, nil
+	}
+}
+
+func (s *Sequencer) orderCompaction(entry *batch.Entry, cursor uint64) {
+	switch {
+	case cursor <= s.state.compactCursor:
+		entry.Outcome = batch.OutcomeAlreadyCompacted
+	case cursor > entry.Cursor:
+		entry.Outcome = batch.OutcomeFutureCursor
+	default:
+		entry.CompactCursor = cursor
+	}
+}
