@@ -82,14 +82,8 @@ func (r *Run) populateRegion(ctx context.Context, target faultTarget) ([]Node, e
 }
 
 // selectFailedNodes returns, of the nodes that match target and are not gateways, the one with the most children.
+// With FailedNodeNames, it checks that those match.
 func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes []Node) ([]Node, error) {
-	if len(r.FailedNodeNames) > 0 {
-		nodes = slices.DeleteFunc(nodes, func(node Node) bool { return !slices.Contains(r.FailedNodeNames, node.Name) })
-		if len(nodes) != len(r.FailedNodeNames) {
-			return nil, fmt.Errorf("the failed nodes %q are not all in %s", r.FailedNodeNames, target.getRegion(r.Topology))
-		}
-		return nodes, nil
-	}
 	if target.matchesNode == nil {
 		return nodes, nil
 	}
@@ -107,12 +101,13 @@ func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes [
 				return nil, err
 			}
 		}
-		if !r.isGateway(node) && target.matchesNode(next) && (selected == nil || len(next.status.GetChildren()) > len(selected.status.GetChildren())) {
+		isEligible := !r.isGateway(node) && (r.FailedNodeNames == nil || slices.Contains(r.FailedNodeNames, node.Name))
+		if isEligible && target.matchesNode(next) && (selected == nil || len(next.status.GetChildren()) > len(selected.status.GetChildren())) {
 			selected = &next
 		}
 	}
 	if selected == nil {
-		return nil, fmt.Errorf("no node in %s is %s", target.getRegion(r.Topology), target.summary)
+		return nil, fmt.Errorf("no node in %s that may fail is %s", target.getRegion(r.Topology), target.summary)
 	}
 	return []Node{selected.Node}, nil
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,13 +119,13 @@ func (m *memoryStore) Get(key []byte, done func(workload.Record, uint64, error))
 	done(record, cursor, nil)
 }
 
-func (m *memoryStore) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
+func (m *memoryStore) Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error {
 	for {
 		m.mutex.Lock()
 		changed, records, droppedVersion := m.changed.GetChannel(), m.journal[afterVersion:], m.droppedVersion
 		m.mutex.Unlock()
 		for _, record := range records {
-			if afterVersion = record.Version; record.Version != droppedVersion {
+			if afterVersion = record.Version; record.Version != droppedVersion && strings.HasPrefix(string(record.Key), prefix) {
 				deliver(record)
 			}
 		}

@@ -26,8 +26,9 @@ const (
 	watchRetryDelay = 100 * time.Millisecond
 )
 
-// Observer measures when writes become visible on one node. It watches every key and checks every
-// event. To show that an event implies visibility to reads, it reads the key of one event in
+// Observer measures when writes become visible on one node. It watches every key, or a sample,
+// and checks every event.
+// To show that an event implies visibility to reads, it reads the key of one event in
 // eventsPerProbe, and one uniformly random key with it.
 type Observer struct {
 	gateway Gateway
@@ -71,7 +72,7 @@ func (r *Run) startObserverAfter(ctx context.Context, gateway Gateway, afterVers
 	observer.lastVersion.Store(afterVersion)
 	observer.watching.Go(func() {
 		for ctx.Err() == nil {
-			err := gateway.Client.Watch(ctx, observer.lastVersion.Load(), observer.handleEvent)
+			err := gateway.Client.Watch(ctx, r.GetWatchPrefix(), observer.lastVersion.Load(), observer.handleEvent)
 			if waitForDuration(ctx, watchRetryDelay) == nil {
 				slog.Warn("resuming watch", "node", gateway.Name, "error", err)
 			}
@@ -145,7 +146,7 @@ func (o *Observer) waitForVersion(ctx context.Context, savedVersion uint64) erro
 // Stop waits until the node has delivered every write that is saved by now, and ends the watch.
 func (o *Observer) Stop(ctx context.Context) error {
 	defer o.endWatch()
-	return o.waitForVersion(ctx, o.run.Ledger.GetSavedVersion())
+	return o.waitForVersion(ctx, o.run.Ledger.GetWatchedVersion())
 }
 
 func (o *Observer) endWatch() {
@@ -173,7 +174,7 @@ func (r *Run) FinishObservers(ctx context.Context, observers []*Observer) error 
 // range, so they are all the writes in that range exactly if the counts are equal.
 func (o *Observer) checkCompleteness() {
 	lastVersion := o.lastVersion.Load()
-	expectedCount := o.run.Ledger.CountVersions(o.afterVersion, lastVersion)
+	expectedCount := o.run.Ledger.CountWatchedVersions(o.afterVersion, lastVersion)
 	if o.eventCount != expectedCount && !o.run.System.SkipsOverwrittenVersions {
 		o.run.Ledger.ReportViolation("%s delivered %d events for the %d writes with versions in (%d, %d]",
 			o.gateway.Name, o.eventCount, expectedCount, o.afterVersion, lastVersion)

@@ -79,11 +79,11 @@ func measureFault(ctx context.Context, run *Run, target faultTarget, fault Fault
 	}
 	load := run.StartLoad(ctx, RequestTimeout)
 	defer load.Stop()
-	if err := waitForDuration(ctx, faultDelay); err != nil {
-		return err
-	}
 	failed, err := run.selectFailedNodes(ctx, target, nodes)
 	if err != nil {
+		return err
+	}
+	if err := waitForDuration(ctx, load.MeasuredFrom+faultDelay-workload.GetTime()); err != nil {
 		return err
 	}
 	observers = slices.DeleteFunc(observers, func(observer *Observer) bool {

@@ -136,7 +136,7 @@ func measureWatchReplay(ctx context.Context, run *Run, target Interface, afterVe
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		version, lastVersion := afterVersion, run.Ledger.GetSavedVersion()
-		err := target.Client.Watch(ctx, afterVersion, func(record workload.Record) {
+		err := target.Client.Watch(ctx, workload.KeyPrefix, afterVersion, func(record workload.Record) {
 			if version++; record.Version != version {
 				run.Ledger.ReportViolation("a watch delivered version %d, expected %d", record.Version, version)
 			}

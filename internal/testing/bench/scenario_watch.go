@@ -45,7 +45,7 @@ func measureWatchCatchUp(ctx context.Context, run *Run) error {
 	if err := run.FinishObservers(ctx, append(observers, lagging)); err != nil {
 		return err
 	}
-	run.Report.AddFigure("events_behind", float64(run.Ledger.CountVersions(status.Cursor, savedVersion)))
+	run.Report.AddFigure("events_behind", float64(run.Ledger.CountWatchedVersions(status.Cursor, savedVersion)))
 	run.Report.AddFigure("catch_up_s", catchUpTime.Seconds())
 	run.AddVisibilityFigures(observers)
 	load.AddFigures()

@@ -142,8 +142,8 @@ type Client interface {
 	Put(put Put, done func(version uint64, err error))
 	// Get reads the node's local state. cursor is 0 if the system reports none.
 	Get(key []byte, done func(record workload.Record, cursor uint64, err error))
-	// Watch delivers the writes after afterVersion in order, until ctx ends or the stream fails.
-	Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error
+	// Watch delivers the writes under prefix after afterVersion in order, until ctx ends or the stream fails.
+	Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error
 	GetStatus(context.Context) (Status, error)
 	Close() error
 }

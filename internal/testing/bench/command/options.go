@@ -38,23 +38,23 @@ type options struct {
 	repeatCount  int
 	outputFormat string
 
-	recordCount, valueSize     int
-	isIncompressible           bool
-	rates                      []int
-	duration, joinInterval     time.Duration
-	settleTimeout, peerTimeout time.Duration
-	seed                       uint64
-	watcherCount               int
-	caseNames                  []string
-	scale                      float64
-	fleet                      bench.FleetOptions
-	network                    packetnet.Options
-	isPlaintext, savesProfiles bool
-	lossPercents               []float64
-	darkPath, failedNodeNames  []string
-	startTime                  time.Time
-	tls                        config.TLS
-	artifactDirectory          string
+	recordCount, valueSize          int
+	isIncompressible, watchesSample bool
+	rates                           []int
+	duration, joinInterval          time.Duration
+	settleTimeout, peerTimeout      time.Duration
+	seed                            uint64
+	watcherCount                    int
+	caseNames                       []string
+	scale                           float64
+	fleet                           bench.FleetOptions
+	network                         packetnet.Options
+	isPlaintext, savesProfiles      bool
+	lossPercents                    []float64
+	darkPath, failedNodeNames       []string
+	startTime                       time.Time
+	tls                             config.TLS
+	artifactDirectory               string
 
 	directory, programDirectory, manifestPath, topologyPath string
 	topology                                                topology.Topology
@@ -86,6 +86,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tls.CAFile, "tls-ca", "", "CA certificate of a --cluster")
 	flags.StringVar(&o.tls.CertificateFile, "tls-cert", "", "an administrator's certificate for a --cluster")
 	flags.StringVar(&o.tls.KeyFile, "tls-key", "", "its private key")
+	flags.BoolVar(&o.watchesSample, "watch-sample", false, "time one key in 36 on a --cluster, if this machine cannot receive every write from every replica")
 	flags.TimeVar(&o.startTime, "start-at", time.Time{}, []string{time.RFC3339}, "time at which the measured load on a --cluster begins, in RFC 3339")
 	flags.StringSliceVar(&o.failedNodeNames, "failed-nodes", nil, "nodes of a --cluster that you fail yourself, 2 s after --start-at")
 	flags.BoolVar(&o.isPlaintext, "plaintext", false, "start the nodes without TLS")
@@ -165,6 +166,8 @@ func (o *options) validateFlags() error {
 		return errors.New("--tls-ca, --tls-cert and --tls-key need --cluster; a local cluster has certificates of its own")
 	case o.manifestPath != "" && (o.network.String() != "" || o.lossPercents != nil):
 		return errors.New("the flags of the emulated network, such as --loss, do not apply to a --cluster")
+	case o.watchesSample && o.manifestPath == "":
+		return errors.New("--watch-sample needs --cluster")
 	case o.failedNodeNames != nil && (o.manifestPath == "" || o.startTime.IsZero()):
 		return errors.New("--failed-nodes needs --cluster and --start-at")
 	case o.darkPath != nil && (len(o.darkPath) != 2 || o.darkPath[0] == o.darkPath[1]):
@@ -195,6 +198,7 @@ func (o *options) overrideDefaults(scenario bench.Scenario) bench.Scenario {
 		scenario.Dataset.ValueSize, scenario.Dataset.InitialValueSize = o.valueSize, 0
 	}
 	scenario.Dataset.IsIncompressible = scenario.Dataset.IsIncompressible || o.isIncompressible
+	scenario.Dataset.WatchesSample = o.watchesSample
 	scenario.Duration = cmp.Or(o.duration, scenario.Duration)
 	if len(o.rates) > 0 {
 		scenario.Rates = o.rates
@@ -226,6 +230,9 @@ func (o *options) buildSystem(name string) (bench.System, error) {
 		executable, err := o.findProgram("etcd")
 		return driver.NewEtcd(executable), err
 	case "nats":
+		if o.manifestPath != "" {
+			return bench.System{}, errors.New("--cluster supports only Tidemark and etcd")
+		}
 		executable, err := o.findProgram("nats-server")
 		return driver.NewNATS(executable), err
 	}

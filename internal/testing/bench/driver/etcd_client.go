@@ -120,7 +120,7 @@ func (e *etcdClient) Get(key []byte, done func(workload.Record, uint64, error)) 
 	}()
 }
 
-func (e *etcdClient) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
+func (e *etcdClient) Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := etcdserverpb.NewWatchClient(e.connections[0]).Watch(ctx)
@@ -128,7 +128,7 @@ func (e *etcdClient) Watch(ctx context.Context, afterVersion uint64, deliver fun
 		return err
 	}
 	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: &etcdserverpb.WatchCreateRequest{
-		Key: []byte(workload.KeyPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(workload.KeyPrefix)), StartRevision: int64(afterVersion + 1),
+		Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: int64(afterVersion + 1),
 	}}})
 	for err == nil {
 		var response *etcdserverpb.WatchResponse

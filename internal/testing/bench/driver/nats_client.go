@@ -121,7 +121,8 @@ func (n *natsClient) readRecord(ctx context.Context, key []byte) (workload.Recor
 	return workload.Record{Key: key, Value: message.Data, Version: message.Sequence}, nil
 }
 
-func (n *natsClient) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
+// Watch supports only workload.KeyPrefix.
+func (n *natsClient) Watch(ctx context.Context, _ string, afterVersion uint64, deliver func(workload.Record)) error {
 	consumer, err := n.jetStream.OrderedConsumer(ctx, n.streamName, jetstream.OrderedConsumerConfig{
 		DeliverPolicy: jetstream.DeliverByStartSequencePolicy, OptStartSeq: afterVersion + 1,
 	})

@@ -64,8 +64,8 @@ func (t *tidemarkClient) Get(key []byte, done func(workload.Record, uint64, erro
 	})
 }
 
-func (t *tidemarkClient) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
-	return deliverUpdates(t.client.Watch(ctx, workload.KeyPrefix, afterVersion), deliver)
+func (t *tidemarkClient) Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error {
+	return deliverUpdates(t.client.Watch(ctx, prefix, afterVersion), deliver)
 }
 
 func deliverUpdates(updates iter.Seq2[client.Update, error], deliver func(workload.Record)) error {

@@ -123,8 +123,8 @@ func (h *httpClient) List(ctx context.Context, visit func(workload.Record)) (err
 	return err
 }
 
-func (h *httpClient) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
-	path := fmt.Sprintf("watch?prefix=%s&after_cursor=%d", workload.KeyPrefix, afterVersion)
+func (h *httpClient) Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error {
+	path := fmt.Sprintf("watch?prefix=%s&after_cursor=%d", prefix, afterVersion)
 	err := h.sendRequest(ctx, http.MethodGet, path, nil, func(response *httpResponse) {
 		for _, event := range response.Events {
 			deliver(event.convertRecord())

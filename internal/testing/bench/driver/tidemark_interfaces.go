@@ -99,8 +99,8 @@ func (e *embeddedClient) List(ctx context.Context, visit func(workload.Record)) 
 	return visitPages(e.replica.List(ctx, workload.KeyPrefix, embed.ReadOptions{}), visit)
 }
 
-func (e *embeddedClient) Watch(ctx context.Context, afterVersion uint64, deliver func(workload.Record)) error {
-	return deliverUpdates(e.replica.Watch(ctx, workload.KeyPrefix, afterVersion), deliver)
+func (e *embeddedClient) Watch(ctx context.Context, prefix string, afterVersion uint64, deliver func(workload.Record)) error {
+	return deliverUpdates(e.replica.Watch(ctx, prefix, afterVersion), deliver)
 }
 
 func (e *embeddedClient) Close() error { return e.stop() }

@@ -42,14 +42,43 @@ type Dataset struct {
 	InitialValueSize int `json:",omitempty"`
 	// IsIncompressible selects random bytes instead of JSON policies.
 	IsIncompressible bool
+	// WatchesSample narrows the watches that time writes to one key in 36.
+	WatchesSample bool `json:",omitempty"`
+}
+
+// sampleDigit starts the number of each service in the sample.
+const sampleDigit = 5
+
+// GetWatchPrefix returns the prefix of the keys for which IsWatched is true.
+func (d Dataset) GetWatchPrefix() string {
+	if !d.WatchesSample {
+		return KeyPrefix
+	}
+	return string(d.appendServicePrefix(nil, sampleDigit))
+}
+
+// IsWatched reports whether writes to the key with keyIndex are timed.
+func (d Dataset) IsWatched(keyIndex uint32) bool {
+	leadingDigit := d.getService(keyIndex)
+	for leadingDigit > 9 {
+		leadingDigit /= 10
+	}
+	return !d.WatchesSample || leadingDigit == sampleDigit
+}
+
+func (d Dataset) getService(keyIndex uint32) uint64 {
+	return mixBits(d.Seed^uint64(keyIndex)) % serviceCount
+}
+
+func (d Dataset) appendServicePrefix(buffer []byte, service uint64) []byte {
+	buffer = append(appendHex(append(buffer, KeyPrefix...), d.Seed, 4), "/service-"...)
+	return strconv.AppendUint(buffer, service, 10)
 }
 
 // AppendKey appends the key with keyIndex. Key order is unrelated to index order. The key contains
 // the seed, so that runs can share a cluster.
 func (d Dataset) AppendKey(buffer []byte, keyIndex uint32) []byte {
-	buffer = append(appendHex(append(buffer, KeyPrefix...), d.Seed, 4), "/service-"...)
-	buffer = strconv.AppendUint(buffer, mixBits(d.Seed^uint64(keyIndex))%serviceCount, 10)
-	buffer = append(buffer, "/rule-"...)
+	buffer = append(d.appendServicePrefix(buffer, d.getService(keyIndex)), "/rule-"...)
 	return strconv.AppendUint(buffer, uint64(keyIndex), 10)
 }
 

@@ -59,9 +59,9 @@ type Ledger struct {
 	dataset     Dataset
 	onViolation func(error)
 
-	chunks       [1 << 32 / chunkSize]atomic.Pointer[[chunkSize]Write]
-	writeCount   atomic.Uint32
-	savedVersion atomic.Uint64
+	chunks                       [1 << 32 / chunkSize]atomic.Pointer[[chunkSize]Write]
+	writeCount                   atomic.Uint32
+	savedVersion, watchedVersion atomic.Uint64
 	// absentCursors holds, by key index, the highest cursor at which a read found the key absent.
 	absentCursors []atomic.Uint64
 }
@@ -95,6 +95,9 @@ func (l *Ledger) Complete(write *Write, outcome Outcome, version uint64) {
 	if outcome == Saved {
 		l.checkVersion(write, version)
 		storeMaximum(&l.savedVersion, version)
+		if l.dataset.IsWatched(write.KeyIndex) {
+			storeMaximum(&l.watchedVersion, version)
+		}
 	}
 }
 
@@ -119,6 +122,9 @@ func (l *Ledger) GetWrites() iter.Seq[*Write] {
 
 // GetSavedVersion returns the highest version that a reply has reported as saved.
 func (l *Ledger) GetSavedVersion() uint64 { return l.savedVersion.Load() }
+
+// GetWatchedVersion is GetSavedVersion for the watched keys.
+func (l *Ledger) GetWatchedVersion() uint64 { return l.watchedVersion.Load() }
 
 // CheckRecord checks that the key, value and version of record are those of one write, and returns
 // that write. It returns nil after a violation.
@@ -168,11 +174,11 @@ func (l *Ledger) checkVersion(write *Write, version uint64) {
 	}
 }
 
-// CountVersions returns the number of writes with a known version in (after, through].
-func (l *Ledger) CountVersions(after, through uint64) int {
+// CountWatchedVersions returns the number of writes to watched keys with a known version in (after, through].
+func (l *Ledger) CountWatchedVersions(after, through uint64) int {
 	count := 0
 	for write := range l.GetWrites() {
-		if version := write.GetVersion(); after < version && version <= through {
+		if version := write.GetVersion(); after < version && version <= through && l.dataset.IsWatched(write.KeyIndex) {
 			count++
 		}
 	}
