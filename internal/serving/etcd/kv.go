@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"errors"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,35 +20,12 @@ type appendResponse func(*responder, *server.Response) error
 
 // describeKVService returns etcd's KV service, in which the methods that show records return a server.Response.
 func (a *adapter) describeKVService() *grpc.ServiceDesc {
-	handlers := map[string]grpc.MethodHandler{
-		"Range":       newHandler(pb.KV_Range_FullMethodName, a.handleRange),
-		"Put":         newHandler(pb.KV_Put_FullMethodName, a.handlePut),
-		"DeleteRange": newHandler(pb.KV_DeleteRange_FullMethodName, a.handleDelete),
-		"Txn":         newHandler(pb.KV_Txn_FullMethodName, a.handleTxn),
-	}
 	description := pb.KV_ServiceDesc
-	description.Methods = slices.Clone(description.Methods)
-	for i, method := range description.Methods {
-		if handler := handlers[method.MethodName]; handler != nil {
-			description.Methods[i].Handler = handler
-		}
-	}
+	server.ReplaceHandler(&description, pb.KV_Range_FullMethodName, a.handleRange)
+	server.ReplaceHandler(&description, pb.KV_Put_FullMethodName, a.handlePut)
+	server.ReplaceHandler(&description, pb.KV_DeleteRange_FullMethodName, a.handleDelete)
+	server.ReplaceHandler(&description, pb.KV_Txn_FullMethodName, a.handleTxn)
 	return &description
-}
-
-func newHandler[Request any](fullName string, handle func(context.Context, *Request) (*server.Response, error)) grpc.MethodHandler {
-	info := &grpc.UnaryServerInfo{FullMethod: fullName}
-	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
-	return func(_ any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		request := new(Request)
-		if err := receive(request); err != nil {
-			return nil, err
-		}
-		if interceptor == nil {
-			return handleAny(ctx, request)
-		}
-		return interceptor(ctx, request, info, handleAny)
-	}
 }
 
 func (a *adapter) handleRange(ctx context.Context, request *pb.RangeRequest) (*server.Response, error) {
@@ -94,7 +70,7 @@ func (a *adapter) runTxn(ctx context.Context, request *pb.TxnRequest, build appe
 func (build appendResponse) bindTo(response *server.Response) func(service.View) error {
 	return func(view service.View) error {
 		*response = server.Response{}
-		return build(newResponder(view), response)
+		return build(&responder{snapshot: snapshot{view: view}}, response)
 	}
 }
 

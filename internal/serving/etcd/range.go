@@ -25,17 +25,9 @@ type selection struct {
 	field   protowire.Number
 }
 
-// rangeSegment is consecutive records of a selection.
-type rangeSegment struct {
-	// records lacks the values. If it is nil, a scan of keys finds the records again.
-	records     []kv.Record
-	keys        kv.Range
-	encodedSize int
-}
-
 // appendRange appends the response to request, without its header.
 func (r *responder) appendRange(response *server.Response, request *pb.RangeRequest) error {
-	selected := selection{r.snapshot, request, rangeRecordsField}
+	selected := &selection{r.snapshot, request, rangeRecordsField}
 	if request.Revision > 0 {
 		view, err := r.view.Rewind(uint64(request.Revision))
 		if err != nil {
@@ -53,38 +45,37 @@ func (r *responder) appendRange(response *server.Response, request *pb.RangeRequ
 }
 
 // appendSelection returns the number of keys in the range, and whether the limit has left out a record.
-func (r *responder) appendSelection(response *server.Response, s selection) (count int, hasMore bool, err error) {
-	var segments []rangeSegment
+func (r *responder) appendSelection(response *server.Response, s *selection) (count int, hasMore bool, err error) {
+	var segments []server.RecordSegment
 	switch {
 	case s.request.CountOnly:
 		count, err = s.state.countRecords(getRange(s.request))
 	case s.request.SortTarget == pb.RangeRequest_KEY:
-		segments, count, hasMore, err = s.planInKeyOrder(r.beginStreaming)
+		segments, count, hasMore, err = s.planInKeyOrder(&r.writer)
 	default:
-		segments, count, hasMore, err = s.planSorted(r.reserveRecords)
+		segments, count, hasMore, err = s.planSorted(&r.writer)
 	}
 	if err == nil {
-		err = r.appendSegments(response, s, segments)
+		err = r.writer.AppendSegments(response, s.state.view, segments)
 	}
 	return count, hasMore, err
 }
 
-// planInKeyOrder measures the selection in one scan of the index, and keeps only the bounds of its
-// segments. It calls beginStreaming whenever a segment is full.
-func (s selection) planInKeyOrder(beginStreaming func() error) (segments []rangeSegment, count int, hasMore bool, err error) {
+// planInKeyOrder measures the selection in one scan of the index, and keeps only the bounds of its segments.
+func (s *selection) planInKeyOrder(writer *server.RecordWriter) (segments []server.RecordSegment, count int, hasMore bool, err error) {
 	var kept service.RecordList
 	var firstKey, lastKey []byte
 	var selectedCount, size int
 	var memoryError error
 	err = s.state.scanMetadata(getRange(s.request), s.getOrder(), func(record kv.Record, valueSize int) bool {
-		if count++; !s.passesFilters(&record) {
+		if count++; !passesFilters(s.request, &record) {
 			return true
 		}
 		if hasMore = selectedCount == s.getLimit(); hasMore {
 			return false
 		}
 		if size >= server.SegmentSize {
-			segments, size, memoryError = append(segments, newScannedSegment(firstKey, lastKey, size)), 0, beginStreaming()
+			segments, size, memoryError = append(segments, s.newScannedSegment(firstKey, lastKey, size)), 0, writer.BeginStreaming(s.state.view, 0, 0)
 		}
 		if lastKey = append(lastKey[:0], record.Key...); size == 0 {
 			firstKey = append(firstKey[:0], record.Key...)
@@ -96,9 +87,9 @@ func (s selection) planInKeyOrder(beginStreaming func() error) (segments []range
 		return memoryError == nil
 	})
 	if len(segments) == 0 && 0 < selectedCount && selectedCount <= maxKeptRecordCount {
-		segments = []rangeSegment{{records: kept.Records, encodedSize: size}}
+		segments = append(segments, s.newListedSegment(kept.Records, size))
 	} else if size > 0 {
-		segments = append(segments, newScannedSegment(firstKey, lastKey, size))
+		segments = append(segments, s.newScannedSegment(firstKey, lastKey, size))
 	}
 	if err == nil && hasMore {
 		count, err = s.state.countRecords(getRange(s.request))
@@ -106,25 +97,18 @@ func (s selection) planInKeyOrder(beginStreaming func() error) (segments []range
 	return segments, count, hasMore, cmp.Or(err, memoryError)
 }
 
-func newScannedSegment(firstKey, lastKey []byte, encodedSize int) rangeSegment {
-	if bytes.Compare(firstKey, lastKey) > 0 {
-		firstKey, lastKey = lastKey, firstKey
-	}
-	return rangeSegment{keys: kv.Range{Key: bytes.Clone(firstKey), End: getSuccessor(lastKey)}, encodedSize: encodedSize}
-}
+func (s *selection) getOrder() service.Order { return s.request.SortOrder == pb.RangeRequest_DESCEND }
 
-func (s selection) getOrder() service.Order { return s.request.SortOrder == pb.RangeRequest_DESCEND }
-
-func (s selection) getLimit() int {
+func (s *selection) getLimit() int {
 	if s.request.Limit <= 0 {
 		return math.MaxInt32
 	}
 	return int(min(s.request.Limit, math.MaxInt32))
 }
 
-func (s selection) passesFilters(record *kv.Record) bool {
-	return isWithin(record.Version, s.request.MinModRevision, s.request.MaxModRevision) &&
-		isWithin(record.CreateVersion, s.request.MinCreateRevision, s.request.MaxCreateRevision)
+func passesFilters(request *pb.RangeRequest, record *kv.Record) bool {
+	return isWithin(record.Version, request.MinModRevision, request.MaxModRevision) &&
+		isWithin(record.CreateVersion, request.MinCreateRevision, request.MaxCreateRevision)
 }
 
 // isWithin reports whether version satisfies both bounds. A bound of 0 is unset.
@@ -132,7 +116,7 @@ func isWithin(version uint64, lowerBound, upperBound int64) bool {
 	return int64(version) >= lowerBound && (upperBound == 0 || int64(version) <= upperBound)
 }
 
-func (s selection) measureField(record *kv.Record, valueSize int) int {
+func (s *selection) measureField(record *kv.Record, valueSize int) int {
 	if s.request.KeysOnly {
 		valueSize = 0
 	}
@@ -141,28 +125,41 @@ func (s selection) measureField(record *kv.Record, valueSize int) int {
 
 var recordLists = sync.Pool{New: func() any { return new(service.RecordList) }}
 
-// encodeSegment reads the values of segment, and appends its records to buffer.
-func (s selection) encodeSegment(buffer []byte, segment rangeSegment) ([]byte, error) {
-	if segment.records == nil {
+// newScannedSegment returns a segment that finds its records by another scan.
+func (s *selection) newScannedSegment(firstKey, lastKey []byte, size int) server.RecordSegment {
+	if bytes.Compare(firstKey, lastKey) > 0 {
+		firstKey, lastKey = lastKey, firstKey
+	}
+	keys := kv.Range{Key: bytes.Clone(firstKey), End: getSuccessor(lastKey)}
+	return server.RecordSegment{Size: size, Encode: func(view service.View, buffer []byte) ([]byte, error) {
 		list := recordLists.Get().(*service.RecordList)
 		defer recordLists.Put(list)
 		defer list.Reset()
-		err := s.state.scanMetadata(segment.keys, s.getOrder(), func(record kv.Record, _ int) bool {
-			if s.passesFilters(&record) {
+		err := s.state.withView(view).scanMetadata(keys, s.getOrder(), func(record kv.Record, _ int) bool {
+			if passesFilters(s.request, &record) {
 				list.AddRecord(record)
 			}
 			return true
 		})
-		if segment.records = list.Records; err != nil {
+		if err != nil {
 			return nil, err
 		}
-	}
+		return s.appendRecords(view, buffer, list.Records)
+	}}
+}
+
+func (s *selection) newListedSegment(records []kv.Record, size int) server.RecordSegment {
+	return server.RecordSegment{Size: size, Encode: func(view service.View, buffer []byte) ([]byte, error) { return s.appendRecords(view, buffer, records) }}
+}
+
+// appendRecords reads the values of records, which a scan returned.
+func (s *selection) appendRecords(view service.View, buffer []byte, records []kv.Record) ([]byte, error) {
 	if s.request.KeysOnly {
-		for _, record := range segment.records {
+		for _, record := range records {
 			buffer = appendRecord(buffer, s.field, &kv.Record{Key: record.Key, Metadata: record.Metadata})
 		}
 		return buffer, nil
 	}
-	err := s.state.visitWithValues(segment.records, func(record *kv.Record) { buffer = appendRecord(buffer, s.field, record) })
+	err := s.state.withView(view).visitWithValues(records, func(record kv.Record) { buffer = appendRecord(buffer, s.field, &record) })
 	return buffer, err
 }

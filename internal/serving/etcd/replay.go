@@ -9,8 +9,13 @@ import (
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/server"
-	"github.com/dosmark/tidemark/internal/serving/service"
 )
+
+// responder builds one response from a state.
+type responder struct {
+	snapshot
+	writer server.RecordWriter
+}
 
 // appendTxn appends the response that request has if r is the state before
 // it. It changes no data, and like the other operations leaves the header to the caller.
@@ -64,17 +69,14 @@ func (r *responder) appendPut(response *server.Response, request *pb.PutRequest)
 	// No other operation writes the key, so the view has its previous record.
 	var previous kv.Record
 	var previousSize int
-	err := r.view.ScanMetadata(kv.Range{Key: request.Key}, service.Ascending, func(record kv.Record, valueSize int) bool {
-		previous.Metadata, previousSize = record.Metadata, valueSize
-		return true
-	})
+	err := r.view.VisitMetadata([][]byte{request.Key}, func(record kv.Record, valueSize int) { previous, previousSize = record, valueSize })
 	switch {
 	case err != nil:
 		return err
 	case !previous.Exists() && (request.IgnoreValue || request.IgnoreLease):
 		return forward.ErrKeyNotFound
 	case request.PrevKv:
-		_, _, err = r.appendSelection(response, selection{snapshot{view: r.view}, &pb.RangeRequest{Key: request.Key}, putPreviousField})
+		_, _, err = r.appendSelection(response, &selection{snapshot{view: r.view}, &pb.RangeRequest{Key: request.Key}, putPreviousField})
 	}
 	value := request.Value
 	if err == nil && request.IgnoreValue {
@@ -90,7 +92,7 @@ func (r *responder) appendPut(response *server.Response, request *pb.PutRequest)
 
 func (r *responder) appendDelete(response *server.Response, request *pb.DeleteRangeRequest) error {
 	deleted := &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv}
-	count, _, err := r.appendSelection(response, selection{r.snapshot, deleted, deletePreviousField})
+	count, _, err := r.appendSelection(response, &selection{r.snapshot, deleted, deletePreviousField})
 	if count > 0 {
 		r.deletes = append(r.deletes, getRange(request))
 	}

@@ -18,7 +18,10 @@ type snapshot struct {
 	deletes []kv.Range
 }
 
-func (s snapshot) getRevision() uint64 {
+// withView returns the snapshot over another view of the same state.
+func (s *snapshot) withView(view service.View) *snapshot { return &snapshot{view, s.puts, s.deletes} }
+
+func (s *snapshot) getRevision() uint64 {
 	if len(s.puts)+len(s.deletes) > 0 {
 		return s.view.GetCursor() + 1
 	}
@@ -26,10 +29,10 @@ func (s snapshot) getRevision() uint64 {
 }
 
 // isPut reports whether record is from s.puts, and so has its value.
-func (s snapshot) isPut(record *kv.Record) bool { return record.Version > s.view.GetCursor() }
+func (s *snapshot) isPut(record *kv.Record) bool { return record.Version > s.view.GetCursor() }
 
 // listUndeletedRanges returns the parts of keys that s.deletes does not cover, in order.
-func (s snapshot) listUndeletedRanges(keys kv.Range) (ranges []kv.Range) {
+func (s *snapshot) listUndeletedRanges(keys kv.Range) (ranges []kv.Range) {
 	if len(s.deletes) == 0 {
 		return []kv.Range{keys}
 	}
@@ -60,7 +63,7 @@ func (s snapshot) listUndeletedRanges(keys kv.Range) (ranges []kv.Range) {
 // getSuccessor returns the smallest key after key.
 func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
-func (s snapshot) countRecords(keys kv.Range) (total int, err error) {
+func (s *snapshot) countRecords(keys kv.Range) (total int, err error) {
 	for _, part := range s.listUndeletedRanges(keys) {
 		count, err := s.view.Count(part)
 		if err != nil {
@@ -77,7 +80,7 @@ func (s snapshot) countRecords(keys kv.Range) (total int, err error) {
 }
 
 // scanMetadata is View.ScanMetadata of the snapshot.
-func (s snapshot) scanMetadata(keys kv.Range, order service.Order, visit func(record kv.Record, valueSize int) bool) error {
+func (s *snapshot) scanMetadata(keys kv.Range, order service.Order, visit func(record kv.Record, valueSize int) bool) error {
 	ranges, compareKeys := s.listUndeletedRanges(keys), func(a, b kv.Record) int { return bytes.Compare(a.Key, b.Key) }
 	if order == service.Descending {
 		slices.Reverse(ranges)
@@ -113,7 +116,7 @@ func (s snapshot) scanMetadata(keys kv.Range, order service.Order, visit func(re
 }
 
 // visitWithValues calls visit with each of records, which a scan returned, and its value.
-func (s snapshot) visitWithValues(records []kv.Record, visit func(*kv.Record)) error {
+func (s *snapshot) visitWithValues(records []kv.Record, visit func(kv.Record)) error {
 	keys := make([][]byte, 0, len(records))
 	for i := range records {
 		if !s.isPut(&records[i]) {
@@ -122,14 +125,13 @@ func (s snapshot) visitWithValues(records []kv.Record, visit func(*kv.Record)) e
 	}
 	visitLeadingPuts := func() {
 		for ; len(records) > 0 && s.isPut(&records[0]); records = records[1:] {
-			visit(&records[0])
+			visit(records[0])
 		}
 	}
 	visitLeadingPuts()
-	var loaded kv.Record
 	return s.view.VisitRecords(keys, func(record kv.Record) bool {
-		loaded, records = record, records[1:]
-		visit(&loaded)
+		records = records[1:]
+		visit(record)
 		visitLeadingPuts()
 		return true
 	})

@@ -13,31 +13,30 @@ import (
 )
 
 // planSorted selects records in another order than the index's. It holds at most twice the limit in memory.
-func (s selection) planSorted(reserveRecords func(recordCount, size int) error) (segments []rangeSegment, count int, hasMore bool, err error) {
+func (s *selection) planSorted(writer *server.RecordWriter) (segments []server.RecordSegment, count int, hasMore bool, err error) {
 	var selectedCount, totalSize, maxSize int
 	err = s.state.scanMetadata(getRange(s.request), service.Ascending, func(record kv.Record, valueSize int) bool {
 		if s.request.SortTarget != pb.RangeRequest_VALUE {
 			valueSize = 0
 		}
-		if count++; s.passesFilters(&record) {
+		if count++; passesFilters(s.request, &record) {
 			selectedCount, totalSize, maxSize = selectedCount+1, totalSize+len(record.Key)+valueSize, max(maxSize, len(record.Key)+valueSize)
 		}
 		return true
 	})
 	capacity := min(selectedCount, 2*s.getLimit())
-	if err == nil {
-		err = reserveRecords(capacity, min(totalSize, capacity*maxSize))
+	if size := min(totalSize, capacity*maxSize); err == nil && (capacity > maxKeptRecordCount || size > service.ExemptReadSize) {
+		err = writer.BeginStreaming(s.state.view, capacity, size)
 	}
 	var sorted []sizedRecord
 	if err == nil {
 		sorted, err = s.selectFirstRecords(capacity)
 	}
-	for _, record := range sorted {
-		if len(segments) == 0 || segments[len(segments)-1].encodedSize >= server.SegmentSize {
-			segments = append(segments, rangeSegment{})
+	records, size := make([]kv.Record, 0, len(sorted)), 0
+	for i, record := range sorted {
+		if records, size = append(records, record.Record), size+record.encodedSize; size >= server.SegmentSize || i == len(sorted)-1 {
+			segments, records, size = append(segments, s.newListedSegment(records, size)), records[len(records):], 0
 		}
-		last := &segments[len(segments)-1]
-		last.records, last.encodedSize = append(last.records, record.Record), last.encodedSize+record.encodedSize
 	}
 	return segments, count, selectedCount > len(sorted), err
 }
@@ -48,7 +47,7 @@ type sizedRecord struct {
 }
 
 // selectFirstRecords sorts its candidates and cuts them to the limit whenever there are capacity of them.
-func (s selection) selectFirstRecords(capacity int) ([]sizedRecord, error) {
+func (s *selection) selectFirstRecords(capacity int) ([]sizedRecord, error) {
 	candidates, limit := make([]sizedRecord, 0, capacity), s.getLimit()
 	var cutoff *kv.Record
 	cutCandidates := func() {
@@ -60,7 +59,7 @@ func (s selection) selectFirstRecords(capacity int) ([]sizedRecord, error) {
 	var valueBuffer []byte
 	var valueError error
 	err := s.state.scanMetadata(getRange(s.request), service.Ascending, func(record kv.Record, valueSize int) bool {
-		if !s.passesFilters(&record) {
+		if !passesFilters(s.request, &record) {
 			return true
 		}
 		if s.request.SortTarget == pb.RangeRequest_VALUE && !s.state.isPut(&record) {
@@ -81,7 +80,7 @@ func (s selection) selectFirstRecords(capacity int) ([]sizedRecord, error) {
 }
 
 // compareRecords leaves ties in key order.
-func (s selection) compareRecords(a, b *kv.Record) (order int) {
+func (s *selection) compareRecords(a, b *kv.Record) (order int) {
 	switch s.request.SortTarget {
 	case pb.RangeRequest_VERSION:
 		order = cmp.Compare(a.PutCount, b.PutCount)

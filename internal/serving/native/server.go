@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
@@ -19,7 +20,9 @@ type Server struct {
 // Register adds the native API of backend to registrar. The result also serves the HTTP gateway.
 func Register(registrar grpc.ServiceRegistrar, backend *service.Service) *Server {
 	s := &Server{service: backend}
-	api.RegisterTidemarkServer(registrar, s)
+	description := api.Tidemark_ServiceDesc
+	server.ReplaceHandler(&description, api.Tidemark_MultiGet_FullMethodName, s.streamMultiGet)
+	registrar.RegisterService(&description, s)
 	return s
 }
 

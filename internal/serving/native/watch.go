@@ -4,33 +4,19 @@ import (
 	"context"
 	"math"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// The fields of an api.WatchResponse.
-const watchHeaderField, watchEventsField = 1, 2
-
 var protobufFormat = &service.EventFormat{AppendEvent: func(buffer []byte, event *service.Event) []byte {
-	message := ConvertEvent(event)
-	buffer = extendByField(buffer, watchEventsField, message.SizeVT())
-	_, _ = message.MarshalToSizedBufferVT(buffer) // It fills the end of buffer, and cannot fail.
-	return buffer
+	return appendMessage(buffer, itemsField, ConvertEvent(event))
 }}
 
 // ConvertEvent returns the message for event.
 func ConvertEvent(event *service.Event) *api.Event {
 	return &api.Event{Key: event.Key, Value: event.Value, Cursor: event.Cursor, Deleted: !event.Exists()}
-}
-
-// extendByField appends a field whose size bytes the caller must fill.
-func extendByField(buffer []byte, field protowire.Number, size int) []byte {
-	return append(wire.AppendFieldPrefix(buffer, field, size), make([]byte, size)...)
 }
 
 // Watch implements api.TidemarkServer.
@@ -40,8 +26,7 @@ func (s *Server) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServe
 		for _, events := range encoded {
 			response.AppendEvents(events)
 		}
-		response.Tail = extendByField(response.Tail, watchHeaderField, header.SizeVT())
-		_, _ = header.MarshalToSizedBufferVT(response.Tail)
+		response.Tail = appendMessage(response.Tail, headerField, header)
 		return stream.SendMsg(&response)
 	})
 }

@@ -28,6 +28,8 @@ const (
 	// exemptMessageSize is small enough that the limit on calls bounds the memory
 	// of such messages. Large requests therefore cannot make small ones fail.
 	exemptMessageSize = 4 << 10
+	// workersPerStartingCall leaves workers for the calls whose requests have not arrived yet.
+	workersPerStartingCall = 2
 
 	peerMethodPrefix = "/tidemark.peer."
 	etcdMethodPrefix = "/etcdserverpb."
@@ -76,6 +78,8 @@ func (l *Limiter) NewServer(security credentials.TransportCredentials, options .
 	server := transport.NewServer(nil, append([]grpc.ServerOption{
 		grpc.Creds(meteringCredentials{security, l}),
 		grpc.ReadBufferSize(0), // meteredConnection has the buffer.
+		// A new goroutine spends a quarter of a short call on growing its stack.
+		grpc.NumStreamWorkers(uint32(l.controller.StartingCalls.GetReport().Capacity) * workersPerStartingCall),
 		grpc.InTapHandle(l.admitCall),
 		grpc.ChainStreamInterceptor(l.limitStream), // First, so that the others see decoded messages.
 	}, options...)...)

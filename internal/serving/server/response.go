@@ -24,11 +24,11 @@ const (
 	SegmentSize = 256 << 10
 	// readAheadSize is how far the encoding of lazy segments runs ahead of their sending.
 	readAheadSize = 1 << 20
-	// StreamingMemorySize bounds the lazy segments of one response that are in memory at once.
-	StreamingMemorySize = readAheadSize + SegmentSize + kv.MaxValueSize
+	// streamingMemorySize bounds the lazy segments of one response that are in memory at once.
+	streamingMemorySize = readAheadSize + SegmentSize + kv.MaxValueSize
 	// segmentOverhead estimates the memory of a segment without its data.
 	segmentOverhead = 200
-	// trailerSize is room for the fields that follow the events.
+	// trailerSize is room for the fields that follow records or events.
 	trailerSize = 64
 
 	// maxCopiedSize is the size up to which a copy of shared events costs less than a reference.
@@ -52,6 +52,9 @@ type Response struct {
 // GetSize returns the size of the encoding.
 func (r *Response) GetSize() int { return r.size + len(r.Tail) }
 
+// Grow makes room in Tail for size bytes and a header.
+func (r *Response) Grow(size int) { r.Tail = slices.Grow(r.Tail, size+trailerSize) }
+
 func (r *Response) appendBuffers(buffers ...mem.Buffer) {
 	if len(r.Tail) > 0 {
 		r.buffers, r.size, r.Tail = append(r.buffers, mem.SliceBuffer(r.Tail)), r.GetSize(), r.Tail[len(r.Tail):]
@@ -70,12 +73,6 @@ func (r *Response) AppendField(number protowire.Number, nested *Response) {
 
 var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// AppendLazy appends the size bytes that encode will append to its argument. encode runs
-// after the handler has returned. An error then can only close the connection.
-func (r *Response) AppendLazy(size int, encode func([]byte) ([]byte, error)) {
-	r.appendBuffers(&segment{size: size, encode: encode})
-}
-
 // AppendEvents appends events without a copy for each watch.
 func (r *Response) AppendEvents(events service.EncodedEvents) {
 	switch size := len(events.Buffer.Data); {
@@ -84,7 +81,8 @@ func (r *Response) AppendEvents(events service.EncodedEvents) {
 	case size > maxCopiedSize:
 		r.appendBuffers(&segment{size: size, shared: events.Buffer})
 	default:
-		r.Tail = append(slices.Grow(r.Tail, size+trailerSize), events.Buffer.Data...)
+		r.Grow(size)
+		r.Tail = append(r.Tail, events.Buffer.Data...)
 	}
 }
 
@@ -120,7 +118,8 @@ type segment struct {
 	// next is the segment to read ahead, if any.
 	next *segment
 
-	// One of these three is the source of the data.
+	// One of these three is the source of the data. The functions run after the
+	// handler has returned, when an error can only close the connection.
 	shared *admission.SharedBuffer
 	reload func() (*admission.SharedBuffer, error)
 	encode func([]byte) ([]byte, error)

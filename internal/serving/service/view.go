@@ -140,21 +140,30 @@ func (v View) VisitRecords(keys [][]byte, visit func(kv.Record) bool) error {
 	return nil
 }
 
-// GetAll returns one record for each key, in the same order.
-func (v View) GetAll(keys [][]byte) ([]kv.Record, error) {
+// VisitMetadata calls visit with the record of each key, in order and without its value.
+func (v View) VisitMetadata(keys [][]byte, visit func(record kv.Record, valueSize int)) error {
 	if len(keys) > MaxMultiGetKeyCount {
-		return nil, fmt.Errorf("%w: it has %d keys; the limit is %d", ErrInvalid, len(keys), MaxMultiGetKeyCount)
+		return fmt.Errorf("%w: it has %d keys; the limit is %d", ErrInvalid, len(keys), MaxMultiGetKeyCount)
 	}
-	size := 0
 	for _, key := range keys {
-		size += len(key)
-		err := v.ScanMetadata(kv.Range{Key: key}, Ascending, func(_ kv.Record, valueSize int) bool {
-			size += valueSize
+		record, valueSize := kv.Record{Key: key}, 0
+		err := v.ScanMetadata(kv.Range{Key: key}, Ascending, func(found kv.Record, size int) bool {
+			record, valueSize = found, size
 			return true
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
+		visit(record, valueSize)
+	}
+	return nil
+}
+
+// GetAll returns one record for each key, in the same order.
+func (v View) GetAll(keys [][]byte) ([]kv.Record, error) {
+	size := 0
+	if err := v.VisitMetadata(keys, func(record kv.Record, valueSize int) { size += len(record.Key) + valueSize }); err != nil {
+		return nil, err
 	}
 	if err := v.ReserveMemory(len(keys), size); err != nil {
 		return nil, err
