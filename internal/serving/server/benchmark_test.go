@@ -3,14 +3,17 @@ package server_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/testing/bench/heavy"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -64,5 +67,20 @@ func BenchmarkWatchers(b *testing.B) {
 				node.Write(b, operations...)
 			}
 		})
+	}
+}
+
+// BenchmarkWatchFanout delivers each write to 40,000 etcd watchers of its prefix, on 400 streams.
+func BenchmarkWatchFanout(b *testing.B) {
+	node, connections := testnode.Start(b, testnode.Options{}), make([]*grpc.ClientConn, 400)
+	for i := range connections {
+		connections[i] = node.Connect(b, nil)
+	}
+	watchers, err := heavy.OpenWatchers(b.Context(), connections, heavy.WatcherOptions{Prefix: "a/", StreamCount: len(connections), WatchesPerStream: 100})
+	require.NoError(b, err)
+	for value := strings.Repeat("v", 1<<10); b.Loop(); {
+		node.Put(b, "a/key", value)
+		_, _, err := watchers.ReceiveEvents(1)
+		require.NoError(b, err)
 	}
 }

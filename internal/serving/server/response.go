@@ -32,7 +32,9 @@ const (
 	trailerSize = 64
 
 	// maxCopiedSize is the size up to which a copy of shared events costs less than a reference.
-	maxCopiedSize = 2 << 10
+	maxCopiedSize = 128
+	// maxUntrackedSize is the size up to which shared events count as if each response had a copy, which is faster.
+	maxUntrackedSize = 2 << 10
 	// maxHeldSize bounds the shared events that a response keeps in memory. It loads the rest from the cache as they are sent.
 	maxHeldSize = 512 << 10
 )
@@ -56,6 +58,7 @@ func (r *Response) GetSize() int { return r.size + len(r.Tail) }
 func (r *Response) Grow(size int) { r.Tail = slices.Grow(r.Tail, size+trailerSize) }
 
 func (r *Response) appendBuffers(buffers ...mem.Buffer) {
+	r.buffers = slices.Grow(r.buffers, len(buffers)+1)
 	if len(r.Tail) > 0 {
 		r.buffers, r.size, r.Tail = append(r.buffers, mem.SliceBuffer(r.Tail)), r.GetSize(), r.Tail[len(r.Tail):]
 	}
@@ -78,8 +81,10 @@ func (r *Response) AppendEvents(events service.EncodedEvents) {
 	switch size := len(events.Buffer.Data); {
 	case r.GetSize() >= maxHeldSize:
 		r.appendBuffers(&segment{size: size, reload: events.Source.LoadBuffer})
-	case size > maxCopiedSize:
+	case size > maxUntrackedSize:
 		r.appendBuffers(&segment{size: size, shared: events.Buffer})
+	case size > maxCopiedSize:
+		r.appendBuffers(mem.SliceBuffer(events.Buffer.Data))
 	default:
 		r.Grow(size)
 		r.Tail = append(r.Tail, events.Buffer.Data...)

@@ -26,7 +26,7 @@ type dispatcher struct {
 	cursor atomic.Uint64
 
 	mutex  sync.Mutex
-	groups rangeIndex
+	groups *rangeIndex
 }
 
 func (d *dispatcher) addWatch(watch *Watch) {

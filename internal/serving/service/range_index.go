@@ -3,14 +3,12 @@ package service
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // watchGroup holds the watches of one range, so that a key is matched once for all of them.
 type watchGroup struct {
-	keys    kv.Range
 	watches map[*Watch]struct{}
 	// matched spans the changes that have not been marked in watches yet.
 	matched cursorSpan
@@ -29,73 +27,88 @@ func (g *watchGroup) notifyWatches() {
 	}
 }
 
-// rangeIndex finds the watched ranges that contain a key. It files each range
-// under the prefix that all its keys share, so a match costs one map lookup for
-// each distinct prefix length, however many watches there are. The zero value is empty.
+// recordChange appends g to matched if it had no change yet. g may be nil.
+func (g *watchGroup) recordChange(matched []*watchGroup, cursor uint64) []*watchGroup {
+	if g == nil {
+		return matched
+	}
+	if g.matched.isEmpty() {
+		matched = append(matched, g)
+	}
+	g.matched.includeSpan(cursorSpan{cursor, cursor})
+	return matched
+}
+
+// maxHashedLength bounds the distinct prefix lengths, each of which costs a match one map lookup.
+const maxHashedLength = 128
+
+// rangeIndex finds the watched ranges that contain a key, however many there are. Single keys
+// and prefixes are in hash tables, and all other ranges in an interval tree, which is slower.
 type rangeIndex struct {
-	// levels is sorted by prefixLength, and has no empty level.
-	levels []prefixLevel
+	groups          map[rangeBounds]*watchGroup
+	byKey, byPrefix map[string]*watchGroup
+	// prefixLengths holds, in order, each length for which prefixCounts is not 0.
+	prefixLengths []int
+	prefixCounts  [maxHashedLength + 1]int
+	intervals     *rangeTree
 }
 
-type prefixLevel struct {
-	prefixLength   int
-	groupsByPrefix map[string][]*watchGroup
+type rangeBounds struct{ key, end string }
+
+func getBounds(keys kv.Range) rangeBounds { return rangeBounds{string(keys.Key), string(keys.End)} }
+
+func newRangeIndex() *rangeIndex {
+	return &rangeIndex{groups: map[rangeBounds]*watchGroup{}, byKey: map[string]*watchGroup{}, byPrefix: map[string]*watchGroup{}}
 }
 
-// getSharedPrefix returns a prefix of every key in keys.
-func getSharedPrefix(keys kv.Range) []byte {
-	if keys.IsSingleKey() || bytes.Equal(keys.End, kv.NewPrefixRange(keys.Key).End) && !keys.IsUnbounded() {
-		return keys.Key
-	}
-	length := 0
-	for !keys.IsUnbounded() && length < min(len(keys.Key), len(keys.End)) && keys.Key[length] == keys.End[length] {
-		length++
-	}
-	return keys.Key[:length]
-}
-
-func (x *rangeIndex) isEmpty() bool { return len(x.levels) == 0 }
-
-func (x *rangeIndex) findLevel(prefix []byte) (index int, exists bool) {
-	return slices.BinarySearchFunc(x.levels, len(prefix), func(level prefixLevel, length int) int { return level.prefixLength - length })
-}
-
-func findGroup(groups []*watchGroup, keys kv.Range) int {
-	return slices.IndexFunc(groups, func(group *watchGroup) bool {
-		return bytes.Equal(group.keys.Key, keys.Key) && bytes.Equal(group.keys.End, keys.End)
-	})
-}
+func (x *rangeIndex) isEmpty() bool { return len(x.groups) == 0 }
 
 func (x *rangeIndex) addWatch(watch *Watch) {
-	prefix := getSharedPrefix(watch.keys)
-	levelIndex, exists := x.findLevel(prefix)
-	if !exists {
-		x.levels = slices.Insert(x.levels, levelIndex, prefixLevel{len(prefix), map[string][]*watchGroup{}})
+	keys := watch.keys
+	if group := x.groups[getBounds(keys)]; group != nil {
+		group.watches[watch] = struct{}{}
+		return
 	}
-	groupsByPrefix := x.levels[levelIndex].groupsByPrefix
-	groups := groupsByPrefix[string(prefix)]
-	if i := findGroup(groups, watch.keys); i >= 0 {
-		groups[i].watches[watch] = struct{}{}
-	} else {
-		groupsByPrefix[string(prefix)] = append(groups, &watchGroup{keys: watch.keys, watches: map[*Watch]struct{}{watch: {}}})
+	group := &watchGroup{watches: map[*Watch]struct{}{watch: {}}}
+	switch x.groups[getBounds(keys)] = group; {
+	case keys.IsSingleKey():
+		x.byKey[string(keys.Key)] = group
+	case isHashedPrefix(keys):
+		x.byPrefix[string(keys.Key)] = group
+		x.countPrefix(len(keys.Key), 1)
+	default:
+		x.intervals = x.intervals.addRange(keys, group)
 	}
 }
 
 func (x *rangeIndex) removeWatch(watch *Watch) {
-	prefix := getSharedPrefix(watch.keys)
-	levelIndex, _ := x.findLevel(prefix)
-	groupsByPrefix := x.levels[levelIndex].groupsByPrefix
-	groups := groupsByPrefix[string(prefix)]
-	i := findGroup(groups, watch.keys)
-	delete(groups[i].watches, watch)
-	switch {
-	case len(groups[i].watches) > 0:
-	case len(groups) > 1:
-		groupsByPrefix[string(prefix)] = slices.Delete(groups, i, i+1)
-	case len(groupsByPrefix) > 1:
-		delete(groupsByPrefix, string(prefix))
+	keys := watch.keys
+	group := x.groups[getBounds(keys)]
+	if delete(group.watches, watch); len(group.watches) > 0 {
+		return
+	}
+	switch delete(x.groups, getBounds(keys)); {
+	case keys.IsSingleKey():
+		delete(x.byKey, string(keys.Key))
+	case isHashedPrefix(keys):
+		delete(x.byPrefix, string(keys.Key))
+		x.countPrefix(len(keys.Key), -1)
 	default:
-		x.levels = slices.Delete(x.levels, levelIndex, levelIndex+1)
+		x.intervals = x.intervals.removeRange(keys)
+	}
+}
+
+func isHashedPrefix(keys kv.Range) bool {
+	return len(keys.Key) <= maxHashedLength && bytes.Equal(keys.End, kv.NewPrefixRange(keys.Key).End)
+}
+
+func (x *rangeIndex) countPrefix(length, delta int) {
+	x.prefixCounts[length] += delta
+	x.prefixLengths = x.prefixLengths[:0]
+	for length, count := range x.prefixCounts {
+		if count > 0 {
+			x.prefixLengths = append(x.prefixLengths, length)
+		}
 	}
 }
 
@@ -112,33 +125,21 @@ func (x *rangeIndex) matchBlock(matched []*watchGroup, block *changeBlock) []*wa
 // matchKey records a change of key at cursor in the groups that contain key.
 // It appends those that had no change yet to matched.
 func (x *rangeIndex) matchKey(matched []*watchGroup, key []byte, cursor uint64) []*watchGroup {
-	for _, level := range x.levels {
-		if level.prefixLength > len(key) {
-			break
-		}
-		for _, group := range level.groupsByPrefix[string(key[:level.prefixLength])] {
-			if !group.keys.ContainsKey(key) {
-				continue
-			}
-			if group.matched.isEmpty() {
-				matched = append(matched, group)
-			}
-			group.matched.includeSpan(cursorSpan{cursor, cursor})
+	matched = x.byKey[string(key)].recordChange(matched, cursor)
+	for _, length := range x.prefixLengths {
+		if length <= len(key) {
+			matched = x.byPrefix[string(key[:length])].recordChange(matched, cursor)
 		}
 	}
-	return matched
+	return x.intervals.matchKey(matched, key, cursor)
 }
 
 func (x *rangeIndex) getWatches() iter.Seq[*Watch] {
 	return func(yield func(*Watch) bool) {
-		for _, level := range x.levels {
-			for _, groups := range level.groupsByPrefix {
-				for _, group := range groups {
-					for watch := range group.watches {
-						if !yield(watch) {
-							return
-						}
-					}
+		for _, group := range x.groups {
+			for watch := range group.watches {
+				if !yield(watch) {
+					return
 				}
 			}
 		}

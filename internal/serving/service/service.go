@@ -78,7 +78,7 @@ func New(options Options) *Service {
 		barriers:      barrierHistory{refreshRequested: syncutil.NewWakeup()},
 		cursorWaiters: cursorWaiters{store: options.Store, added: syncutil.NewWakeup()},
 		events:        events,
-		dispatcher:    dispatcher{store: options.Store, events: events, liveness: options.Liveness, hasWork: syncutil.NewWakeup()},
+		dispatcher:    dispatcher{store: options.Store, events: events, liveness: options.Liveness, hasWork: syncutil.NewWakeup(), groups: newRangeIndex()},
 	}
 }
 
