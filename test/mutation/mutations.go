@@ -223,7 +223,7 @@ var mutations = []mutation{
 	},
 	{
 		"let a watch skip what a snapshot skipped",
-		[]edit{{"serving/service/dispatcher.go", "watch.markPending(cursorSpan{cursor + 1, headCursor})", "watch.onReady()"}},
+		[]edit{{"serving/service/dispatcher.go", "watch.markPending(skipped)", "watch.onReady()"}},
 		"serving/service.TestWatchReportsChangesThatASnapshotSkipped",
 	},
 	{

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,9 +57,7 @@ func (d *dispatcher) notifyAll() {
 }
 
 func (d *dispatcher) notifyAllLocked() {
-	for watch := range d.groups.getWatches() {
-		watch.onReady()
-	}
+	visitWatches(d.groups.listWatches(), func(watch *Watch) { watch.onReady() })
 }
 
 // dispatchChanges runs until ctx ends. It follows the store only while there are watches.
@@ -105,13 +104,7 @@ func (d *dispatcher) dispatchBatches() (hasWatches bool) {
 		d.events.newest.Store(block)
 		matched, cursor, chunkCount = d.groups.matchBlock(matched, block), block.lastCursor, chunkCount+len(block.chunks)
 	}
-	for _, group := range matched {
-		group.markWatches()
-	}
-	d.cursor.Store(cursor)
-	for _, group := range matched {
-		group.notifyWatches()
-	}
+	d.publishMatches(matched, cursor)
 	if err != nil {
 		d.skipChanges(cursorSpan{cursor + 1, headCursor})
 	} else if cursor < headCursor {
@@ -120,12 +113,40 @@ func (d *dispatcher) dispatchBatches() (hasWatches bool) {
 	return true
 }
 
+// publishMatches advances the dispatcher to cursor. It marks every watch before, and notifies them after.
+func (d *dispatcher) publishMatches(matched []*watchGroup, cursor uint64) {
+	var watches []*Watch
+	for _, group := range matched {
+		watches = append(watches, group.watches...)
+	}
+	visitWatches(watches, func(watch *Watch) { watch.markPending(watch.group.matched) })
+	for _, group := range matched {
+		group.matched = cursorSpan{}
+	}
+	d.cursor.Store(cursor)
+	visitWatches(watches, func(watch *Watch) { watch.onReady() })
+}
+
+// visitWatches uses several CPUs for many watches, each of which costs a few cache misses.
+func visitWatches(watches []*Watch, visit func(*Watch)) {
+	const maxSerialCount = 2048
+	if len(watches) <= maxSerialCount {
+		for _, watch := range watches {
+			visit(watch)
+		}
+		return
+	}
+	var visitors sync.WaitGroup
+	for part := range slices.Chunk(watches, maxSerialCount) {
+		visitors.Go(func() { visitWatches(part, visit) })
+	}
+	visitors.Wait()
+}
+
 // skipChanges passes changes that the store skipped by installing a snapshot, or
 // cannot read. Each watch that needs them gets the error from its own read.
 func (d *dispatcher) skipChanges(skipped cursorSpan) {
-	for watch := range d.groups.getWatches() {
-		watch.markPending(skipped)
-	}
+	visitWatches(d.groups.listWatches(), func(watch *Watch) { watch.markPending(skipped) })
 	d.cursor.Store(skipped.last)
 	d.notifyAllLocked()
 }

@@ -2,29 +2,17 @@ package service
 
 import (
 	"bytes"
-	"iter"
+	"cmp"
+	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // watchGroup holds the watches of one range, so that a key is matched once for all of them.
 type watchGroup struct {
-	watches map[*Watch]struct{}
+	watches []*Watch
 	// matched spans the changes that have not been marked in watches yet.
 	matched cursorSpan
-}
-
-func (g *watchGroup) markWatches() {
-	for watch := range g.watches {
-		watch.markPending(g.matched)
-	}
-	g.matched = cursorSpan{}
-}
-
-func (g *watchGroup) notifyWatches() {
-	for watch := range g.watches {
-		watch.onReady()
-	}
 }
 
 // recordChange appends g to matched if it had no change yet. g may be nil.
@@ -65,11 +53,11 @@ func (x *rangeIndex) isEmpty() bool { return len(x.groups) == 0 }
 
 func (x *rangeIndex) addWatch(watch *Watch) {
 	keys := watch.keys
-	if group := x.groups[getBounds(keys)]; group != nil {
-		group.watches[watch] = struct{}{}
+	group := cmp.Or(x.groups[getBounds(keys)], new(watchGroup))
+	watch.group, watch.groupIndex = group, len(group.watches)
+	if group.watches = append(group.watches, watch); len(group.watches) > 1 {
 		return
 	}
-	group := &watchGroup{watches: map[*Watch]struct{}{watch: {}}}
 	switch x.groups[getBounds(keys)] = group; {
 	case keys.IsSingleKey():
 		x.byKey[string(keys.Key)] = group
@@ -82,9 +70,11 @@ func (x *rangeIndex) addWatch(watch *Watch) {
 }
 
 func (x *rangeIndex) removeWatch(watch *Watch) {
-	keys := watch.keys
-	group := x.groups[getBounds(keys)]
-	if delete(group.watches, watch); len(group.watches) > 0 {
+	keys, group := watch.keys, watch.group
+	lastIndex := len(group.watches) - 1
+	moved := group.watches[lastIndex]
+	group.watches[watch.groupIndex], moved.groupIndex = moved, watch.groupIndex
+	if group.watches = slices.Delete(group.watches, lastIndex, lastIndex+1); lastIndex > 0 {
 		return
 	}
 	switch delete(x.groups, getBounds(keys)); {
@@ -134,14 +124,9 @@ func (x *rangeIndex) matchKey(matched []*watchGroup, key []byte, cursor uint64) 
 	return x.intervals.matchKey(matched, key, cursor)
 }
 
-func (x *rangeIndex) getWatches() iter.Seq[*Watch] {
-	return func(yield func(*Watch) bool) {
-		for _, group := range x.groups {
-			for watch := range group.watches {
-				if !yield(watch) {
-					return
-				}
-			}
-		}
+func (x *rangeIndex) listWatches() (watches []*Watch) {
+	for _, group := range x.groups {
+		watches = append(watches, group.watches...)
 	}
+	return watches
 }

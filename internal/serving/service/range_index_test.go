@@ -22,10 +22,9 @@ func TestRangeIndexMatchesALinearSearch(t *testing.T) {
 	var watches []*Watch
 	for range 5000 {
 		keys := []kv.Range{{Key: drawKey(1)}, kv.NewPrefixRange(drawKey(0)), {Key: drawKey(0), End: drawKey(1)}}[random.IntN(3)]
-		watches = slices.Insert(watches, random.IntN(len(watches)+1), &Watch{keys: keys})
-		for _, watch := range watches {
-			index.addWatch(watch)
-		}
+		added := &Watch{keys: keys}
+		watches = slices.Insert(watches, random.IntN(len(watches)+1), added)
+		index.addWatch(added)
 		if len(watches) > 100 {
 			index.removeWatch(watches[0])
 			watches = watches[1:]
@@ -36,7 +35,7 @@ func TestRangeIndexMatchesALinearSearch(t *testing.T) {
 		}
 		for _, group := range index.matchKey(nil, key, 2) {
 			group.matched = cursorSpan{}
-			for watch := range group.watches {
+			for _, watch := range group.watches {
 				actual[watch] = true
 			}
 		}

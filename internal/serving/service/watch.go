@@ -50,6 +50,10 @@ type Watch struct {
 	// staleCount is the liveness.State.StaleCount that has been reported.
 	staleCount uint64
 
+	// The watch is group.watches[groupIndex]. The dispatcher's mutex guards both.
+	group      *watchGroup
+	groupIndex int
+
 	mutex sync.Mutex
 	// pending covers every undelivered change to keys up to the dispatcher's cursor.
 	pending cursorSpan
