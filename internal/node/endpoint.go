@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 )
@@ -14,4 +16,18 @@ func (n *Node) openEndpoint() {
 		n.logger.Warn("cannot listen for UDP, so nodes in other regions will use TCP", "error", err)
 	}
 	n.listener = transport.NewListener(n.listener, n.endpoint)
+}
+
+var fallbackDescriptions = map[datagram.FallbackReason]string{
+	datagram.FallbackBlocked:     "UDP does not pass",
+	datagram.FallbackUnsupported: "that node runs an older version",
+}
+
+func (n *Node) listFallbackWarnings() (warnings []string) {
+	for _, path := range n.endpoint.ListPaths() {
+		if path.FallbackReason != "" {
+			warnings = append(warnings, fmt.Sprintf("the path to %s uses TCP, because %s", path.Address, fallbackDescriptions[path.FallbackReason]))
+		}
+	}
+	return warnings
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 const (
@@ -58,7 +57,6 @@ type Node struct {
 	options   Options
 	self      *peerpb.Peer
 	pool      *transport.Pool
-	loss      *stripe.LossMonitor
 	copier    *snapshot.Copier
 	snapshots *snapshot.Server
 	upstream  upstreamState
@@ -83,12 +81,10 @@ type Node struct {
 
 // New returns a node that does nothing until Register and Run.
 func New(options Options) *Node {
-	network, loss := stripe.MonitorLoss(options.Network)
 	n := &Node{
 		options:  options,
 		self:     &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
-		pool:     transport.NewPool(network),
-		loss:     loss,
+		pool:     transport.NewPool(options.Network),
 		mismatch: make(chan error, 1),
 	}
 	n.copier = snapshot.NewCopier(snapshot.CopierOptions{

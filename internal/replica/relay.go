@@ -64,7 +64,7 @@ func (f *follower) runAsRelay(ctx context.Context, claim *attachment) (*attachme
 		r.updateLinks(ctx, f.voters)
 		otherRelays := f.listOtherRelays(status)
 		if current != nil && pairings.tryStartInterval() {
-			f.feed.setSecondSource(ctx, r.listSecondSources(chosen.peer, otherRelays))
+			f.feed.setSecondSource(ctx, otherRelays)
 		}
 		if fanout.IsExcessRelay(otherRelays, f.node.self.Address) && moves.tryStartInterval() {
 			seeker := f.node.describeSeeker()
@@ -76,16 +76,6 @@ func (f *follower) runAsRelay(ctx context.Context, claim *attachment) (*attachme
 		syncutil.Wait(ctx, chosen.ended, reviewInterval)
 	}
 	return nil, nil
-}
-
-// listSecondSources keeps the region at two copies of the journal: its only relay
-// subscribes to voter twice while the path is lossy, unless it still copies values.
-func (r *relay) listSecondSources(voter *peerpb.Peer, otherRelays []*peerpb.Peer) []*peerpb.Peer {
-	n := r.node
-	if len(otherRelays) == 0 && n.isRemote(voter) && n.options.Store.GetHead().IsComplete() && n.loss.IsLossy() {
-		return []*peerpb.Peer{voter}
-	}
-	return otherRelays
 }
 
 // chooseFirstVoter has no measurements, so it waits briefly for the voter of guessFirstVoter.

@@ -12,8 +12,6 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/fanout"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
-	"github.com/dosmark/tidemark/internal/transport/stripe/losstest"
 )
 
 // startTree starts replicaCount replicas at once, and waits until they have formed a tree.
@@ -182,23 +180,6 @@ func TestRelaysHideEachOthersStalledLink(t *testing.T) {
 	// The slow link would need minutes for this.
 	c.putKeys(50, 1<<20)
 	c.requireConverged(slow)
-}
-
-func TestOnlyRelaySubscribesTwiceAfterPacketLoss(t *testing.T) {
-	t.Parallel()
-	c, dialer := newTestCluster(t, 1, store.Retention{}), &losstest.Dialer{}
-	relay := c.startReplica(func(options *Options) { options.Network.Dialer = dialer })
-	c.waitUntilLive(relay)
-	stopLoad := c.startLoad(100)
-	c.waitUntil("the relay has two subscriptions", func() bool {
-		dialer.DropPacketsBriefly()
-		return c.voters[0].subscriberCount.Load() == 2*stripe.WANConnectionCount && relay.loss.IsLossy()
-	})
-
-	other := c.startReplica()
-	c.waitUntil("the relay subscribes to the new relay instead", func() bool { return other.subscriberCount.Load() == 1 })
-	stopLoad()
-	c.requireConverged(relay, other)
 }
 
 func TestReplicaWithFullDiskIsStaleAndLosesItsChildren(t *testing.T) {
