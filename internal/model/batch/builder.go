@@ -106,7 +106,11 @@ func (b *Builder) AppendEntry(entry Entry, changes []Change) {
 	}
 	buffer := appendEntryHeader(b.entries, &entry)
 	sizeFieldOffset := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	minSize := 4
+	for i := range changes {
+		minSize += len(changes[i].Key) + 3
+	}
+	buffer = binary.LittleEndian.AppendUint32(slices.Grow(buffer, minSize), 0)
 	for i := range changes {
 		change := &changes[i]
 		buffer = appendMutation(buffer, change)

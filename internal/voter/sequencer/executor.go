@@ -46,6 +46,9 @@ func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, vers
 		state: e.state, compressedValues: write.compressedValues, scans: scans, version: version,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],
 	}
+	if scans.changeBuffer != nil || cap(e.changes) > 2*maxTaskKeyCount {
+		e.changes = scans.changeBuffer[:0]
+	}
 	if e.state.getValuesSize() > maxPendingSize {
 		e.compressedValues = nil
 	}

@@ -18,6 +18,8 @@ type scanSet struct {
 	keys kv.RangeSet
 	// requested lists the scans that the executor lacked, in the order in which it needs them.
 	requested []scanRequest
+	// changeBuffer has room for the changes of a large delete. Its page faults are half the cost of ordering one.
+	changeBuffer []batch.Change
 	// No scan was read before startIndex, and all have observed the batches through index.
 	startIndex, index uint64
 }
@@ -58,7 +60,21 @@ func (s *scanSet) readSaved(saved *store.Reader) (keyCount int) {
 		}
 		s.index = saved.GetHead().Index
 	}
+	s.allocateChangeBuffer()
 	return keyCount + newKeyCount
+}
+
+func (s *scanSet) allocateChangeBuffer() {
+	count := 0
+	for _, completed := range s.completed {
+		if completed.condition == nil {
+			count += completed.passing.Len()
+		}
+	}
+	if count > max(maxTaskKeyCount, len(s.changeBuffer)) {
+		s.changeBuffer = make([]batch.Change, count+maxTaskKeyCount)
+		clear(s.changeBuffer) // It touches the pages.
+	}
 }
 
 func (s *scanSet) observeSaved(saved *store.Reader) error {
