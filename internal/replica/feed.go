@@ -67,8 +67,7 @@ func (f *feed) switchSource(ctx context.Context, source *peerpb.NodeStatus) erro
 	n.options.Logger.Info("copying the index, because the journal cannot be replayed", "source", source.Peer.Name,
 		"key_count", source.KeyCount, "own_index", n.options.Store.GetHead().Index, "source_trim_index", source.TrimIndex)
 	transfer := snapshot.IndexTransfer{
-		Store: n.options.Store, Pool: n.pool, Address: source.Peer.Address,
-		ConnectionCount: n.getConnectionCount(source.Peer), WithRequests: n.options.IsVoter,
+		Store: n.options.Store, Pool: n.pool, Source: source.Peer, WithRequests: n.options.IsVoter,
 		OnReceive: func(size int) { n.countBootstrapBytes(source.Peer, size) },
 	}
 	err := transfer.Install(ctx, func() {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -39,7 +38,7 @@ func (r *valueReader) readStoredValues(refs []ValueRef) []compression.StoredValu
 	runGroups(r.mutex.GetReader(), refs, func(start int, group []ValueRef) {
 		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
 		for i, ref := range group {
-			value, found := r.index.GetValue(r.index.FindValue(ref.Key, ref.Version))
+			value, found := r.index.FindValue(ref.Key, ref.Version)
 			values[start+i].Size = int(value.ValueSize)
 			if found && value.ValueSize == 0 {
 				values[start+i].Data = []byte{}
@@ -78,12 +77,17 @@ func measureRun(reads []valueRead) (length int, size uint32) {
 // readRun leaves to the single-value path whatever it cannot read itself:
 // values that are still in memory, have moved, or are or were unreadable.
 func (r *valueReader) readRun(run []valueRead, size uint32) {
-	first := &run[0].source
+	first, valuesSize := &run[0].source, uint32(0)
+	for i := range run {
+		valuesSize += run[i].source.GetStoredSize()
+	}
 	first.segment.VisitRange(first.Location.Offset, size, func(data []byte) {
+		values := make([]byte, 0, valuesSize)
 		for _, read := range run {
 			value := data[read.source.Location.Offset-first.Location.Offset:][:read.source.GetStoredSize()]
 			if !read.source.IsUnreadable && r.verifyStored(value, &read.source.Revision) == nil {
-				*read.result = bytes.Clone(value)
+				values = append(values, value...)
+				*read.result = slices.Clip(values[len(values)-len(value):])
 			}
 		}
 	})

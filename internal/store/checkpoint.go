@@ -70,6 +70,8 @@ func (p *planner) estimateCheckpointSize() int64 {
 
 func (p *planner) startCheckpoint() (task, error) {
 	c := &checkpoint{planner: p}
+	// A segment that the index does not refer to yet must be neither obsolete nor older than the checkpoint.
+	p.filler.appendMutex.Lock()
 	for _, candidate := range p.listTrimmedSegments() {
 		if candidate.liveBytes == 0 {
 			c.obsolete = append(c.obsolete, candidate.Segment)
@@ -86,6 +88,7 @@ func (p *planner) startCheckpoint() (task, error) {
 	c.name = p.buffers.allocateName(segment.KindCheckpoint)
 	c.encoder = p.newCutEncoder(p.journal.getBase())
 	p.mutex.Unlock()
+	p.filler.appendMutex.Unlock()
 	c.encoder.withLocations, c.encoder.withRequests = true, p.options.TrackRequests
 
 	var err error

@@ -138,7 +138,7 @@ func (c *compaction) copyValues(victim uint32) error {
 	moves := make([]valueMove, 0, len(ids))
 	for i, value := range f.values.readStoredValues(refs) {
 		if value.Data != nil {
-			moves = append(moves, valueMove{id: ids[i], value: value})
+			moves = append(moves, valueMove{key: refs[i].Key, id: ids[i], value: value})
 			copiedBytes += int64(len(value.Data))
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/dosmark/tidemark/internal/model/compression"
@@ -10,23 +11,30 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
+// groupsPerSegment bounds how far a values segment exceeds Options.SegmentSize.
+const groupsPerSegment = 32
+
 // filler gives values new locations: those from peers, and those that compaction copies.
 type filler struct {
 	*state
 	buffers *writeBuffers
 	values  *valueReader
-	// fillMutex lets only one of many FillValues calls compete with Apply for mutex.
-	fillMutex sync.Mutex
+	// Each move holds fillMutex for reading, so that Close and the retirement of dictionaries can exclude all.
+	fillMutex sync.RWMutex
+	// appendMutex is held from the append of a group until the index refers to it. It
+	// also lets only one of many FillValues calls compete with Apply for mutex.
+	appendMutex sync.Mutex
 }
 
 // valueMove is a verified value that is to get a new location.
 type valueMove struct {
+	key   []byte
 	id    index.ValueID
 	value compression.StoredValue
 }
 
 // FillValues supplies missing values, by the Key, Version and stored form of each
-// record, and retains them. They are readable when it returns. It ignores those
+// record. They are readable when it returns. It ignores those
 // that are not missing, and stores none if any contradicts the index.
 //
 // A call that completes a segment also writes it, so callers run no faster than the disk.
@@ -48,22 +56,22 @@ func (f *filler) FillValues(records []kv.Record) error {
 }
 
 func (f *filler) verifyFill(target *index.Index, records []kv.Record) ([]valueMove, error) {
-	values := make([]index.Value, len(records))
-	ids := make([]index.ValueID, len(records))
-	runGroups(f.mutex.GetReader(), records, func(start int, group []kv.Record) {
-		target.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
-		for i, record := range group {
-			ids[start+i] = target.FindValue(record.Key, record.Version)
-			values[start+i], _ = target.GetValue(ids[start+i])
-		}
-	})
 	moves := make([]valueMove, 0, len(records))
-	for i, record := range records {
-		if expected := &values[i].Revision; expected.IsValueMissing() {
-			if err := f.values.verifyStored(record.Value, expected); err != nil {
-				return nil, fmt.Errorf("key %q: %w", record.Key, err)
+	var values [index.GroupLength]index.Value
+	for group := range slices.Chunk(records, index.GroupLength) {
+		readLock := f.mutex.RLock()
+		target.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
+		for i := range group {
+			values[i], _ = target.FindValue(group[i].Key, group[i].Version)
+		}
+		readLock.Unlock()
+		for i, record := range group {
+			if expected := &values[i]; expected.IsValueMissing() {
+				if err := f.values.verifyStored(record.Value, &expected.Revision); err != nil {
+					return nil, fmt.Errorf("key %q: %w", record.Key, err)
+				}
+				moves = append(moves, valueMove{key: record.Key, id: expected.ID, value: compression.StoredValue{Data: record.Value, Size: int(expected.ValueSize)}})
 			}
-			moves = append(moves, valueMove{id: ids[i], value: compression.StoredValue{Data: record.Value, Size: int(expected.ValueSize)}})
 		}
 	}
 	return moves, nil
@@ -73,8 +81,8 @@ func (f *filler) verifyFill(target *index.Index, records []kv.Record) ([]valueMo
 // unless they were trimmed meanwhile. It returns the segments that it sealed. If a
 // snapshot has replaced target, the copies are garbage for the next checkpoint.
 func (f *filler) moveValues(target *index.Index, moves []valueMove) (sealed []*segment.Segment, err error) {
-	f.fillMutex.Lock()
-	defer f.fillMutex.Unlock()
+	f.fillMutex.RLock()
+	defer f.fillMutex.RUnlock()
 	if f.closed.Load() {
 		return nil, ErrClosed
 	}
@@ -82,18 +90,50 @@ func (f *filler) moveValues(target *index.Index, moves []valueMove) (sealed []*s
 	for i := range moves {
 		moves[i].value.Data = head.convertValue(moves[i].value)
 	}
-	runGroups(f.mutex, moves, func(_ int, group []valueMove) {
-		target.PrefetchValues(len(group), func(i int) index.ValueID { return group[i].id })
-		for _, move := range group {
-			if value, found := target.GetValue(move.id); found && move.value.Data != nil {
-				location := f.buffers.bufferValue(value.Key, value.Version, move.value.Data)
-				target.SetLocation(move.id, location, uint32(len(move.value.Data)))
-				if f.buffers.values.segment == nil {
-					sealed = append(sealed, f.segments[location.Segment])
-				}
+	moves = slices.DeleteFunc(moves, func(move valueMove) bool { return move.value.Data == nil })
+	for len(moves) > 0 {
+		group, length := encodeValueGroup(moves, int(f.options.SegmentSize/groupsPerSegment))
+		if full := f.appendGroup(target, group, moves[:length]); full != nil {
+			sealed = append(sealed, full)
+		}
+		moves = moves[length:]
+	}
+	return sealed, nil
+}
+
+// encodeValueGroup encodes the first length of moves, up to the one that exceeds maxSize.
+func encodeValueGroup(moves []valueMove, maxSize int) (group *segment.ValueGroup, length int) {
+	var keysSize, valuesSize int
+	for ; length < len(moves) && keysSize+valuesSize <= maxSize; length++ {
+		keysSize, valuesSize = keysSize+len(moves[length].key), valuesSize+len(moves[length].value.Data)
+	}
+	group = segment.NewValueGroup(length, keysSize, valuesSize)
+	for _, move := range moves[:length] {
+		group.AddValue(move.key, move.id.Version, move.value.Data)
+	}
+	return group, length
+}
+
+// appendGroup returns the segment that group has completed, if any.
+func (f *filler) appendGroup(target *index.Index, group *segment.ValueGroup, moves []valueMove) (sealed *segment.Segment) {
+	f.appendMutex.Lock()
+	defer f.appendMutex.Unlock()
+	f.mutex.Lock()
+	location := f.buffers.bufferValues(group)
+	if f.buffers.values.segment == nil {
+		sealed = f.segments[location.Segment]
+	}
+	f.mutex.Unlock()
+	runGroups(f.mutex, moves, func(_ int, step []valueMove) {
+		target.PrefetchValues(len(step), func(i int) index.ValueID { return step[i].id })
+		for i := range step {
+			size := uint32(len(step[i].value.Data))
+			if _, found := target.GetValue(step[i].id); found {
+				target.SetLocation(step[i].id, location, size)
 			}
+			location.Offset += size
 		}
 		f.refreshHead()
 	})
-	return sealed, nil
+	return sealed
 }

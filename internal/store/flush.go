@@ -55,11 +55,11 @@ func (w *writeBuffers) bufferBatch(b batch.Batch) index.Location {
 	return index.Location{Segment: target.ID, Offset: target.AppendBatch(b)}
 }
 
-// bufferValue appends value to the open values segment. The caller holds the mutex.
-func (w *writeBuffers) bufferValue(key []byte, version uint64, value []byte) index.Location {
+// bufferValues appends group to the open values segment. The caller holds the mutex.
+func (w *writeBuffers) bufferValues(group *segment.ValueGroup) index.Location {
 	target := w.prepareAppend(&w.values, segment.KindValues, true)
 	defer w.sealIfFull(&w.values)
-	return index.Location{Segment: target.ID, Offset: target.AppendValue(key, version, value)}
+	return index.Location{Segment: target.ID, Offset: target.AppendValues(group)}
 }
 
 func (w *writeBuffers) prepareAppend(open *openSegment, kind segment.Kind, hasChanges bool) *segment.Segment {

@@ -89,9 +89,8 @@ func (s *Store) copyLocations(target *index.Index) {
 	runSteps(s.mutex.GetReader(), func() bool {
 		return s.index.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
 			value, _ := s.index.GetValue(id)
-			targetID := target.FindValue(value.Key, id.Version)
-			if expected, found := target.GetValue(targetID); found && expected.Metadata == held.Metadata {
-				target.SetLocation(targetID, held.Location, held.GetStoredSize())
+			if expected, found := target.FindValue(value.Key, id.Version); found && expected.Metadata == held.Metadata {
+				target.SetLocation(expected.ID, held.Location, held.GetStoredSize())
 			}
 		})
 	})

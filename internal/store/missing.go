@@ -55,7 +55,7 @@ func (m *MissingValues) GetRefs(start, end int) []ValueRef {
 // that isSelected accepts, and a ValueRef for each.
 func (s *state) resolveValueIDs(source *index.Index, ids []index.ValueID, isSelected func(*index.Value) bool) ([]index.ValueID, []ValueRef) {
 	selected, refs := make([]index.ValueID, 0, len(ids)), make([]ValueRef, 0, len(ids))
-	var keys []byte
+	keys := make([]byte, 0, len(ids)*typicalKeySize)
 	var value index.Value
 	runGroups(s.mutex.GetReader(), ids, func(_ int, group []index.ValueID) {
 		source.PrefetchValues(len(group), func(i int) index.ValueID { return group[i] })

@@ -134,9 +134,9 @@ func (s *Store) replayValues(name segment.Name) error {
 	for group := range slices.Chunk(entries, index.GroupLength) {
 		s.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
 		for _, entry := range group {
-			id := s.index.FindValue(entry.Key, entry.Version)
-			if value, found := s.index.GetValue(id); found && compression.ValidateSizes(int(value.ValueSize), int(entry.Size)) == nil {
-				s.index.SetLocation(id, index.Location{Segment: name.ID, Offset: entry.Offset}, entry.Size)
+			value, found := s.index.FindValue(entry.Key, entry.Version)
+			if found && compression.ValidateSizes(int(value.ValueSize), int(entry.Size)) == nil {
+				s.index.SetLocation(value.ID, index.Location{Segment: name.ID, Offset: entry.Offset}, entry.Size)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
+	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
 // Restore creates a store that holds state and records, which must be in key order, at
@@ -46,7 +47,9 @@ func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records
 			return err
 		}
 		if revision.ValueSize != 0 {
-			revision.Location = s.buffers.bufferValue(record.Key, record.Version, bytes.Clone(record.Value)) // The store is not shared.
+			var group segment.ValueGroup
+			group.AddValue(record.Key, record.Version, record.Value)
+			revision.Location = s.buffers.bufferValues(&group) // The store is not shared.
 		}
 		loader.AppendKey(record.Key, revision)
 		snapshot.Position.Digest += kv.HashRecord(record.Key, record.Metadata)

@@ -12,7 +12,7 @@
 // outlives a call, so the simulator can drive it one call at a time.
 //
 // Reader and Store are composed of roles that share one state. Each role that writes has a
-// mutex of its own. Locks are taken in this order: maintenanceMutex, applyMutex, fillMutex, mutex.
+// mutex of its own. Locks are taken in this order: maintenanceMutex, applyMutex, fillMutex, appendMutex, mutex.
 package store
 
 import (

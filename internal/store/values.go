@@ -119,7 +119,7 @@ func verifyValue(value []byte, revision *index.Revision) error {
 // findOtherSource returns the current location of a value, unless that is still the one in tried.
 func (r *valueReader) findOtherSource(key []byte, tried index.Revision) (valueSource, error) {
 	defer r.mutex.RLock().Unlock()
-	value, found := r.index.GetValue(r.index.FindValue(key, tried.Version))
+	value, found := r.index.FindValue(key, tried.Version)
 	switch {
 	case !found:
 		return valueSource{}, r.GetHead().newTrimmedError()
@@ -133,11 +133,10 @@ func (r *valueReader) findOtherSource(key []byte, tried index.Revision) (valueSo
 // readable again if readError is nil. It does nothing if the value has moved since.
 func (r *valueReader) recordReadResult(key []byte, read index.Revision, readError error) {
 	r.mutex.Lock()
-	id := r.index.FindValue(key, read.Version)
-	current, found := r.index.GetValue(id)
+	current, found := r.index.FindValue(key, read.Version)
 	isChanged := found && current.Revision == read
 	if isChanged {
-		r.index.SetUnreadable(id, readError != nil)
+		r.index.SetUnreadable(current.ID, readError != nil)
 		r.refreshHead()
 	}
 	r.mutex.Unlock()

@@ -82,7 +82,7 @@ func BenchmarkJoin(b *testing.B) {
 	for b.Loop() {
 		ctx, cancel := context.WithCancel(b.Context())
 		joiner, startedAt := openStore(b), time.Now()
-		transfer := IndexTransfer{Store: joiner, Pool: pool, Address: source.peer.Address, ConnectionCount: 1, OnReceive: func(int) {}}
+		transfer := IndexTransfer{Store: joiner, Pool: pool, Source: source.peer, OnReceive: func(int) {}}
 		require.NoError(b, transfer.Install(ctx, func() { b.ReportMetric(time.Since(startedAt).Seconds(), "s/index") }))
 		copier := NewCopier(CopierOptions{Self: &peerpb.Peer{}, Store: joiner, Pool: pool, Topology: source, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)})
 		var running sync.WaitGroup

@@ -18,11 +18,10 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 const (
-	copyWorkerCount = stripe.WANConnectionCount
+	copyWorkerCount = 8
 	probeInterval   = 100 * time.Millisecond
 	// passInterval separates passes, and is how soon an idle copier notices a missing value.
 	passInterval = 500 * time.Millisecond
@@ -69,9 +68,9 @@ type Progress struct {
 // Copier fills in the values that a store lacks. It keeps no state of its own
 // across passes or restarts: what remains to copy is what the store lacks.
 type Copier struct {
-	options    CopierOptions
-	limiter    *rate.Limiter
-	fetchSlots *semaphore.Weighted
+	options      CopierOptions
+	limiter      *rate.Limiter
+	fetchPermits *semaphore.Weighted
 	// started wakes Run; changed wakes the workers.
 	started, changed syncutil.Signal
 
@@ -88,7 +87,7 @@ func NewCopier(options CopierOptions) *Copier {
 	if options.RateLimit > 0 {
 		limit = rate.Limit(options.RateLimit)
 	}
-	return &Copier{options: options, limiter: rate.NewLimiter(limit, maxRequestSize+kv.MaxValueSize), fetchSlots: semaphore.NewWeighted(maxFetchCount)}
+	return &Copier{options: options, limiter: rate.NewLimiter(limit, maxRequestSize+kv.MaxValueSize), fetchPermits: semaphore.NewWeighted(maxFetchCount)}
 }
 
 // Run copies values whenever the store lacks some, until ctx ends.
@@ -178,13 +177,13 @@ func (c *Copier) startProbes(ctx context.Context, group *sync.WaitGroup) {
 	}
 }
 
-// runWorker copies pieces until all are done, nothing is missing any more,
+// runWorker copies partitions until all are done, nothing is missing any more,
 // another snapshot is installed, or ctx ends.
 func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 	for ctx.Err() == nil && c.options.Store.GetHead().MissingCount > 0 && !missing.IsOutdated() {
 		c.mutex.Lock()
 		changed := c.changed.GetChannel()
-		assignment, isAssigned := c.schedule.AssignPiece(c.options.Clock.GetElapsed())
+		assignment, isAssigned := c.schedule.AssignPartition(c.options.Clock.GetElapsed())
 		isDone := c.schedule.IsDone()
 		c.mutex.Unlock()
 		if isDone {
@@ -194,12 +193,12 @@ func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 			syncutil.Wait(ctx, changed, busyBackoff)
 			continue
 		}
-		err := c.copyValues(ctx, assignment, missing.GetRefs(assignment.Piece.Start, assignment.Piece.End))
+		err := c.copyValues(ctx, assignment, missing.GetRefs(assignment.Partition.Start, assignment.Partition.End))
 		outcome := classifyOutcome(err)
 		if outcome == OutcomeSourceFailed && ctx.Err() == nil {
 			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", transport.DescribeError(err))
 		}
-		c.updateState(func() { c.schedule.FinishPiece(assignment, outcome, c.options.Clock.GetElapsed()) })
+		c.updateState(func() { c.schedule.FinishPartition(assignment, outcome, c.options.Clock.GetElapsed()) })
 	}
 }
 
@@ -220,7 +219,7 @@ func (c *Copier) copyValues(ctx context.Context, assignment Assignment, remainin
 		return nil
 	}
 	absentCount := 0
-	err := c.useValueStream(ctx, assignment.Peer, stallTimeout, func(readValues readValuesFunc) error {
+	err := c.useValueStream(ctx, assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
 		for len(remaining) > 0 {
 			if c.options.Topology.IsLagging() {
 				clock.Sleep(ctx, yieldDelay)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -28,14 +29,14 @@ var ErrValueUnavailable = errors.New("no peer has the value")
 
 // FetchValues stores the values of references now, for a read that needs them.
 func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) error {
-	if err := c.fetchSlots.Acquire(ctx, 1); err != nil {
+	if err := c.fetchPermits.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.fetchSlots.Release(1)
+	defer c.fetchPermits.Release(1)
 	var failures []error
 	for _, peer := range c.options.Topology.ListFetchSources() {
 		var absent []store.ValueRef
-		err := c.useValueStream(ctx, peer, fetchTimeout, func(readValues readValuesFunc) error {
+		err := c.useValueStream(ctx, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
 			for len(references) > 0 {
 				requested := references[:min(len(references), maxFetchLength)]
 				request := BuildValuesRequest(requested)
@@ -69,9 +70,9 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 type readValuesFunc func(*peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error)
 
 // useValueStream calls use with a ReadValues stream to peer. timeout applies to each request.
-func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, timeout time.Duration, use func(readValuesFunc) error) error {
+func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error) error {
 	var useErr error
-	err := c.options.Pool.UseConnection(peer.Address, func(connection *grpc.ClientConn) error {
+	err := c.options.Pool.UseTarget(newTarget(peer, class), func(connection *grpc.ClientConn) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stall := time.AfterFunc(timeout, cancel)
@@ -97,6 +98,10 @@ func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, timeout 
 		return err
 	}
 	return useErr
+}
+
+func newTarget(peer *peerpb.Peer, class transport.Class) transport.Target {
+	return transport.Target{Address: peer.Address, Region: peer.Region, Class: class}
 }
 
 func isBusy(err error) bool { return status.Code(err) == codes.ResourceExhausted }

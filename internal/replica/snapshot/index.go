@@ -7,24 +7,21 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 var errStalled = fmt.Errorf("the source sent nothing for %v", stallTimeout)
 
-// IndexTransfer copies the index of the node at Address into Store.
+// IndexTransfer copies the index of Source into Store.
 type IndexTransfer struct {
-	Store           *store.Store
-	Pool            *transport.Pool
-	Address         string
-	ConnectionCount int
-	WithRequests    bool
+	Store        *store.Store
+	Pool         *transport.Pool
+	Source       *peerpb.Peer
+	WithRequests bool
 	// OnReceive is called with the size of each chunk.
 	OnReceive func(size int)
 }
@@ -33,7 +30,7 @@ type IndexTransfer struct {
 // On success it calls whilePinned, until whose return the source retains the
 // batches after the cut, for at most stallTimeout.
 func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
-	return t.Pool.UseConnection(t.Address, func(connection *grpc.ClientConn) error {
+	return t.Pool.UseTarget(newTarget(t.Source, transport.ClassBulk), func(connection *grpc.ClientConn) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		stall := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
@@ -47,7 +44,7 @@ func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
 			return err
 		}
 		install := t.Store.BeginInstall()
-		err = t.receiveChunks(ctx, header.SnapshotId, func(chunk []byte) error {
+		err = receiveChunks(ctx, connection, header.SnapshotId, func(chunk []byte) error {
 			stall.Reset(stallTimeout)
 			t.OnReceive(len(chunk))
 			return install.AddChunk(chunk)
@@ -63,25 +60,17 @@ func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
 	})
 }
 
-// receiveChunks passes the chunks of an open snapshot to addChunk, in order.
-func (t IndexTransfer) receiveChunks(ctx context.Context, snapshotID uint64, addChunk func([]byte) error) error {
-	merger := stripe.NewMerger(0)
-	group, ctx := errgroup.WithContext(ctx)
-	receiveStripe := func(connection *grpc.ClientConn) error {
-		stream, err := peerpb.NewReplicationClient(connection).ReadSnapshot(ctx, &peerpb.ReadSnapshotRequest{SnapshotId: snapshotID})
-		for err == nil {
-			var chunk *peerpb.SnapshotChunk
-			if chunk, err = stream.Recv(); err == nil {
-				err = merger.Deliver(ctx, chunk.Sequence, func() error { return addChunk(chunk.Data) })
-			}
+// receiveChunks passes the chunks of an open snapshot to addChunk.
+func receiveChunks(ctx context.Context, connection *grpc.ClientConn, snapshotID uint64, addChunk func([]byte) error) error {
+	stream, err := peerpb.NewReplicationClient(connection).ReadSnapshot(ctx, &peerpb.ReadSnapshotRequest{SnapshotId: snapshotID})
+	for err == nil {
+		var chunk *peerpb.SnapshotChunk
+		if chunk, err = stream.Recv(); err == nil {
+			err = addChunk(chunk.Data)
 		}
-		if err == io.EOF { //nolint:errorlint // gRPC returns io.EOF itself; a wrapped one is a truncated chunk.
-			return nil
-		}
-		return err
 	}
-	for range t.ConnectionCount {
-		group.Go(func() error { return t.Pool.UseConnection(t.Address, receiveStripe) })
+	if err == io.EOF { //nolint:errorlint // gRPC returns io.EOF itself; a wrapped one is a truncated chunk.
+		return nil
 	}
-	return group.Wait()
+	return err
 }

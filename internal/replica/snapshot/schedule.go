@@ -26,23 +26,23 @@ type MissingValues interface {
 	GetVersion(index int) uint64
 }
 
-// Schedule decides which piece a joiner copies from which peer. Pieces are
+// Schedule decides which partition a joiner copies from which peer. Partitions are
 // taken in random order, and from other joiners where possible, so that joiners
-// soon hold different pieces and the region's capacity grows with their number.
+// soon hold different partitions and the region's capacity grows with their number.
 // It is not safe for concurrent use.
 type Schedule struct {
 	self       *peerpb.Peer
 	random     *rand.Rand
-	pieces     []*Piece
+	partitions []*Partition
 	doneCount  int
 	sources    []*source
 	probeRound int
 }
 
-// Assignment is a piece to copy from one peer.
+// Assignment is a partition to copy from one peer.
 type Assignment struct {
-	Piece *Piece
-	Peer  *peerpb.Peer
+	Partition *Partition
+	Peer      *peerpb.Peer
 
 	source *source
 }
@@ -61,14 +61,14 @@ const (
 
 // NewSchedule returns the schedule for one pass of self over missing, whose values total missingBytes.
 func NewSchedule(self *peerpb.Peer, missing MissingValues, missingBytes int64, random *rand.Rand) *Schedule {
-	return &Schedule{self: self, random: random, pieces: splitIntoPieces(missing, missingBytes)}
+	return &Schedule{self: self, random: random, partitions: splitIntoPartitions(missing, missingBytes)}
 }
 
-// IsDone reports whether every piece has been copied.
-func (s *Schedule) IsDone() bool { return s.doneCount == len(s.pieces) }
+// IsDone reports whether every partition has been copied.
+func (s *Schedule) IsDone() bool { return s.doneCount == len(s.partitions) }
 
 // GetMissingRanges returns the versions that this node cannot offer yet.
-func (s *Schedule) GetMissingRanges() []*peerpb.VersionRange { return listMissingRanges(s.pieces) }
+func (s *Schedule) GetMissingRanges() []*peerpb.VersionRange { return listMissingRanges(s.partitions) }
 
 // StartProbeRound returns the peers to probe now. It first adds hints to the
 // known peers; a hint is the only way to name a voter or another region.
@@ -105,27 +105,27 @@ func (s *Schedule) ObserveStatus(address string, status *peerpb.NodeStatus) {
 	}
 }
 
-// AssignPiece returns the next piece to copy, or false if no source offers one now.
-func (s *Schedule) AssignPiece(now time.Duration) (Assignment, bool) {
-	if len(s.pieces) == 0 {
+// AssignPartition returns the next partition to copy, or false if no source offers one now.
+func (s *Schedule) AssignPartition(now time.Duration) (Assignment, bool) {
+	if len(s.partitions) == 0 {
 		return Assignment{}, false
 	}
-	offset := s.random.IntN(len(s.pieces))
+	offset := s.random.IntN(len(s.partitions))
 	sources, preferredTier, hasCompleteSource := s.listUsableSources(now)
 	for _, source := range sources {
 		// Voters that each lack some values must still be able to complete each other.
 		ignoresRanges := source.status.IsVoter && !hasCompleteSource
 		isPreferred := source.getTier(s.self.Region) <= preferredTier
-		for index := range s.pieces {
-			piece := s.pieces[(offset+index)%len(s.pieces)]
-			if now >= piece.retryAt {
-				piece.lackedBy = nil
+		for index := range s.partitions {
+			partition := s.partitions[(offset+index)%len(s.partitions)]
+			if now >= partition.retryAt {
+				partition.lackedBy = nil
 			}
-			if piece.state == piecePending && (isPreferred || len(piece.lackedBy) > 0) &&
-				source.mayHavePiece(piece) && (ignoresRanges || source.offersPiece(piece)) {
-				piece.state = pieceActive
+			if partition.state == partitionPending && (isPreferred || len(partition.lackedBy) > 0) &&
+				source.mayHavePartition(partition) && (ignoresRanges || source.offersPartition(partition)) {
+				partition.state = partitionActive
 				source.activeCount++
-				return Assignment{Piece: piece, Peer: source.peer, source: source}, true
+				return Assignment{Partition: partition, Peer: source.peer, source: source}, true
 			}
 		}
 	}
@@ -154,17 +154,17 @@ func (s *Schedule) ObserveResponse(assignment Assignment, response *peerpb.ReadV
 	}
 }
 
-// FinishPiece ends an assignment.
-func (s *Schedule) FinishPiece(assignment Assignment, outcome Outcome, now time.Duration) {
+// FinishPartition ends an assignment.
+func (s *Schedule) FinishPartition(assignment Assignment, outcome Outcome, now time.Duration) {
 	assignment.source.activeCount--
-	assignment.Piece.state = piecePending
+	assignment.Partition.state = partitionPending
 	switch outcome {
 	case OutcomeCopied:
-		assignment.Piece.state = pieceDone
+		assignment.Partition.state = partitionDone
 		s.doneCount++
 	case OutcomeSourceLacks:
-		assignment.Piece.lackedBy = append(assignment.Piece.lackedBy, assignment.Peer.Address)
-		assignment.Piece.retryAt = now + lackBackoff
+		assignment.Partition.lackedBy = append(assignment.Partition.lackedBy, assignment.Peer.Address)
+		assignment.Partition.retryAt = now + lackBackoff
 	case OutcomeSourceBusy:
 		assignment.source.busyUntil = now + busyBackoff
 	case OutcomeSourceFailed:
@@ -180,8 +180,8 @@ func (s *Schedule) listUsableSources(now time.Duration) (usable []*source, prefe
 		preferredTier = tierRegionalReplica
 	}
 	for _, source := range s.sources {
-		// A source that is behind the last piece must not keep the costlier ones from supplying it.
-		if source.status.IsComplete() && source.status.GetHead().GetCursor() >= s.pieces[len(s.pieces)-1].LastVersion {
+		// A source that is behind the last partition must not keep the costlier ones from supplying it.
+		if source.status.IsComplete() && source.status.GetHead().GetCursor() >= s.partitions[len(s.partitions)-1].LastVersion {
 			preferredTier, hasCompleteSource = min(preferredTier, source.getTier(s.self.Region)), true
 		}
 		if source.status.HasData() && now >= source.busyUntil {

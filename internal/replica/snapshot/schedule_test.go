@@ -20,13 +20,13 @@ type versionList []uint64
 func (l versionList) GetLength() int              { return len(l) }
 func (l versionList) GetVersion(index int) uint64 { return l[index] }
 
-// newTestSchedule returns a schedule of pieceCount pieces, one for each version from 1.
-func newTestSchedule(address string, pieceCount int, random *rand.Rand) *Schedule {
-	versions := make(versionList, pieceCount)
+// newTestSchedule returns a schedule of partitionCount partitions, one for each version from 1.
+func newTestSchedule(address string, partitionCount int, random *rand.Rand) *Schedule {
+	versions := make(versionList, partitionCount)
 	for index := range versions {
 		versions[index] = uint64(index + 1)
 	}
-	return NewSchedule(&peerpb.Peer{Address: address, Region: testRegion}, versions, int64(pieceCount)*minPieceSize, random)
+	return NewSchedule(&peerpb.Peer{Address: address, Region: testRegion}, versions, int64(partitionCount)*minPartitionSize, random)
 }
 
 func newCompleteStatus(name, region string, isVoter bool) *peerpb.NodeStatus {
@@ -46,23 +46,23 @@ func runProbeRound(schedule *Schedule, statuses []*peerpb.NodeStatus) {
 	}
 }
 
-func TestPiecesPartitionTheListAtVersionBoundaries(t *testing.T) {
+func TestPartitionsPartitionTheListAtVersionBoundaries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		versions := versionList(slices.Sorted(slices.Values(rapid.SliceOf(rapid.Uint64Min(1)).Draw(t, "versions"))))
-		pieces := splitIntoPieces(versions, rapid.Int64Range(0, 100*minPieceSize).Draw(t, "bytes"))
+		partitions := splitIntoPartitions(versions, rapid.Int64Range(0, 100*minPartitionSize).Draw(t, "bytes"))
 		end, lastVersion := 0, uint64(0)
-		for _, piece := range pieces {
-			require.Equal(t, end, piece.Start)
-			require.Greater(t, piece.FirstVersion, lastVersion)
-			end, lastVersion = piece.End, piece.LastVersion
+		for _, partition := range partitions {
+			require.Equal(t, end, partition.Start)
+			require.Greater(t, partition.FirstVersion, lastVersion)
+			end, lastVersion = partition.End, partition.LastVersion
 			if rapid.Bool().Draw(t, "done") {
-				piece.state = pieceDone
+				partition.state = partitionDone
 			}
 		}
 		require.Len(t, versions, end)
-		ranges := listMissingRanges(pieces)
-		for _, piece := range pieces {
-			require.Equal(t, piece.state != pieceDone, overlapsRanges(ranges, piece.FirstVersion, piece.LastVersion))
+		ranges := listMissingRanges(partitions)
+		for _, partition := range partitions {
+			require.Equal(t, partition.state != partitionDone, overlapsRanges(ranges, partition.FirstVersion, partition.LastVersion))
 		}
 	})
 }
@@ -77,24 +77,24 @@ func TestCostlierSourceSuppliesOnlyWhatCheaperOnesLack(t *testing.T) {
 	for range discoveryRounds + 1 {
 		runProbeRound(schedule, statuses)
 	}
-	assignment, _ := schedule.AssignPiece(0)
-	schedule.FinishPiece(assignment, OutcomeSourceBusy, 0)
-	_, isAssigned := schedule.AssignPiece(0)
+	assignment, _ := schedule.AssignPartition(0)
+	schedule.FinishPartition(assignment, OutcomeSourceBusy, 0)
+	_, isAssigned := schedule.AssignPartition(0)
 	require.False(t, isAssigned, "a busy replica is no reason to load a voter")
 
 	for _, expected := range statuses {
-		assignment, isAssigned := schedule.AssignPiece(busyBackoff)
+		assignment, isAssigned := schedule.AssignPartition(busyBackoff)
 		require.True(t, isAssigned)
 		require.Equal(t, expected.Peer, assignment.Peer)
-		schedule.FinishPiece(assignment, OutcomeSourceLacks, busyBackoff)
+		schedule.FinishPartition(assignment, OutcomeSourceLacks, busyBackoff)
 	}
-	_, isAssigned = schedule.AssignPiece(busyBackoff)
+	_, isAssigned = schedule.AssignPartition(busyBackoff)
 	require.False(t, isAssigned)
-	assignment, _ = schedule.AssignPiece(busyBackoff + lackBackoff)
+	assignment, _ = schedule.AssignPartition(busyBackoff + lackBackoff)
 	require.Equal(t, statuses[0].Peer, assignment.Peer)
 }
 
-func TestPiecesComeFromTheJoinerThatIsFurthestAhead(t *testing.T) {
+func TestPartitionsComeFromTheJoinerThatIsFurthestAhead(t *testing.T) {
 	expected := []*peerpb.NodeStatus{
 		newCompleteStatus("finished", testRegion, false), newCompleteStatus("ahead", testRegion, false),
 		newCompleteStatus("behind", testRegion, false), newCompleteStatus("serving", testRegion, false),
@@ -105,40 +105,40 @@ func TestPiecesComeFromTheJoinerThatIsFurthestAhead(t *testing.T) {
 	expected[0].MissingValueCount = 0
 	runProbeRound(schedule, expected)
 	for _, status := range expected {
-		assignment, isAssigned := schedule.AssignPiece(0)
+		assignment, isAssigned := schedule.AssignPartition(0)
 		require.True(t, isAssigned)
 		require.Equal(t, status.Peer.Name, assignment.Peer.Name)
 	}
 }
 
-// In this model every node sends one piece in each round, so one joiner alone needs pieceCount rounds.
+// In this model every node sends one partition in each round, so one joiner alone needs partitionCount rounds.
 func TestFiftyJoinersShareOneSource(t *testing.T) {
-	const joinerCount, pieceCount = 50, 200
+	const joinerCount, partitionCount = 50, 200
 	random := rand.New(rand.NewPCG(1, 1))
 	schedules := make([]*Schedule, joinerCount)
 	for index := range schedules {
-		schedules[index] = newTestSchedule(fmt.Sprint(index), pieceCount, random)
+		schedules[index] = newTestSchedule(fmt.Sprint(index), partitionCount, random)
 	}
 	for round := 0; slices.ContainsFunc(schedules, func(schedule *Schedule) bool { return !schedule.IsDone() }); round++ {
-		require.Less(t, round, 2*pieceCount)
+		require.Less(t, round, 2*partitionCount)
 		now := time.Duration(round) * busyBackoff
 		statuses := []*peerpb.NodeStatus{newCompleteStatus("source", testRegion, false)}
 		for _, schedule := range schedules {
 			status := newCompleteStatus(schedule.self.Address, testRegion, false)
-			status.MissingRanges, status.MissingValueCount = schedule.GetMissingRanges(), uint64(pieceCount-schedule.doneCount)
+			status.MissingRanges, status.MissingValueCount = schedule.GetMissingRanges(), uint64(partitionCount-schedule.doneCount)
 			statuses = append(statuses, status)
 		}
 		hasSent := map[string]bool{}
 		for _, index := range random.Perm(joinerCount) {
 			schedule := schedules[index]
 			runProbeRound(schedule, statuses)
-			for assignment, isAssigned := schedule.AssignPiece(now); isAssigned; assignment, isAssigned = schedule.AssignPiece(now) {
+			for assignment, isAssigned := schedule.AssignPartition(now); isAssigned; assignment, isAssigned = schedule.AssignPartition(now) {
 				if !hasSent[assignment.Peer.Address] {
 					hasSent[assignment.Peer.Address] = true
-					schedule.FinishPiece(assignment, OutcomeCopied, now)
+					schedule.FinishPartition(assignment, OutcomeCopied, now)
 					break
 				}
-				schedule.FinishPiece(assignment, OutcomeSourceBusy, now)
+				schedule.FinishPartition(assignment, OutcomeSourceBusy, now)
 			}
 		}
 	}

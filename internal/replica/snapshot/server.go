@@ -21,7 +21,7 @@ const (
 	// maxCopyStreamCount admits two joiners at full speed, so that the fast machines
 	// of a crowd can send more than they receive. See maxExportCount.
 	maxCopyStreamCount = 2 * copyWorkerCount
-	// stallTimeout ends a transfer whose other end makes no progress, which frees its slot and its pin (I10).
+	// stallTimeout ends a transfer whose other end makes no progress, which frees its permit and its pin (I10).
 	stallTimeout = 5 * time.Second
 )
 
@@ -29,17 +29,17 @@ const (
 type Server struct {
 	reader           *store.Reader
 	getMissingRanges func() []*peerpb.VersionRange
-	exportSlots      slots
-	copySlots        slots
+	exportPermits    permits
+	copyPermits      permits
 
 	exports sync.Map // From snapshot ID to *openExport.
 }
 
-// slots is a counting semaphore.
-type slots chan struct{}
+// permits is a counting semaphore.
+type permits chan struct{}
 
-// tryAcquire returns an idempotent function that releases the slot, or nil if none is free.
-func (s slots) tryAcquire() (release func()) {
+// tryAcquire returns an idempotent function that releases the permit, or nil if none is free.
+func (s permits) tryAcquire() (release func()) {
 	select {
 	case s <- struct{}{}:
 		return sync.OnceFunc(func() { <-s })
@@ -51,8 +51,8 @@ func (s slots) tryAcquire() (release func()) {
 // openExport hands the chunks of one export to any number of streams.
 type openExport struct {
 	// stall fires when no chunk was read for stallTimeout.
-	stall       *time.Timer
-	releaseSlot func()
+	stall         *time.Timer
+	releasePermit func()
 
 	mutex sync.Mutex
 	// export is nil once it is closed.
@@ -65,26 +65,26 @@ func NewServer(reader *store.Reader, getMissingRanges func() []*peerpb.VersionRa
 	return &Server{
 		reader:           reader,
 		getMissingRanges: getMissingRanges,
-		exportSlots:      make(slots, maxExportCount),
-		copySlots:        make(slots, maxCopyStreamCount),
+		exportPermits:    make(permits, maxExportCount),
+		copyPermits:      make(permits, maxCopyStreamCount),
 	}
 }
 
 // IsExporting reports whether OpenSnapshot would be refused now.
-func (s *Server) IsExporting() bool { return len(s.exportSlots) == cap(s.exportSlots) }
+func (s *Server) IsExporting() bool { return len(s.exportPermits) == cap(s.exportPermits) }
 
 // OpenSnapshot implements peerpb.ReplicationServer.
 func (s *Server) OpenSnapshot(request *peerpb.OpenSnapshotRequest, stream peerpb.Replication_OpenSnapshotServer) error {
-	releaseSlot := s.exportSlots.tryAcquire()
-	if releaseSlot == nil {
+	releasePermit := s.exportPermits.tryAcquire()
+	if releasePermit == nil {
 		return status.Errorf(codes.ResourceExhausted, "%d snapshots are already being sent", maxExportCount)
 	}
-	defer releaseSlot()
+	defer releasePermit()
 	export, err := s.reader.ExportSnapshot(request.WithRequests)
 	if err != nil {
 		return err
 	}
-	opened := &openExport{export: export, stall: time.NewTimer(stallTimeout), releaseSlot: releaseSlot}
+	opened := &openExport{export: export, stall: time.NewTimer(stallTimeout), releasePermit: releasePermit}
 	defer opened.closeExport()
 	id := rand.Uint64()
 	s.exports.Store(id, opened)
@@ -127,7 +127,7 @@ func (e *openExport) readChunk() (*peerpb.SnapshotChunk, error) {
 	}
 	data, err := e.export.ReadChunk()
 	if err != nil {
-		e.releaseSlot()
+		e.releasePermit()
 		return nil, err
 	}
 	e.stall.Reset(stallTimeout)
@@ -149,19 +149,19 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 		return err
 	}
 	var missingRanges []*peerpb.VersionRange
-	releaseSlot := func() {}
+	releasePermit := func() {}
 	if !request.IsUrgent {
 		// A complete node may be serving clients, so it admits one joiner's streams only.
-		if s.reader.GetHead().IsComplete() && len(s.copySlots) >= copyWorkerCount {
+		if s.reader.GetHead().IsComplete() && len(s.copyPermits) >= copyWorkerCount {
 			return status.Errorf(codes.ResourceExhausted, "%d copies are already being sent", copyWorkerCount)
 		}
-		if releaseSlot = s.copySlots.tryAcquire(); releaseSlot == nil {
+		if releasePermit = s.copyPermits.tryAcquire(); releasePermit == nil {
 			return status.Errorf(codes.ResourceExhausted, "%d copies are already being sent", maxCopyStreamCount)
 		}
 		missingRanges = s.getMissingRanges()
 	}
-	defer releaseSlot()
-	stall := time.AfterFunc(stallTimeout, releaseSlot)
+	defer releasePermit()
+	stall := time.AfterFunc(stallTimeout, releasePermit)
 	defer stall.Stop()
 	for {
 		startedAt := time.Now()

@@ -63,13 +63,13 @@ func (s *source) getRank() uint64 {
 	return math.MaxUint64
 }
 
-// mayHavePiece is false if the source cannot have reached the piece, or recently lacked it.
-func (s *source) mayHavePiece(piece *Piece) bool {
-	return s.status.GetHead().GetCursor() >= piece.LastVersion && !slices.Contains(piece.lackedBy, s.peer.Address)
+// mayHavePartition is false if the source cannot have reached the partition, or recently lacked it.
+func (s *source) mayHavePartition(partition *Partition) bool {
+	return s.status.GetHead().GetCursor() >= partition.LastVersion && !slices.Contains(partition.lackedBy, s.peer.Address)
 }
 
-func (s *source) offersPiece(piece *Piece) bool {
-	return !overlapsRanges(s.status.MissingRanges, piece.FirstVersion, piece.LastVersion)
+func (s *source) offersPartition(partition *Partition) bool {
+	return !overlapsRanges(s.status.MissingRanges, partition.FirstVersion, partition.LastVersion)
 }
 
 // adaptRequestSize is a delay-based congestion control. A stream has one

@@ -188,14 +188,16 @@ func TestSweepSeesRevisionSupersededMeanwhile(t *testing.T) {
 func TestValueIDDoesNotFollowReusedItem(t *testing.T) {
 	x := New()
 	x.Set([]byte("a"), newPut(1), Position{})
-	id := x.FindValue([]byte("a"), 1)
+	value, _ := x.FindValue([]byte("a"), 1)
+	id := value.ID
 	x.Set([]byte("a"), newTombstone(2), Position{})
 	trimFully(x, x.GetHistoryEnd())
 	_, found := x.GetValue(id)
 	require.False(t, found)
 	x.items.nextOffset = 0
 	x.Set([]byte("b"), newPut(3), Position{})
-	require.Equal(t, id.item, x.FindValue([]byte("b"), 3).item)
+	value, _ = x.FindValue([]byte("b"), 3)
+	require.Equal(t, id.item, value.ID.item)
 	_, found = x.GetValue(id)
 	require.False(t, found)
 }
@@ -208,7 +210,8 @@ func TestSweepSeesKeysOfEverySize(t *testing.T) {
 	x, count := loader.GetIndex(), 0
 	require.True(t, x.SweepValues(&Sweep{}, 2*kv.MaxKeySize, func(id ValueID, _ *Revision) {
 		count++
-		require.Equal(t, id, x.FindValue(bytes.Repeat([]byte("k"), count), uint64(count)))
+		value, _ := x.FindValue(bytes.Repeat([]byte("k"), count), uint64(count))
+		require.Equal(t, id, value.ID)
 	}))
 	require.Equal(t, kv.MaxKeySize, count)
 }

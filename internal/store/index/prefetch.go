@@ -40,6 +40,11 @@ func (x *Index) PrefetchValues(count int, getID func(i int) ValueID) {
 	for i := range count {
 		ids[i] = getID(i).item
 	}
+	var sum uint64
+	for _, id := range ids[:count] {
+		sum += x.items.usages[id/chunkWordCount].starts[id%chunkWordCount/64]
+	}
+	runtime.KeepAlive(sum)
 	x.prefetchItems(ids[:count])
 }
 

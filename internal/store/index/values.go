@@ -100,22 +100,30 @@ func SortValueIDs(ids []ValueID) {
 // Value describes the revision that a ValueID names.
 type Value struct {
 	Revision
+	ID         ValueID
 	Key        []byte // valid until the index changes
 	Superseded bool
 }
 
-// FindValue returns the ID for key and version. GetValue tells whether it exists.
-func (x *Index) FindValue(key []byte, version uint64) ValueID {
-	return ValueID{Version: version, item: x.findItem(key, x.hashKey(key))}
+// FindValue returns the value of key at version, unless it is trimmed or never existed.
+func (x *Index) FindValue(key []byte, version uint64) (Value, bool) {
+	return x.describeValue(ValueID{Version: version, item: x.findItem(key, x.hashKey(key))})
 }
 
-// GetValue returns the value named by id, unless it is trimmed or never existed.
+// GetValue is FindValue for an ID, which may be of any age.
 func (x *Index) GetValue(id ValueID) (Value, bool) {
+	if !x.items.hasItem(id.item) {
+		return Value{}, false
+	}
+	return x.describeValue(id)
+}
+
+func (x *Index) describeValue(id ValueID) (Value, bool) {
 	s, revision := x.findValueRevision(id)
 	if revision == nil {
 		return Value{}, false
 	}
-	return Value{Revision: *revision, Key: s.getKey(), Superseded: revision != &s.revision}, true
+	return Value{Revision: *revision, ID: id, Key: s.getKey(), Superseded: revision != &s.revision}, true
 }
 
 // SetLocation moves the value named by id, which must exist and not be empty. The
@@ -146,9 +154,6 @@ func (x *Index) updateValue(id ValueID, update func(*Revision)) {
 }
 
 func (x *Index) findValueRevision(id ValueID) (*item, *Revision) {
-	if !x.items.hasItem(id.item) {
-		return nil, nil
-	}
 	s := x.items.getItem(id.item)
 	if revision := x.findLiveRevision(s, id.Version); revision != nil && revision.Version == id.Version {
 		return s, revision

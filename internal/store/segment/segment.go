@@ -35,7 +35,8 @@ type Segment struct {
 type memoryImage struct {
 	extents  []extent
 	bodySize int
-	footer   []byte
+	// footerSize is the sum over the extents.
+	footerSize int
 }
 
 // extent is a part of the body that refers to the caller's memory, so that an
@@ -44,6 +45,7 @@ type extent struct {
 	offset int
 	data   []byte
 	batch  batch.Batch // the same bytes, in a log segment
+	footer []byte      // the entries of its values, in a values segment
 }
 
 // findExtent returns the index of the extent that contains offset.
@@ -87,7 +89,7 @@ func (s *Segment) mapFile() error {
 
 // AppendBatch adds b to a log segment and returns its offset.
 func (s *Segment) AppendBatch(b batch.Batch) uint32 {
-	offset := s.appendExtent(extent{data: b.GetBytes(), batch: b}, nil)
+	offset := s.appendExtent(extent{data: b.GetBytes(), batch: b})
 	for range b.GetEntries() {
 		s.contents.entriesOffset.CompareAndSwap(noEntries, offset)
 		break
@@ -95,17 +97,16 @@ func (s *Segment) AppendBatch(b batch.Batch) uint32 {
 	return offset
 }
 
-// AppendValue adds value to a values segment and returns its offset. The
-// segment retains value until Evict.
-func (s *Segment) AppendValue(key []byte, version uint64, value []byte) uint32 {
-	s.contents.valueCount.Add(1)
-	return s.appendExtent(extent{data: value}, appendValueEntry(s.memory.Load().footer, key, version, len(value)))
+// AppendValues adds group to a values segment and returns the offset of its first value.
+func (s *Segment) AppendValues(group *ValueGroup) uint32 {
+	s.contents.valueCount.Add(group.count)
+	return s.appendExtent(extent{data: group.body, footer: group.footer})
 }
 
-func (s *Segment) appendExtent(e extent, footer []byte) uint32 {
+func (s *Segment) appendExtent(e extent) uint32 {
 	image := s.memory.Load()
 	e.offset = image.bodySize
-	s.memory.Store(&memoryImage{extents: append(image.extents, e), bodySize: e.offset + len(e.data), footer: footer})
+	s.memory.Store(&memoryImage{extents: append(image.extents, e), bodySize: e.offset + len(e.data), footerSize: image.footerSize + len(e.footer)})
 	return uint32(e.offset)
 }
 
@@ -115,7 +116,7 @@ func (s *Segment) GetSize() int64 {
 	if mapping := s.mapping.Load(); mapping != nil {
 		return int64(len(*mapping))
 	}
-	return int64(image.bodySize + len(image.footer))
+	return int64(image.bodySize + image.footerSize)
 }
 
 // IsFlushed reports whether the file has been written.
@@ -137,10 +138,12 @@ func (s *Segment) Flush() error {
 		return err
 	}
 	image := s.memory.Load()
+	footer := make([]byte, 0, image.footerSize)
 	for i := range image.extents {
 		writer.Append(image.extents[i].data)
+		footer = append(footer, image.extents[i].footer...)
 	}
-	if err := writer.Finish(image.footer); err != nil {
+	if err := writer.Finish(footer); err != nil {
 		return err
 	}
 	return s.mapFile()

@@ -31,8 +31,8 @@ func writeFile(t *testing.T, directory *Directory, body, footer []byte) {
 func TestSegmentIsReadableInEveryState(t *testing.T) {
 	directory := openEmptyDirectory(t)
 	s, value := directory.NewSegment(valuesName), bytes.Repeat([]byte("abc"), maxWriteSize)
-	s.AppendValue([]byte("first"), 2, []byte("value"))
-	offset := s.AppendValue([]byte("second"), 3, value)
+	appendValue(s, "first", 2, []byte("value"))
+	offset := appendValue(s, "second", 3, value)
 	for _, advance := range []func(){func() {}, func() { require.NoError(t, s.Flush()) }, s.Evict} {
 		advance()
 		actual, err := s.AppendRange([]byte("prefix "), offset+1, 4)
@@ -48,7 +48,7 @@ func TestSegmentIsWarmedOnlyIfReadOften(t *testing.T) {
 	directory := openEmptyDirectory(t)
 	newColdSegment := func(id uint32) *Segment {
 		s := directory.NewSegment(Name{ID: id, Kind: KindValues})
-		s.AppendValue([]byte("key"), 2, []byte("value"))
+		appendValue(s, "key", 2, []byte("value"))
 		require.NoError(t, s.Flush())
 		s.Evict()
 		return s
@@ -104,7 +104,9 @@ func TestNewerFormatVersionIsNotCorruption(t *testing.T) {
 
 // FuzzFile writes a file with any footer and overwrites its end with any bytes.
 func FuzzFile(f *testing.F) {
-	f.Add([]byte("value"), appendValueEntry(nil, []byte("key"), 2, 5), []byte{})
+	var group ValueGroup
+	group.AddValue([]byte("key"), 2, []byte("value"))
+	f.Add(group.body, group.footer, []byte{})
 	f.Add([]byte{}, []byte{}, bytes.Repeat([]byte{0xff}, trailerSize))
 	f.Fuzz(func(t *testing.T, body, footer, damage []byte) {
 		directory := openEmptyDirectory(t)
@@ -122,4 +124,10 @@ func FuzzFile(f *testing.F) {
 			require.LessOrEqual(t, int(entry.Offset)+int(entry.Size), len(body))
 		}
 	})
+}
+
+func appendValue(s *Segment, key string, version uint64, value []byte) (offset uint32) {
+	var group ValueGroup
+	group.AddValue([]byte(key), version, value)
+	return s.AppendValues(&group)
 }

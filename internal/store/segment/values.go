@@ -24,11 +24,23 @@ type ValueEntry struct {
 	Offset, Size uint32
 }
 
-func appendValueEntry(footer, key []byte, version uint64, valueSize int) []byte {
-	footer = binary.LittleEndian.AppendUint64(footer, version)
-	footer = binary.LittleEndian.AppendUint32(footer, uint32(valueSize))
-	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(key)))
-	return append(footer, key...)
+// ValueGroup is consecutive values of a values segment. It is encoded without the store's lock.
+type ValueGroup struct {
+	body, footer []byte
+	count        int64
+}
+
+// NewValueGroup returns an empty group with room for count values, of valuesSize bytes and with keys of keysSize bytes in all.
+func NewValueGroup(count, keysSize, valuesSize int) *ValueGroup {
+	return &ValueGroup{body: make([]byte, 0, valuesSize), footer: make([]byte, 0, keysSize+count*ValueEntryOverhead)}
+}
+
+// AddValue copies value to the end of the group.
+func (g *ValueGroup) AddValue(key []byte, version uint64, value []byte) {
+	g.footer = binary.LittleEndian.AppendUint64(g.footer, version)
+	g.footer = binary.LittleEndian.AppendUint32(g.footer, uint32(len(value)))
+	g.footer = binary.LittleEndian.AppendUint32(g.footer, uint32(len(key)))
+	g.body, g.footer, g.count = append(g.body, value...), append(g.footer, key...), g.count+1
 }
 
 // ReadValueEntries returns the entries of a values file, without reading its body.

@@ -35,7 +35,7 @@ func (p *process) buildNodeStatus() *peerpb.NodeStatus {
 	return status
 }
 
-// copyValues runs one round of probes and starts the copy of at most one piece.
+// copyValues runs one round of probes and starts the copy of at most one partition.
 func (p *process) copyValues() {
 	head := p.store.GetHead()
 	if head.IsComplete() || p.copyPass != nil && (p.copyPass.schedule.IsDone() || p.copyPass.missing.IsOutdated()) {
@@ -48,18 +48,18 @@ func (p *process) copyValues() {
 	}
 	pass := p.copyPass
 	p.probeSources(pass.schedule)
-	assignment, isAssigned := pass.schedule.AssignPiece(p.GetElapsed())
+	assignment, isAssigned := pass.schedule.AssignPartition(p.GetElapsed())
 	if !isAssigned {
 		return
 	}
-	references := pass.missing.GetRefs(assignment.Piece.Start, assignment.Piece.End)
+	references := pass.missing.GetRefs(assignment.Partition.Start, assignment.Partition.End)
 	p.requestValues(p.sim.findMachine(assignment.Peer.Name), references, func(foundCount int) {
 		outcome := snapshot.OutcomeCopied
 		if foundCount < len(references) {
 			outcome = snapshot.OutcomeSourceLacks
 		}
-		pass.schedule.FinishPiece(assignment, outcome, p.GetElapsed())
-	}, func() { pass.schedule.FinishPiece(assignment, snapshot.OutcomeSourceFailed, p.GetElapsed()) })
+		pass.schedule.FinishPartition(assignment, outcome, p.GetElapsed())
+	}, func() { pass.schedule.FinishPartition(assignment, snapshot.OutcomeSourceFailed, p.GetElapsed()) })
 }
 
 func (p *process) probeSources(schedule *snapshot.Schedule) {

@@ -7,9 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// payloadField is the number of the repeated bytes field of BatchGroup and of
-// ReadValuesResponse. These two carry nearly all bytes between nodes, so their
-// encoding refers to the payloads, and their decoding to the received buffer.
+// payloadField is the number of the repeated bytes field of the messages that carry
+// nearly all bytes between nodes. Their decoding refers to the received buffer.
 const payloadField = 1
 
 // MarshalBuffers implements transport.BufferMarshaler. All subscribers share the bytes of a batch.
@@ -21,13 +20,10 @@ func (m *BatchGroup) UnmarshalOwned(data []byte) (err error) {
 	return err
 }
 
-// MarshalBuffers implements transport.BufferMarshaler.
-func (m *ReadValuesResponse) MarshalBuffers() mem.BufferSlice {
-	otherFields, err := (&ReadValuesResponse{MissingRanges: m.MissingRanges, ReadNanos: m.ReadNanos}).MarshalVT()
-	if err != nil {
-		panic(err) // The message has no field that can fail to encode.
-	}
-	return marshalPayloads(m.Values, otherFields)
+// UnmarshalOwned implements transport.OwningUnmarshaler.
+func (m *ReadValuesRequest) UnmarshalOwned(data []byte) (err error) {
+	m.Keys, err = unmarshalPayloads(data, m.UnmarshalVT)
+	return err
 }
 
 // UnmarshalOwned implements transport.OwningUnmarshaler.

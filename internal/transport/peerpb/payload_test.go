@@ -23,7 +23,9 @@ func FuzzPayloadCodec(f *testing.F) {
 		if discarding.Unmarshal(data, &expected) != nil {
 			return // The generated decoder of the other fields accepts some input that protobuf's rejects.
 		}
-		require.NoError(t, discarding.Unmarshal(decoded.MarshalBuffers().Materialize(), &reencoded))
+		encoded, err := decoded.MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, discarding.Unmarshal(encoded, &reencoded))
 		require.True(t, proto.Equal(&expected, &reencoded))
 	})
 }
