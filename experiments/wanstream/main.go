@@ -78,7 +78,7 @@ func (s source) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replic
 	if err := grpc.SetSendCompressor(stream.Context(), *compression); err != nil {
 		return err
 	}
-	return fanout.ServeTail(s.reader, request, stream)
+	return fanout.ServeTail(s.reader, batch.Batch.GetBytes, request, stream)
 }
 
 func runSource() error {

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/replica/fanout"
@@ -73,6 +74,7 @@ type Node struct {
 
 	isLeaving         atomic.Bool
 	isInstalling      atomic.Bool
+	packer            batch.Packer
 	subscriberCount   atomic.Int64
 	snapshotCount     atomic.Int64
 	wanTailBytes      atomic.Uint64

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/replica/fanout"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -29,7 +30,11 @@ type replicationServer struct {
 func (s replicationServer) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
 	s.node.subscriberCount.Add(1)
 	defer s.node.subscriberCount.Add(-1)
-	return fanout.ServeTail(s.node.options.Store.Reader, request, stream)
+	encode := batch.Batch.GetBytes
+	if s.node.options.IsVoter { // Only voters send to other regions.
+		encode = s.node.packer.Pack
+	}
+	return fanout.ServeTail(s.node.options.Store.Reader, encode, request, stream)
 }
 
 func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error {

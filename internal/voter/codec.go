@@ -72,7 +72,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 }
 
 func decodeAppend(m *peerpb.VoterAppend) (consensus.Message, error) {
-	b, err := batch.Parse(m.Batch)
+	b, err := batch.Unpack(m.Batch)
 	if err != nil {
 		return nil, err
 	}

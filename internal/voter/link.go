@@ -22,6 +22,8 @@ import (
 const (
 	// maxQueuedSize bounds the bytes that wait for a peer: a window, and its retransmission.
 	maxQueuedSize = 2 * consensus.DefaultWindowSize
+	// Batches of minParallelPackSize come faster than one core compresses them.
+	minParallelPackSize = 64 << 10
 
 	reconnectDelay = 50 * time.Millisecond
 	// rejectionDelay follows a stream that the peer refused, which a quick retry cannot cure.
@@ -42,6 +44,7 @@ type linkSet struct {
 	options Options
 	links   map[transport.Target]*link
 	senders sync.WaitGroup
+	packer  batch.Packer
 	// lastQueued is the newest batch that was queued on any link.
 	lastQueued batch.Position
 	onDrained  func()
@@ -57,7 +60,7 @@ type link struct {
 	// reports holds only the latest report, which supersedes all earlier ones.
 	reports      chan *consensus.Report
 	latestReport atomic.Pointer[consensus.Report]
-	appends      chan *consensus.Append
+	appends      chan queuedAppend
 	queuedSize   atomic.Int64
 	lastQueued   batch.Position
 	// onDrained is called when queuedSize falls below maxQuorumBacklogSize.
@@ -82,7 +85,7 @@ func (s *linkSet) sendEnvelope(envelope consensus.Envelope) {
 		tryReceive(l.reports)
 		trySend(l.reports, message)
 	case *consensus.Append:
-		if l.queuedSize.Load() < maxQueuedSize && trySend(l.appends, message) {
+		if l.queuedSize.Load() < maxQueuedSize && trySend(l.appends, s.prepareAppend(message)) {
 			l.queuedSize.Add(int64(message.Batch.GetSize()))
 		}
 		if l.lastQueued = message.Batch.GetPosition(); l.lastQueued.Epoch > s.lastQueued.Epoch || l.lastQueued.Index > s.lastQueued.Index {
@@ -91,13 +94,27 @@ func (s *linkSet) sendEnvelope(envelope consensus.Envelope) {
 	}
 }
 
+// queuedAppend shares one compression of its batch with the other links.
+type queuedAppend struct {
+	*consensus.Append
+	getPacked func() []byte
+}
+
+func (s *linkSet) prepareAppend(message *consensus.Append) queuedAppend {
+	getPacked := s.packer.PackLazily(message.Batch)
+	if message.Batch.GetSize() >= minParallelPackSize {
+		s.senders.Go(func() { getPacked() })
+	}
+	return queuedAppend{message, getPacked}
+}
+
 func (s *linkSet) openLink(target transport.Target) *link {
 	ctx, cancel := context.WithCancel(s.ctx)
 	l := &link{
 		onDrained: s.onDrained,
 		cancel:    cancel,
 		reports:   make(chan *consensus.Report, 1),
-		appends:   make(chan *consensus.Append, consensus.MaxInFlightCount),
+		appends:   make(chan queuedAppend, consensus.MaxInFlightCount),
 	}
 	s.links[target] = l
 	s.senders.Go(func() { l.repeatReports(ctx) })
@@ -194,7 +211,7 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case message := <-l.appends:
-			err := sendInParts(stream, message.Epoch, message.Batch)
+			err := sendInParts(stream, message.Epoch, message.getPacked())
 			l.releaseBytes(message.Batch.GetSize())
 			if err != nil {
 				<-ctx.Done()

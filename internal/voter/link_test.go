@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -72,8 +73,10 @@ func TestQuorumBacklogIsThatOfTheSlowestFollowerThatIsNeeded(t *testing.T) {
 	slow.links, skipped.links = links, links
 	close(fast.isReading)
 	skipped.sendMessage(&consensus.Report{})
+	incompressible := make([]byte, 1<<20)
+	rand.Read(incompressible)
 	for range 24 { // More than gRPC's window.
-		message := &consensus.Append{Batch: journal.BuildBatch(batchtest.Write{Key: "key", Value: make([]byte, 1<<20)})}
+		message := &consensus.Append{Batch: journal.BuildBatch(batchtest.Write{Key: "key", Value: incompressible})}
 		fast.sendMessage(message)
 		slow.sendMessage(message)
 	}

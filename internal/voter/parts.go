@@ -12,8 +12,8 @@ import (
 // It then travels as consecutive messages of one stream.
 const maxPartSize = transport.MaxRequestSize - 1<<10
 
-func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, b batch.Batch) error {
-	for part := range slices.Chunk(b.GetBytes(), maxPartSize) {
+func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, packed []byte) error {
+	for part := range slices.Chunk(packed, maxPartSize) {
 		if err := stream.Send(&peerpb.VoterAppend{Epoch: epoch, Batch: part}); err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	}
 	journal := batchtest.NewJournal()
 	for _, sent := range []batch.Batch{journal.BuildBatch(writes...), journal.BuildBatch()} {
-		require.NoError(t, sendInParts(stream, 1, sent))
+		require.NoError(t, sendInParts(stream, 1, sent.GetBytes()))
 		require.True(t, bytes.Equal(sent.GetBytes(), (<-collector.appends).GetBatch()))
 	}
 }

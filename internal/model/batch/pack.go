@@ -67,10 +67,8 @@ func (b Batch) pack() []byte {
 	spans := []compression.Span{{Size: decoder.GetOffset()}}
 	for decoder.HasRemaining() {
 		start := decoder.GetOffset()
-		if author := b.readEntry(&decoder).Author; string(author) != spans[len(spans)-1].Client {
-			spans = append(spans, compression.Span{Client: string(author)})
-		}
-		spans[len(spans)-1].Size += decoder.GetOffset() - start
+		author := b.readEntry(&decoder).Author
+		spans = compression.AppendSpan(spans, string(author), decoder.GetOffset()-start)
 	}
 	packed := compression.AppendCompressedMessage(bytes.Clone(b.data[:HeaderSize]), b.data, spans)
 	if !compression.IsWorthwhile(len(b.data), len(packed)) {

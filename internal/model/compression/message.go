@@ -28,6 +28,15 @@ type Span struct {
 	Size   int
 }
 
+// AppendSpan extends spans by size bytes of client.
+func AppendSpan(spans []Span, client string, size int) []Span {
+	if len(spans) == 0 || spans[len(spans)-1].Client != client {
+		return append(spans, Span{Client: client, Size: size})
+	}
+	spans[len(spans)-1].Size += size
+	return spans
+}
+
 // The constructors fail only for invalid options.
 var (
 	frameEncoders = sync.Pool{New: func() any {

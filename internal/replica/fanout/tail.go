@@ -24,7 +24,7 @@ const (
 
 // ServeTail streams the batches that request asks for. Each stream reads the
 // store from its own position, so a slow subscriber costs no memory (I10).
-func ServeTail(reader *store.Reader, request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
+func ServeTail(reader *store.Reader, encode func(batch.Batch) []byte, request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
 	if request.Stripe >= request.StripeCount || request.StripeCount > maxStripeCount {
 		return status.Errorf(codes.InvalidArgument, "stripe is %d and stripe_count is %d; expected stripe < stripe_count <= %d",
 			request.Stripe, request.StripeCount, maxStripeCount)
@@ -34,7 +34,7 @@ func ServeTail(reader *store.Reader, request *peerpb.SubscribeRequest, stream pe
 	next += (uint64(request.Stripe) + step - next%step) % step
 	for {
 		applied := reader.GetBatchChannel(next)
-		group, err := ReadGroup(reader, next, step)
+		group, err := ReadGroup(reader, encode, next, step)
 		if errors.Is(err, store.ErrTrimmed) {
 			return status.Error(codes.OutOfRange, err.Error())
 		} else if err != nil {
@@ -56,12 +56,12 @@ func ServeTail(reader *store.Reader, request *peerpb.SubscribeRequest, stream pe
 }
 
 // ReadGroup returns the batches at first, first+step and so on, up to the head or about maxGroupSize.
-func ReadGroup(reader *store.Reader, first, step uint64) (*peerpb.BatchGroup, error) {
+func ReadGroup(reader *store.Reader, encode func(batch.Batch) []byte, first, step uint64) (*peerpb.BatchGroup, error) {
 	group := &peerpb.BatchGroup{}
 	// The other stripes' batches are read too: one long read of the disk costs less than many short ones.
 	batches, err := reader.ReadBatches(first-1, maxGroupSize*int(step))
 	for index := 0; index < len(batches); index += int(step) {
-		group.Batches = append(group.Batches, batches[index].GetBytes())
+		group.Batches = append(group.Batches, encode(batches[index]))
 	}
 	return group, err
 }
@@ -104,7 +104,7 @@ func receiveStripe(
 			return err
 		}
 		for _, data := range group.Batches {
-			received, err := batch.Parse(data)
+			received, err := batch.Unpack(data)
 			if err != nil {
 				return fmt.Errorf("upstream sent an invalid batch: %w", err)
 			}

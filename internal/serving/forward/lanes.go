@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -64,10 +65,19 @@ func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClien
 		}
 	})
 	// A failed Send leaves it to Recv to report why the stream ended, after any last refusals.
-	for message := f.waitForMessage(ctx, l, epoch); message != nil && stream.Send(message) == nil; {
+	for message := f.waitForMessage(ctx, l, epoch); message != nil && stream.Send(f.packMessage(message)) == nil; {
 		message = f.waitForMessage(ctx, l, epoch)
 	}
 	return group.Wait()
+}
+
+// packMessage compresses message if it crosses regions. Before the upgrade, the writer may be unable to unpack it.
+func (f *Forwarder) packMessage(message *peerpb.ForwardRequest) *peerpb.ForwardRequest {
+	head := f.options.Store.GetHead()
+	if head.FormatVersion < batch.FormatVersion2 || head.Membership.GetWriter().Region == f.options.Network.Region {
+		return message
+	}
+	return message.Pack()
 }
 
 // waitForMessage returns the next message for the writer of epoch, or nil once ctx or the epoch has ended.

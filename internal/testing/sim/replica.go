@@ -77,7 +77,7 @@ func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
 // readTail returns what a stream would send at once. isComplete is false if it reaches a batch that is trimmed.
 func (p *process) readTail(afterIndex uint64) (encodedBatches [][]byte, isComplete bool) {
 	for next := afterIndex + 1; next <= p.store.GetHead().Index; {
-		group, err := fanout.ReadGroup(p.store.Reader, next, 1)
+		group, err := fanout.ReadGroup(p.store.Reader, batch.Batch.GetBytes, next, 1)
 		if errors.Is(err, store.ErrTrimmed) {
 			return encodedBatches, false
 		}

@@ -12,6 +12,10 @@ import (
 // UnmarshalOwned implements transport.OwningUnmarshaler. The generated decoder
 // alone would let a deeply nested transaction overflow the writer's stack.
 func (r *ForwardRequest) UnmarshalOwned(data []byte) error {
+	data, err := unpackForwardRequest(data)
+	if err != nil {
+		return err
+	}
 	if err := wire.CheckFields(data, r); err != nil {
 		return err
 	}
