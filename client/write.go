@@ -79,8 +79,12 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (cursor uint64
 // Transact returns the cursor at which the transaction was saved. Any error is a
 // *WriteError, and matches either ErrRefused or ErrUnknown.
 func (c *Client) Transact(ctx context.Context, transaction Transaction) (cursor uint64, err error) {
+	return c.sendWrite(ctx, encodeTransaction(transaction))
+}
+
+func (c *Client) sendWrite(ctx context.Context, request *api.TransactRequest) (cursor uint64, err error) {
 	done := make(chan struct{})
-	c.TransactAsync(ctx, transaction, func(savedCursor uint64, writeError error) {
+	c.writes.submitWrite(ctx, request, func(savedCursor uint64, writeError error) {
 		cursor, err = savedCursor, writeError
 		close(done)
 	})

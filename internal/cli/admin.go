@@ -31,7 +31,7 @@ func newAdminCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newUpgradeCommand())
+	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newSetCommand(), newUpgradeCommand())
 	command.AddCommand(newPermissionsCommand(), newRevokeCommand())
 	return command
 }
@@ -171,14 +171,18 @@ func callAdmin(ctx context.Context, flags *clientFlags, call func(context.Contex
 	}
 	ctx, cancel := flags.withTimeout(ctx)
 	defer cancel()
-	result := status.Convert(admin.Call(ctx, network, endpoints, func(voters peerpb.AdminClient) error { return call(ctx, voters) }))
-	switch result.Code() {
+	return flags.convertAdminError(admin.Call(ctx, network, endpoints, func(voters peerpb.AdminClient) error { return call(ctx, voters) }), "admin voters")
+}
+
+// convertAdminError gives a gRPC error its exit status. statusCommand shows the effect of the call.
+func (f *clientFlags) convertAdminError(err error, statusCommand string) error {
+	switch result := status.Convert(err); result.Code() {
 	case codes.OK:
 		return nil
 	case codes.FailedPrecondition:
 		return exitError{status: exitRefused, err: errors.New(result.Message())}
 	case codes.DeadlineExceeded:
-		return exitError{status: exitUnknown, err: fmt.Errorf("%w; tidemark admin voters shows whether the command took effect", flags.newTimeoutError())}
+		return exitError{status: exitUnknown, err: fmt.Errorf("%w; tidemark %s shows whether the command took effect", f.newTimeoutError(), statusCommand)}
 	default:
 		return errors.New(result.Message())
 	}

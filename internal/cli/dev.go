@@ -115,7 +115,7 @@ func newAddReplicaCommand() *cobra.Command {
 func newRemoveReplicaCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "remove-replica NAME...",
-		Short: "Kill replicas of the local cluster and delete their data",
+		Short: "Stop replicas of the local cluster and delete their data",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			return runWithManifest(command, func(ctx context.Context, manifest devcluster.Manifest) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -23,9 +24,10 @@ import (
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
-		Short: "List every node: regions, voters, the relay tree, lag and joins",
+		Short: "List every node, silent ones first, or wait until all enforce a change",
 		Args:  cobra.NoArgs,
 	}
+	command.AddCommand(newFleetWaitCommand(), newFleetRemoveCommand())
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
@@ -62,10 +64,21 @@ func printFleet(output io.Writer, report statuspage.Report) error {
 	return table.Flush()
 }
 
-// runWithFleet calls run with every node that can be found from the first endpoint
-// that answers, and with every other endpoint: a replica that has lost its
-// upstream is in no node's list of neighbors.
+// runWithFleet calls run with the result of replica.WalkFleet, and every other endpoint.
 func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool, []replica.FleetNode) error) error {
+	return f.runWithEndpoints(ctx, func(pool *transport.Pool, start *peerpb.NodeStatus, endpoints []replica.FleetNode) error {
+		fleet := replica.WalkFleet(ctx, pool, start)
+		for _, endpoint := range endpoints {
+			if !slices.ContainsFunc(fleet, func(node replica.FleetNode) bool { return node.Peer.Address == endpoint.Peer.Address }) {
+				fleet = append(fleet, endpoint)
+			}
+		}
+		return run(pool, fleet)
+	})
+}
+
+// runWithEndpoints probes every endpoint. start is the most advanced one in the cluster of the first that answers.
+func (f *clientFlags) runWithEndpoints(ctx context.Context, run func(pool *transport.Pool, start *peerpb.NodeStatus, endpoints []replica.FleetNode) error) error {
 	network, err := f.loadNetwork()
 	if err != nil {
 		return err
@@ -77,17 +90,17 @@ func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool
 	pool := transport.NewPool(network)
 	defer pool.Close()
 	endpoints := f.probeEndpoints(ctx, pool, nodes)
-	startIndex := slices.IndexFunc(endpoints, func(endpoint replica.FleetNode) bool { return endpoint.Err == nil })
-	if startIndex < 0 {
-		return fmt.Errorf("endpoint %s: %s", endpoints[0].Peer.Address, transport.DescribeError(endpoints[0].Err))
-	}
-	fleet := replica.WalkFleet(ctx, pool, endpoints[startIndex].Status)
+	var start *peerpb.NodeStatus
 	for _, endpoint := range endpoints {
-		if !slices.ContainsFunc(fleet, func(node replica.FleetNode) bool { return node.Peer.Address == endpoint.Peer.Address }) {
-			fleet = append(fleet, endpoint)
+		isSameCluster := len(start.GetClusterId()) == 0 || bytes.Equal(start.ClusterId, endpoint.Status.GetClusterId())
+		if start == nil || isSameCluster && endpoint.Status.GetHead().GetIndex() > start.Head.GetIndex() {
+			start = endpoint.Status
 		}
 	}
-	return run(pool, fleet)
+	if start == nil {
+		return fmt.Errorf("endpoint %s: %s", endpoints[0].Peer.Address, transport.DescribeError(endpoints[0].Err))
+	}
+	return run(pool, start, endpoints)
 }
 
 // probeEndpoints probes nodes concurrently. One that answers is identified by its

@@ -14,13 +14,14 @@ import (
 
 // The program's exit statuses.
 const (
-	exitSuccess  = 0
-	exitFailure  = 1
-	exitUsage    = 2
-	exitRefused  = 3
-	exitUnknown  = 4
-	exitNotFound = 5
-	exitRetired  = 6
+	exitSuccess     = 0
+	exitFailure     = 1
+	exitUsage       = 2
+	exitRefused     = 3
+	exitUnknown     = 4
+	exitNotFound    = 5
+	exitUnconfirmed = 6
+	exitRetired     = 6
 )
 
 // exitError ends the program with a particular status. If err is nil the command has already reported it.

@@ -19,6 +19,8 @@ type writeFlags struct {
 	*clientFlags
 	requestID        string
 	retryAfterCursor uint64
+	waitsForFleet    bool
+	fleetRegions     *[]string
 }
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
@@ -26,6 +28,8 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 	f.addClusterFlag(command)
 	command.Flags().StringVar(&f.requestID, "request-id", "", "unique `ID`; repeating the command with it returns the first outcome")
 	command.Flags().Uint64Var(&f.retryAfterCursor, "retry-after-cursor", 0, "with --request-id, a `cursor` from before the first attempt, to detect a forgotten ID")
+	command.Flags().BoolVar(&f.waitsForFleet, "wait-fleet", false, "after the write, wait until no node can answer a read from before it")
+	f.fleetRegions = addFleetRegionsFlag(command)
 	return f
 }
 
@@ -136,6 +140,13 @@ func (f *writeFlags) submitTransaction(command *cobra.Command, transaction clien
 	return f.runWithClient(func(c *client.Client) error {
 		ctx, cancel := f.withTimeout(command.Context())
 		defer cancel()
+		if f.waitsForFleet || f.flagSet.Changed("fleet-regions") {
+			confirmation, err := c.TransactAndWaitFleet(ctx, transaction, *f.fleetRegions...)
+			if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
+				return f.reportWrite(command, 0, err)
+			}
+			return f.reportConfirmation(command.OutOrStdout(), "saved", confirmation, err)
+		}
 		cursor, err := c.Transact(ctx, transaction)
 		return f.reportWrite(command, cursor, err)
 	})

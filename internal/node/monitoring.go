@@ -20,6 +20,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		Endpoint:         n.endpoint,
 	}
 	if n.voter != nil {
+		sources.ListMembers = n.roster.ListMembers
 		sources.GetMissingVoters = func() []string { return n.voter.GetStatus().MissingVoters }
 	}
 	if n.credentials != nil {

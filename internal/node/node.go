@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -59,6 +60,7 @@ type Node struct {
 	replica   *replica.Node
 	forwarder *forward.Forwarder
 	admission *admission.Controller
+	roster    *roster.Agent
 	service   *service.Service
 	monitor   *monitoring.Monitor
 	voter     *voter.Voter // nil on a replica
@@ -84,8 +86,7 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 	if err := n.openStore(); err != nil {
 		return err
 	}
-	n.assembleParts(replication)
-	return nil
+	return n.assembleParts(replication)
 }
 
 func (n *Node) openStore() error {
@@ -109,15 +110,23 @@ func (n *Node) openStore() error {
 	return err
 }
 
-func (n *Node) assembleParts(replication replica.Options) {
+func (n *Node) assembleParts(replication replica.Options) error {
+	entry, err := n.newRosterEntry()
+	if err != nil {
+		return err
+	}
 	n.liveness = liveness.NewTracker(n.clock)
 
 	replication.Name, replication.Region, replication.Address = n.identity.Name, n.identity.Region, n.identity.Address
 	replication.IsVoter, replication.Store, replication.Liveness = n.identity.IsVoter, n.store, n.liveness
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
+	replication.MemberID = entry.MemberId
 	n.replica = replica.New(replication)
 
 	n.forwarder = forward.New(forward.Options{Store: n.store.Reader, Network: n.newNetwork(auth.RoleVoter), Clock: n.clock, Logger: n.logger})
+	if n.roster, err = n.newRosterAgent(entry); err != nil {
+		return err
+	}
 	n.monitor = monitoring.New()
 	n.admission = admission.NewController(admission.Limits{}, n.logger)
 	n.service = service.New(service.Options{
@@ -129,8 +138,10 @@ func (n *Node) assembleParts(replication replica.Options) {
 		FetchValues:  n.replica.FetchValues,
 		DescribeNode: n.describeNode,
 		Permissions:  n.permissions,
+		Roster:       n.roster,
 		ServeStale:   n.settings.ServeStale,
 	})
+	return nil
 }
 
 // newNetwork returns a network that connects only to nodes with one of serverRoles.
@@ -164,11 +175,13 @@ func (n *Node) Run(ctx context.Context) error {
 	// The parts outlive ctx, because a handover needs them.
 	running, stopParts := context.WithCancelCause(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
-	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.forwarder.Run, n.monitorSecurity} {
+	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.forwarder.Run, n.roster.Run, n.monitorSecurity} {
 		tasks.Go(func() { run(running) })
 	}
 	serving, stopService := context.WithCancelCause(running)
-	tasks.Go(func() { n.service.Run(serving) })
+	var servingTasks sync.WaitGroup
+	servingTasks.Go(func() { n.service.Run(serving) })
+	servingTasks.Go(func() { n.roster.KeepRegistered(serving) })
 	critical := append(servers.listTasks(), n.replica.Run)
 	if n.voter != nil {
 		critical = append(critical, n.voter.Run)
@@ -187,6 +200,8 @@ func (n *Node) Run(ctx context.Context) error {
 		n.leaveCluster(running)
 	}
 	stopService(errShutdown)
+	servingTasks.Wait()
+	n.roster.Deregister(running) // Only now that no read can begin (I13).
 	servers.stopServing()
 	stopParts(errShutdown)
 	tasks.Wait()

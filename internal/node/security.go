@@ -22,11 +22,14 @@ var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
 
 // rolesByMethodPrefix says who may call each gRPC service. A method that matches no prefix is denied.
 var rolesByMethodPrefix = map[string][]auth.Role{
-	"/tidemark.peer.v1.Consensus/":   {auth.RoleVoter},
-	"/tidemark.peer.v1.Forwarding/":  nodeRoles,
-	"/tidemark.peer.v1.Replication/": nodeRoles,
-	"/tidemark.peer.v1.Inspection/":  {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
-	"/tidemark.peer.v1.Admin/":       {auth.RoleAdministrator},
+	"/tidemark.peer.v1.Consensus/":          {auth.RoleVoter},
+	"/tidemark.peer.v1.Forwarding/":         nodeRoles,
+	"/tidemark.peer.v1.Replication/":        nodeRoles,
+	"/tidemark.peer.v1.Inspection/":         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
+	"/tidemark.peer.v1.Admin/":              {auth.RoleAdministrator},
+	"/tidemark.peer.v1.FleetAdmin/":         {auth.RoleAdministrator},
+	peerpb.Fleet_SendReports_FullMethodName: nodeRoles,
+	peerpb.Fleet_ListMembers_FullMethodName: {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// The service checks these against the permissions.
 	"/tidemark.v1.":  auth.Roles,
 	"/etcdserverpb.": auth.Roles,

@@ -99,6 +99,7 @@ func (n *Node) newServers() (*servers, error) {
 	nativeServer := native.Register(clientRegistrar, n.service)
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
+	n.roster.Register(grpcServer)
 	(&admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter, Permissions: n.permissions, Network: n.newNetwork(auth.RoleVoter), Logger: n.logger}).Register(grpcServer)
 	if n.voter != nil {
 		n.voter.Register(grpcServer)

@@ -37,6 +37,8 @@ type Options struct {
 	// Address is where other nodes reach this one. It identifies the node.
 	Name, Region, Address string
 	IsVoter               bool
+	// MemberID identifies this process in the roster.
+	MemberID uint64
 	// GetLagBound, which only a voter sets, returns how far it may be behind the writer.
 	GetLagBound func() time.Duration
 	// ClusterName is required on a voter. A replica that sets it joins no cluster of another name.

@@ -69,6 +69,7 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 	head := n.options.Store.GetHead()
 	status := &peerpb.NodeStatus{
 		Peer:              n.self,
+		MemberId:          n.options.MemberID,
 		IsVoter:           n.options.IsVoter,
 		ClusterName:       n.getClusterName(),
 		Version:           version.Get(),
@@ -129,3 +130,6 @@ func (n *Node) GetParents() (parents []*peerpb.Peer, isRelay bool) {
 
 // GetChildren returns the replicas whose primary parent is this node, or on a voter the relays of all regions.
 func (n *Node) GetChildren() []*peerpb.Peer { return n.children.GetPeers() }
+
+// GetProofTime returns an elapsed time such that a replica's store has every batch that was saved before it.
+func (n *Node) GetProofTime() time.Duration { return n.upstream.getLag().ProvenAt }

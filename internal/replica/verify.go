@@ -60,6 +60,7 @@ func VerifyFleet(ctx context.Context, pool *transport.Pool, fleet []FleetNode, w
 	for index, node := range fleet {
 		group.Go(func() error {
 			findings[index] = verifyNode(ctx, pool, node, voters, withValues)
+			findings[index].Detail = node.AddSilence(findings[index].Detail)
 			return nil
 		})
 	}

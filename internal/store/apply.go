@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/index"
@@ -18,9 +19,17 @@ import (
 type applier struct {
 	*state
 	buffers *writeBuffers
-	// applyMutex serializes what moves the head: Apply and the commit of a snapshot. It guards scratch.
-	applyMutex sync.Mutex
-	scratch    applyScratch
+	// applyMutex serializes what moves the head: Apply and the commit of a snapshot. It guards the rest.
+	applyMutex   sync.Mutex
+	scratch      applyScratch
+	observeState func(*Head, []clusterstate.Change)
+}
+
+// SetStateObserver makes Apply pass each batch's changes of the cluster state to observe, which must not block.
+func (a *applier) SetStateObserver(observe func(*Head, []clusterstate.Change)) {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	a.observeState = observe
 }
 
 // Apply makes the next saved batch visible, atomically, and retains its bytes.
@@ -42,6 +51,9 @@ func (a *applier) Apply(b batch.Batch) error {
 	a.applyBatch(b, a.buffers.bufferBatch(b))
 	a.changed.Broadcast()
 	a.getBatchSignal(b.GetIndex()).Broadcast()
+	if changes := b.GetStateChanges(); len(changes) > 0 && a.observeState != nil {
+		a.observeState(a.head.Load(), changes)
+	}
 	return nil
 }
 

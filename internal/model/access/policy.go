@@ -3,6 +3,7 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -96,6 +97,14 @@ func (r *Rights) CheckWrite(keys kv.Range) error {
 		return nil
 	}
 	return r.newDenial("write", keys)
+}
+
+// CheckAnyWrite returns an error unless the caller may write some key.
+func (r *Rights) CheckAnyWrite() error {
+	if r.writesAll || len(r.own.writable)+len(r.wildcard.writable) > 0 {
+		return nil
+	}
+	return cmp.Or[error](r.revocation, &MissingGrantError{Caller: r.caller, Action: "write", Keys: "any key"})
 }
 
 // CheckCompact returns an error unless the caller may write every key, since compaction affects all of them.

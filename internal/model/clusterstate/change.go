@@ -18,6 +18,8 @@ const (
 	Revocations
 	Roster
 	Leases
+	// ReportRequests never has a row. A removal in it asks the fleet to report to the member that its key names.
+	ReportRequests
 
 	tableCount
 )

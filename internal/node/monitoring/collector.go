@@ -8,6 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // Sources reads the state of a node's components. It is a prometheus.Collector.
@@ -18,7 +19,8 @@ type Sources struct {
 	GetPendingWrites func() int
 	Admission        *admission.Controller
 	Endpoint         *datagram.Endpoint
-	// GetMissingVoters is nil on a replica.
+	// ListMembers and GetMissingVoters are nil on a replica.
+	ListMembers      func() *peerpb.ListMembersResponse
 	GetMissingVoters func() []string
 	// GetSecurity is nil without TLS.
 	GetSecurity func() Security
@@ -36,6 +38,9 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	output.addReplication(s.GetReplication())
 	output.addTransport(s.Endpoint)
 	output.addGauge("pending_writes", "Writes and read barriers that wait for an outcome on this node.", float64(s.GetPendingWrites()))
+	if s.ListMembers != nil {
+		output.addFleet(s.ListMembers())
+	}
 	if status.IsVoter {
 		isWriter := status.IsAdmitted && !status.IsStale() && status.Membership != nil && status.Membership.GetWriter().Name == status.Name
 		output.addFlag("voter_is_writer", "1 if this voter is the writer and is live.", isWriter)

@@ -25,8 +25,23 @@ type page struct {
 	Observer string
 	// StateCounts maps each state to the number of nodes in it.
 	StateCounts map[string]int
-	Regions     [][]Node
+	// Sections holds the silent members, if there are any, and then each region.
+	Sections []*section
 }
+
+type section struct {
+	Title       string
+	IsSilent    bool
+	StateCounts map[string]int
+	Rows        []Row
+}
+
+// maxOpenRowCount is the size of the largest fleet whose regions are expanded at first.
+const maxOpenRowCount = 60
+
+// IsLarge reports whether the page starts with its regions collapsed. It then does not
+// reload by itself, which would collapse them again, and probe thousands of nodes each time.
+func (p page) IsLarge() bool { return len(p.Nodes) > maxOpenRowCount }
 
 type handler struct {
 	observer  string
@@ -62,13 +77,19 @@ func (h *handler) getPage(ctx context.Context) page {
 
 func buildPage(observer string, report Report) page {
 	result := page{Report: report, Observer: observer, StateCounts: map[string]int{}}
-	for i, node := range report.Nodes {
-		result.StateCounts[node.State]++
-		if i == 0 || node.Region != report.Nodes[i-1].Region {
-			result.Regions = append(result.Regions, nil)
+	var current *section
+	for _, row := range report.Nodes {
+		title, isSilent := row.Region, row.SilentSeconds > 0
+		if isSilent {
+			title = "Silent members"
 		}
-		last := &result.Regions[len(result.Regions)-1]
-		*last = append(*last, node)
+		if current == nil || current.Title != title {
+			current = &section{Title: title, IsSilent: isSilent, StateCounts: map[string]int{}}
+			result.Sections = append(result.Sections, current)
+		}
+		result.StateCounts[row.State]++
+		current.StateCounts[row.State]++
+		current.Rows = append(current.Rows, row)
 	}
 	return result
 }

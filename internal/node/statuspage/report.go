@@ -15,10 +15,11 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// The values of Node.State.
+// The values of Row.State.
 const (
 	stateLive        = "live"
 	stateJoining     = "joining"
+	stateSilent      = "silent"
 	stateStale       = "stale"
 	stateUnreachable = "unreachable"
 )
@@ -30,12 +31,12 @@ type Report struct {
 	Epoch     uint64 `json:"epoch"`
 	Cursor    uint64 `json:"cursor"`
 	KeyCount  uint64 `json:"key_count"`
-	// Nodes is sorted by region, and within it in depth-first order of the relay tree.
-	Nodes []Node `json:"nodes"`
+	// Nodes has the silent members first, then each region in depth-first order of the relay tree.
+	Nodes []Row `json:"nodes"`
 }
 
-// Node is one row of a Report.
-type Node struct {
+// Row is one row of a Report.
+type Row struct {
 	Name    string `json:"name"`
 	Region  string `json:"region"`
 	Address string `json:"address"`
@@ -52,13 +53,21 @@ type Node struct {
 	CopiedPercent uint64 `json:"copied_percent"`
 	// Depth counts the node's ancestors within its region.
 	Depth int `json:"depth"`
+	// IsMember is true if the node is in the roster. The other fields are 0 if it is not.
+	IsMember bool `json:"member"`
+	// ConfirmedCursor is the latest cursor that the node has reported to the voters.
+	ConfirmedCursor uint64 `json:"confirmed_cursor"`
+	// SilentSeconds is 0 while the node keeps reporting.
+	SilentSeconds float64 `json:"silent_seconds"`
+	// MaxStalenessSeconds is the staleness bound that the node has adopted, or 0 for none.
+	MaxStalenessSeconds float64 `json:"max_staleness_seconds"`
 }
 
 // IsReachable reports whether the node answered.
-func (n Node) IsReachable() bool { return n.State != stateUnreachable }
+func (n Row) IsReachable() bool { return n.State != stateUnreachable }
 
 // IsJoining reports whether the node is still copying its snapshot.
-func (n Node) IsJoining() bool { return n.State == stateJoining }
+func (n Row) IsJoining() bool { return n.State == stateJoining }
 
 // BuildReport summarizes the result of a fleet walk.
 func BuildReport(fleet []replica.FleetNode) Report {
@@ -74,10 +83,12 @@ func BuildReport(fleet []replica.FleetNode) Report {
 	}
 	fleet = slices.Clone(fleet)
 	slices.SortStableFunc(fleet, func(a, b replica.FleetNode) int {
-		return cmp.Or(cmp.Compare(a.Peer.Region, b.Peer.Region), slices.Compare(listLineage(a), listLineage(b)))
+		return cmp.Or(cmp.Compare(b.GetSilence(), a.GetSilence()), cmp.Compare(a.Peer.Region, b.Peer.Region), slices.Compare(listLineage(a), listLineage(b)))
 	})
 	for _, member := range fleet {
-		report.Nodes = append(report.Nodes, describeNode(member, newest))
+		row := describeNode(member, newest)
+		row.Detail = member.AddSilence(row.Detail)
+		report.Nodes = append(report.Nodes, row)
 	}
 	return report
 }
@@ -92,12 +103,14 @@ func listLineage(member replica.FleetNode) (names []string) {
 	return append(names, member.Peer.Name)
 }
 
-func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Node {
+func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Row {
 	peer, reported := member.Peer, member.Status
-	node := Node{
+	node := Row{
 		Name: peer.Name, Region: peer.Region, Address: peer.Address, Role: getRole(member, newest),
 		Cursor: reported.GetHead().GetCursor(), Version: reported.GetVersion(), Depth: len(listLineage(member)) - 1,
-		LagMS: float64(time.Duration(reported.GetLagNanos()).Microseconds()) / 1000,
+		LagMS:    float64(time.Duration(reported.GetLagNanos()).Microseconds()) / 1000,
+		IsMember: member.Member != nil, ConfirmedCursor: member.Member.GetConfirmedCursor(), SilentSeconds: member.GetSilence().Seconds(),
+		MaxStalenessSeconds: time.Duration(member.Member.GetEntry().GetMaxStalenessNanos()).Seconds(),
 	}
 	if member.Err != nil {
 		// The innermost cause is enough beside the address.
@@ -116,6 +129,8 @@ func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Node {
 		node.State, node.Detail = stateJoining, "copying the index"
 	case reported.StaleReason != "":
 		node.State, node.Detail = stateStale, reported.StaleReason
+	case node.SilentSeconds > 0:
+		node.State, node.Detail = stateSilent, "its reports do not reach the voters"
 	case reported.MissingValueCount > 0:
 		node.State, node.Detail = stateJoining, fmt.Sprintf("serving; %d%% copied", node.CopiedPercent)
 	default:
@@ -126,7 +141,7 @@ func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Node {
 
 func getRole(member replica.FleetNode, newest *peerpb.NodeStatus) string {
 	isSamePeer := func(voter *peerpb.Peer) bool { return voter.Address == member.Peer.Address }
-	isVoter := member.Status.GetIsVoter() || slices.ContainsFunc(newest.GetVoters(), isSamePeer)
+	isVoter := member.Status.GetIsVoter() || member.Member.GetEntry().GetIsVoter() || slices.ContainsFunc(newest.GetVoters(), isSamePeer)
 	switch {
 	case isVoter && member.Peer.Name == newest.GetWriterName():
 		return "writer"

@@ -1,5 +1,7 @@
 package syncutil
 
+import "context"
+
 // Wakeup tells one goroutine, which receives from it, that there is work.
 // Notifications that arrive before the goroutine wakes up merge into one.
 type Wakeup chan struct{}
@@ -13,4 +15,13 @@ func (w Wakeup) Notify() {
 	case w <- struct{}{}:
 	default:
 	}
+}
+
+// Wait returns true at the next notification, or false once ctx has ended.
+func (w Wakeup) Wait(ctx context.Context) bool {
+	select {
+	case <-w:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

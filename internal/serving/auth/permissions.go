@@ -165,6 +165,16 @@ func (a Access) CheckRead(keys kv.Range) error {
 // CheckCompact is access.Rights.CheckCompact.
 func (a Access) CheckCompact() error { return a.checkForwarded((*access.Rights).CheckCompact) }
 
+// CheckAnyWrite is access.Rights.CheckAnyWrite.
+func (a Access) CheckAnyWrite() error {
+	if a.caller == nil {
+		return nil
+	}
+	err := a.caller.getRights(a.caller.permissions.GetPolicy()).CheckAnyWrite()
+	a.caller.permissions.RecordDenial(a.caller.client, err)
+	return err
+}
+
 // CheckTransaction is access.Rights.CheckTransaction.
 func (a Access) CheckTransaction(transaction *txn.Transaction) error {
 	return a.checkForwarded(func(rights *access.Rights) error { return rights.CheckTransaction(transaction) })

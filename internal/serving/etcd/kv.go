@@ -84,7 +84,11 @@ func (a *adapter) readResponse(ctx context.Context, isSerializable bool, build a
 // writeTxn saves a transaction, then builds the response from this node's copy
 // of the state before it. The writer therefore never serves a read.
 func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendResponse) (*server.Response, error) {
-	request := service.WriteRequest{Request: forward.Request{Transaction: plan.transaction}, Reads: plan.reads, RequiresDistinctKeys: true}
+	waitFleet, err := parseFleetOptions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := service.WriteRequest{Request: forward.Request{Transaction: plan.transaction}, Reads: plan.reads, RequiresDistinctKeys: true, WaitFleet: waitFleet}
 	response := new(server.Response)
 	replay := build.bindTo(response)
 	// A transaction that reads a compacted or future revision must have no effect,
@@ -103,7 +107,7 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendRespo
 		return nil, status.Errorf(codes.Unavailable, "the transaction was saved at revision %d, but its response cannot be read: %v", result.Cursor, err)
 	}
 	response.Tail = a.appendHeader(response.Tail, a.getHeaderAt(result.Cursor))
-	return response, nil
+	return response, a.confirmWrite(ctx, result.Cursor, waitFleet)
 }
 
 func (a *adapter) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -95,5 +95,6 @@ func (a *adapter) readState(ctx context.Context, isSerializable bool, readView f
 	if err != nil {
 		return service.Header{}, convertReadError(err)
 	}
+	markStale(ctx, header)
 	return header, nil
 }

@@ -26,6 +26,8 @@ type Request struct {
 	StateUpdate *peerpb.StateUpdate
 	// UpgradeVersion, if not 0, raises the cluster's format version.
 	UpgradeVersion uint32
+	// ReportRecipient, if not empty, makes the fleet report to the member at that roster.Location.
+	ReportRecipient string
 
 	Client identity.Client
 	// ID, if not empty, makes every attempt return the result of the first.
@@ -68,6 +70,8 @@ type Result struct {
 	// request's own cursor if it changed data, or the cursor that it was evaluated at.
 	// The node's store has reached it.
 	Cursor uint64
+	// ReportIndex is the batch that requests reports for Request.ReportRecipient, or 0.
+	ReportIndex uint64
 	// HasMutations reports whether this attempt changed data, and so was evaluated at Cursor - 1.
 	HasMutations bool
 }

@@ -160,7 +160,11 @@ func (s *Session) ObserveBatch(saved batch.Batch) {
 			continue
 		}
 		if pending := s.findRequest(entry.Sequence); pending != nil {
-			s.completeRequest(pending, newRecordedResult(&pending.Request, &entry))
+			result := newRecordedResult(&pending.Request, &entry)
+			if pending.ReportRecipient != "" {
+				result.ReportIndex = saved.GetIndex()
+			}
+			s.completeRequest(pending, result)
 		}
 	}
 }

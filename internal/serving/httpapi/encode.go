@@ -45,14 +45,18 @@ func (e *messageEncoder) writeMessage(message protoreflect.Message) {
 	e.writeTokens(jsontext.EndObject)
 }
 
-// writeField relies on the fact that no response has a map or a list of scalars.
+// writeField relies on the fact that no response has a map, or a list of scalars other than strings.
 func (e *messageEncoder) writeField(field protoreflect.FieldDescriptor, value protoreflect.Value) {
 	name := jsontext.String(string(field.Name()))
 	switch kind := field.Kind(); {
 	case field.IsList():
 		e.writeTokens(name, jsontext.BeginArray)
 		for i := range value.List().Len() {
-			e.writeMessage(value.List().Get(i).Message())
+			if element := value.List().Get(i); kind == protoreflect.StringKind {
+				e.writeTokens(jsontext.String(element.String()))
+			} else {
+				e.writeMessage(element.Message())
+			}
 		}
 		e.writeTokens(jsontext.EndArray)
 	case kind == protoreflect.MessageKind:

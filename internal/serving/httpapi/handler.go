@@ -88,6 +88,8 @@ func (h handler) serveAdmitted(writer http.ResponseWriter, request *http.Request
 func writeOutcomeStatus(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
 	if response, isWrite := message.(*api.WriteResponse); isWrite {
 		writer.WriteHeader(getWriteStatus(response))
+	} else if confirmation, isWait := message.(*api.FleetConfirmation); isWait && !confirmation.Confirmed {
+		writer.WriteHeader(http.StatusGatewayTimeout)
 	}
 	return nil
 }
@@ -96,6 +98,9 @@ func writeOutcomeStatus(_ context.Context, writer http.ResponseWriter, message p
 func getWriteStatus(response *api.WriteResponse) int {
 	switch response.Outcome {
 	case api.Outcome_OUTCOME_SAVED:
+		if response.Fleet != nil && !response.Fleet.Confirmed {
+			return http.StatusAccepted
+		}
 		return http.StatusOK
 	case api.Outcome_OUTCOME_UNKNOWN:
 		return http.StatusGatewayTimeout

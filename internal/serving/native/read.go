@@ -55,14 +55,19 @@ func (s *Server) List(ctx context.Context, request *api.ListRequest) (*api.ListR
 	return &api.ListResponse{Header: convertHeader(header), Records: convertRecords(page.Records), NextKey: page.NextKey}, nil
 }
 
+func convertMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
+}
+
 func convertReadOptions(options *api.ReadOptions) service.ReadOptions {
-	const maxMilliseconds = uint64(math.MaxInt64 / time.Millisecond)
 	return service.ReadOptions{
 		ClusterID:    options.GetClusterId(),
 		MinCursor:    options.GetMinCursor(),
 		AtCursor:     options.GetAtCursor(),
 		Linearizable: options.GetLinearizable(),
-		MaxStaleness: time.Duration(min(options.GetMaxStalenessMs(), maxMilliseconds)) * time.Millisecond,
+		MaxStaleness: convertMilliseconds(options.GetMaxStalenessMs()),
+
+		IgnoresStalenessBound: options.GetIgnoreStalenessBound(),
 	}
 }
 

@@ -40,6 +40,9 @@ func (s *Server) Transact(ctx context.Context, request *api.TransactRequest) (*a
 	}
 	response := convertResult(result)
 	response.ClusterId = s.service.GetHeader().ClusterID
+	if write.WaitFleet != nil && result.Outcome == forward.Saved {
+		response.Fleet = convertConfirmation(result.Cursor, s.service.ConfirmWrite(ctx, result.Cursor, *write.WaitFleet))
+	}
 	return response, nil
 }
 
@@ -65,8 +68,13 @@ func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
 			return service.WriteRequest{}, fmt.Errorf("%w: operation %d: %w", service.ErrInvalid, i+1, err)
 		}
 	}
+	var waitFleet *service.FleetOptions
+	if options := request.Options.GetWaitFleet(); options != nil {
+		waitFleet = new(convertFleetOptions(options))
+	}
 	return service.WriteRequest{
 		ClusterID: request.Options.GetClusterId(),
+		WaitFleet: waitFleet,
 		Request: forward.Request{
 			Transaction:      transaction,
 			ID:               request.Options.GetRequestId(),

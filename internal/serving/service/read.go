@@ -28,6 +28,8 @@ type ReadOptions struct {
 	Linearizable bool
 	// MaxStaleness, if not 0, shows every write that was saved more than this long before the call.
 	MaxStaleness time.Duration
+	// IgnoresStalenessBound lets an administrator read from a fenced node.
+	IgnoresStalenessBound bool
 	// NoWait fails the read with ErrUnavailable if the other options would make it wait.
 	NoWait bool
 	// IsEmbedded marks a caller in the node's process, which holds the data and so may read all of it.
@@ -90,7 +92,7 @@ func checkRetained(head *store.Head, cursor uint64) error {
 
 // waitForOptions returns when the store's newest state satisfies options.
 func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) error {
-	if err := s.checkCluster(options.ClusterID); err != nil {
+	if err := s.waitUntilReadable(ctx, options); err != nil {
 		return err
 	}
 	needsBarrier := options.Linearizable || options.MaxStaleness > 0 && !s.isFresh(options.MaxStaleness)

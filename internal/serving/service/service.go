@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -49,6 +50,8 @@ type Options struct {
 	DescribeNode func() Node
 	// Permissions is nil if every caller may do everything.
 	Permissions *auth.Permissions
+	// Roster is nil on a node that belongs to no fleet, as in tests.
+	Roster *roster.Agent
 	// ServeStale answers from the recovered store before the first barrier, marked
 	// stale. The node's cursor may then be lower than before its restart, against I7.
 	ServeStale bool
@@ -62,6 +65,8 @@ type Service struct {
 	// stopError is set before stopped is closed.
 	stopError atomic.Pointer[error]
 	stopped   chan struct{}
+	// wasListed is true once the roster has allowed the node to serve.
+	wasListed atomic.Bool
 
 	barriers      barrierHistory
 	cursorWaiters cursorWaiters
@@ -110,7 +115,7 @@ func (s *Service) CheckServing() error {
 		return *err
 	}
 	if s.barriers.hasPassed() || s.options.ServeStale && s.getClusterID() != "" {
-		return nil
+		return s.checkRoster()
 	}
 	return errStarting
 }
@@ -120,6 +125,10 @@ func (s *Service) checkCluster(clusterID string) error {
 	if err := s.CheckServing(); err != nil {
 		return err
 	}
+	return s.checkClusterID(clusterID)
+}
+
+func (s *Service) checkClusterID(clusterID string) error {
 	if clusterID != "" && clusterID != s.getClusterID() {
 		return fmt.Errorf("%w: the request names cluster %.64q, but this node belongs to %q", ErrClusterChanged, clusterID, s.getClusterID())
 	}

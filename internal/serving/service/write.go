@@ -31,6 +31,8 @@ type WriteRequest struct {
 	Reads []kv.Range
 	// RequiresDistinctKeys refuses a transaction that fails txn.CheckDistinctKeys, as etcd does.
 	RequiresDistinctKeys bool
+	// WaitFleet, if not nil, makes the fleet report the write, for ConfirmWrite.
+	WaitFleet *FleetOptions
 }
 
 // SubmitWrite starts a write, and calls onResult exactly once, possibly before
@@ -102,13 +104,13 @@ func (s *Service) ReadBeforeWrite(ctx context.Context, result forward.Result, re
 // newUnsentResult returns the result of an attempt that this node did not forward.
 // An earlier attempt may have been sent through another node, unless no node would accept it.
 func newUnsentResult(request *WriteRequest, cause error) forward.Result {
-	if errors.Is(cause, ErrInvalid) {
+	if errors.Is(cause, ErrInvalid) && !errors.Is(cause, errCannotConfirm) {
 		return forward.Result{Outcome: forward.Refused, Err: cause}
 	}
 	return forward.NewUnorderedResult(&request.Request, cause)
 }
 
-func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) error {
+func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) (err error) {
 	if err := validateWrite(request); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -117,6 +119,11 @@ func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) error {
 	}
 	access := s.options.Permissions.GetAccess(ctx)
 	request.Client = access.GetClient()
+	if request.WaitFleet != nil {
+		if request.ReportRecipient, err = s.getReportRecipient(ctx, *request.WaitFleet); err != nil {
+			return err
+		}
+	}
 	if request.Transaction == nil {
 		return access.CheckCompact()
 	}

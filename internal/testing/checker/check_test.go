@@ -66,6 +66,7 @@ func newValidHistory() *History {
 				3: {Time: 8 * time.Second, Cursor: 6, Events: []Record{{Key: keyA, Version: 5}, {Key: keyB, Version: 5}, c5, a6}},
 			},
 		}},
+		Confirmations: []Confirmation{{Call: newCall("east", 5), Cursor: 2, IsCursorOnly: true}},
 		Outages:    []Outage{{Time: 5 * time.Second, Endpoints: []string{"south"}}},
 		FinalSteps: []FinalStep{{Description: "save a write"}},
 	}
@@ -119,6 +120,8 @@ func TestEachCorruptionViolatesItsPromise(t *testing.T) {
 		{"lagging read claims to be live", PromiseLiveReads, func(h *History) { h.Reads[3].Stale = false }},
 		{"stale notice is missing", PromiseStaleNotices, func(h *History) { getUpdate(h, 2).Stale = false }},
 		{"stale notice is late", PromiseStaleNotices, func(h *History) { getUpdate(h, 2).Time = 7100 * time.Millisecond }},
+		{"stale node answers below a confirmed cursor", PromiseConfirmations, func(h *History) { h.Confirmations[0].Cursor = 3 }},
+		{"confirmation misses a write from before its barrier", PromiseConfirmations, func(h *History) { h.Confirmations[0].IsCursorOnly = false }},
 		{"writes never resume", PromiseRecovery, func(h *History) { h.FinalSteps[0].Failure = "timeout" }},
 	}
 	var violated []Promise

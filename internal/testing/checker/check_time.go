@@ -75,11 +75,23 @@ func buildFrontiers(history *History) (frontier, map[string]frontier) {
 	return global, byEndpoint
 }
 
+// buildConfirmedFrontier returns the cursors that the fleet has confirmed. known is the frontier of the cluster.
+func buildConfirmedFrontier(history *History, known frontier) (confirmed frontier) {
+	for _, c := range slices.SortedFunc(slices.Values(history.Confirmations), func(a, b Confirmation) int { return cmp.Compare(a.End, b.End) }) {
+		if !c.IsCursorOnly {
+			c.Cursor = max(c.Cursor, known.getNewestBefore(c.Start).cursor)
+		}
+		confirmed = confirmed.addObservation(observation{c.End, c.Cursor, "a confirmation on " + c.Endpoint})
+	}
+	return confirmed
+}
+
 // checkRealTime compares each operation's cursor with those known before it
 // began. With the journal's replay, this proves strict serializability across all
 // keys in O(n log n): the cursors are the linearization.
 func (a *analysis) checkRealTime() {
 	global, byEndpoint := buildFrontiers(a.history)
+	confirmed := buildConfirmedFrontier(a.history, global)
 	realTime := a.report.GetResult(PromiseRealTime)
 	for index, write := range a.history.Writes {
 		// precedingCursor is the state that the write was evaluated on.
@@ -104,6 +116,9 @@ func (a *analysis) checkRealTime() {
 			a.report.GetResult(promise).recordCheck(read.Cursor >= known.cursor, func() string { return fmt.Sprintf("%v, but %v", read, known) })
 		}
 		requireCursor(PromiseMonotonicity, byEndpoint[read.Endpoint].getNewestBefore(read.Start))
+		if known := confirmed.getNewestBefore(read.Start); known.cursor != 0 {
+requireCursor(PromiseConfirmations, known)
+}
 		if read.Linearizable {
 			requireCursor(PromiseRealTime, global.getNewestBefore(read.Start))
 		}

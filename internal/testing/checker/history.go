@@ -130,6 +130,14 @@ type Update struct {
 	Events []Record
 }
 
+// Confirmation is a successful wait for the fleet.
+type Confirmation struct {
+	Call
+	Cursor uint64
+	// Unless IsCursorOnly is set, it also covers every cursor that was known at its start.
+	IsCursorOnly bool
+}
+
 // Outage says that from Time on, Endpoints had lost the writer, the quorum or their upstream.
 type Outage struct {
 	Time      time.Duration
@@ -147,6 +155,7 @@ type History struct {
 	// FailedReads counts the reads that ended with an error, by gRPC status code.
 	FailedReads map[string]int
 	Watches     []*Watch
+	Confirmations []Confirmation
 	Outages     []Outage
 	// FinalSteps holds the steps that must succeed once all faults have ended.
 	FinalSteps []FinalStep

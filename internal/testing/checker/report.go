@@ -33,13 +33,14 @@ const (
 	PromiseWatches         Promise = "I8 a watch delivers each change once, in order"
 	PromiseLiveReads       Promise = "I9 a read that lags is marked stale"
 	PromiseStaleNotices    Promise = "I9 subscribers hear of an outage within 2 s"
+	PromiseConfirmations Promise = "I13 no node answers from before a confirmed cursor"
 	PromiseRecovery        Promise = "I6 the cluster recovers once faults end"
 )
 
 var allPromises = []Promise{
 	PromiseDurability, PromiseOnlySaved, PromiseOneOrder, PromiseConditions, PromiseRealTime,
 	PromiseLinearizability, PromiseCounters, PromiseReadState, PromiseReadOptions, PromiseRequestIDs,
-	PromiseMonotonicity, PromiseWatches, PromiseLiveReads, PromiseStaleNotices, PromiseRecovery,
+	PromiseMonotonicity, PromiseWatches, PromiseLiveReads, PromiseStaleNotices, PromiseConfirmations, PromiseRecovery,
 }
 
 // Result is the verdict on one promise.

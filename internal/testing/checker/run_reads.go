@@ -35,6 +35,9 @@ func (r *Run) AddEndpoint(endpoint Endpoint) {
 	seed := r.workload.Seed + uint64(len(r.endpoints))
 	r.mutex.Unlock()
 
+	if driver, isNode := endpoint.Driver.(nodeDriver); isNode {
+		r.observers.Go(func() { r.runConfirmations(endpoint.Name, driver.node) })
+	}
 	for index, group := range []Group{AllGroups, hotGroup} {
 		r.observers.Go(func() { r.runWatcher(endpoint, group, &observed.liveCursors[index]) })
 	}

@@ -233,6 +233,10 @@ func (c *Cluster) AddReplicas(region string, count int) ([]Node, error) {
 
 // RemoveReplicas kills the named replicas, forgets them and deletes their data.
 func (c *Cluster) RemoveReplicas(names ...string) error {
+	return c.removeReplicas(names, (*Process).KillAndWait)
+}
+
+func (c *Cluster) removeReplicas(names []string, endProcess func(*Process)) error {
 	var removed []*member
 	err := c.updateState(func() (err error) {
 		if removed, err = c.findMembers(names); err != nil {
@@ -241,7 +245,7 @@ func (c *Cluster) RemoveReplicas(names ...string) error {
 		if index := slices.IndexFunc(removed, func(m *member) bool { return m.Role != RoleReplica }); index >= 0 {
 			return fmt.Errorf("%s is a voter; only replicas can be removed", removed[index].Name)
 		}
-		endProcesses(removed, (*Process).KillAndWait)
+		endProcesses(removed, endProcess)
 		c.members = slices.DeleteFunc(c.members, func(m *member) bool { return slices.Contains(removed, m) })
 		return c.saveLayout()
 	})

@@ -31,7 +31,7 @@ func (c *Cluster) startControlServer() error {
 		return c.AddReplicas(request.Region, request.Count)
 	}))
 	mux.Handle("POST "+secretPath+"/remove-replicas", newControlHandler(func(_ context.Context, names []string) ([]Node, error) {
-		return nil, c.RemoveReplicas(names...)
+		return nil, c.removeReplicas(names, (*Process).terminateAndWait) // They then leave the roster.
 	}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener) //nolint:errcheck // It returns when Stop closes the server.
@@ -66,7 +66,7 @@ func (m Manifest) AddReplicas(ctx context.Context, region string, count int) ([]
 	return m.callCluster(ctx, "/add-replicas", addReplicasRequest{Region: region, Count: count})
 }
 
-// RemoveReplicas calls Cluster.RemoveReplicas in the process that runs the cluster.
+// RemoveReplicas is Cluster.RemoveReplicas with a graceful stop.
 func (m Manifest) RemoveReplicas(ctx context.Context, names ...string) error {
 	_, err := m.callCluster(ctx, "/remove-replicas", names)
 	return err

@@ -69,7 +69,7 @@ func (w *ForwardedWrite) IsBarrier() bool {
 
 // GetRequiredFormatVersion returns the lowest format version in which the journal can record the write.
 func (w *ForwardedWrite) GetRequiredFormatVersion() uint32 {
-	if w.GetStateUpdate() != nil {
+	if w.GetStateUpdate() != nil || len(w.ReportRecipient) > 0 {
 		return batch.FormatVersion2
 	}
 	return batch.FormatVersion1

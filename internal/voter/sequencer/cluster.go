@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -15,4 +16,11 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate) batch.Outcome {
 	}
 	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
 	return batch.OutcomeApplied
+}
+
+// requestReports puts the request in the batch of its write, so that a confirmation needs no second commit.
+func (s *Sequencer) requestReports(write *peerpb.ForwardedWrite, outcome batch.Outcome) {
+	if len(write.ReportRecipient) > 0 && (outcome == batch.OutcomeApplied || outcome == batch.OutcomeConditionFailed) {
+		s.builder.ChangeState(clusterstate.Change{Table: clusterstate.ReportRequests, Key: string(write.ReportRecipient)})
+	}
 }

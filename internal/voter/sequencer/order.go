@@ -45,6 +45,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: entry.Cursor}}
 	}
 	s.builder.AppendEntry(entry, changes)
+	s.requestReports(write, entry.Outcome)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes, s.executor.deleted)
 	return nil
 }

@@ -1,0 +1,110 @@
+package roster
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// linkIdleTimeout is long because the handshakes add two round trips to a confirmation.
+	linkIdleTimeout = 15 * time.Minute
+	maxLinkCount    = 256
+)
+
+// linkSet holds a node's outgoing report streams. Agent.mutex guards it.
+type linkSet struct {
+	network transport.Network
+	// links is keyed by address. It is nil after closeAll.
+	links         map[string]*link
+	parentAddress string
+	running       sync.WaitGroup
+}
+
+// link ends at its first error, and the next report opens another.
+type link struct {
+	// latest holds the one report that is not sent yet.
+	latest chan *peerpb.FleetReport
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// setParent ends the stream to the previous parent, which then stops waiting for this node.
+func (s *linkSet) setParent(address string) {
+	if previous := s.links[s.parentAddress]; previous != nil && address != s.parentAddress {
+		previous.cancel()
+	}
+	s.parentAddress = address
+}
+
+// sendReport never blocks. report must not change afterwards.
+func (s *linkSet) sendReport(address, region string, report *peerpb.FleetReport) {
+	if s.links == nil {
+		return
+	}
+	current := s.links[address]
+	if current == nil || current.ctx.Err() != nil {
+		current = s.openLink(transport.Target{Address: address, Region: region, Class: transport.ClassControl})
+	}
+	select {
+	case <-current.latest:
+	default:
+	}
+	current.latest <- report
+}
+
+func (s *linkSet) openLink(target transport.Target) *link {
+	maps.DeleteFunc(s.links, func(_ string, other *link) bool {
+		if len(s.links) >= maxLinkCount {
+			other.cancel()
+		}
+		return other.ctx.Err() != nil
+	})
+	opened := &link{latest: make(chan *peerpb.FleetReport, 1)}
+	opened.ctx, opened.cancel = context.WithCancel(context.Background())
+	s.links[target.Address] = opened
+	s.running.Go(func() {
+		defer opened.cancel()
+		s.runLink(opened, target)
+	})
+	return opened
+}
+
+// runLink logs no error: an unreachable recipient shows as unconfirmed or silent members.
+func (s *linkSet) runLink(l *link, target transport.Target) {
+	connection, err := s.network.ConnectTarget(target)
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	stream, err := peerpb.NewFleetClient(connection).SendReports(l.ctx)
+	if err != nil {
+		return
+	}
+	s.running.Go(func() {
+		_ = stream.RecvMsg(new(peerpb.SendReportsResponse)) // It returns when the stream ends.
+		l.cancel()
+	})
+	for idle := time.NewTimer(linkIdleTimeout); err == nil; idle.Reset(linkIdleTimeout) {
+		select {
+		case report := <-l.latest:
+			err = stream.Send(report)
+		case <-idle.C:
+			return
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *linkSet) closeAll() {
+	for _, l := range s.links {
+		l.cancel()
+	}
+	s.links = nil
+	s.running.Wait()
+}

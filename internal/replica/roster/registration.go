@@ -1,0 +1,111 @@
+package roster
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+const (
+	retryInterval = 50 * time.Millisecond
+	// renewalSpacing, times the size of the roster, spreads the registrations that follow a change of the bound.
+	renewalSpacing = time.Millisecond
+	// minSyncInterval bounds the number of small files that confirmations cause.
+	minSyncInterval = 200 * time.Millisecond
+	// liveProofAge is the bound of I9: the proof of a live node is never older.
+	liveProofAge = 2 * time.Second
+)
+
+// KeepRegistered gives the process an entry, and keeps that current until ctx ends.
+// It returns only once no registration is in flight, or deregistrationTimeout later.
+func (a *Agent) KeepRegistered(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch head := a.options.Store.GetHead(); {
+		case head.Index == 0:
+			a.waitForHead(ctx, Target{Index: 1})
+		case a.NewRegistration(head) != nil:
+			if _, isRegistered := a.GetLocation(head); isRegistered {
+				clock.Sleep(ctx, rand.N(renewalSpacing*time.Duration(head.State.GetRows(clusterstate.Roster).GetCount())))
+			}
+			if err := a.submitRegistration(ctx); err != nil {
+				a.options.Logger.Debug("registration failed and will be repeated", "error", err)
+				clock.Sleep(ctx, clock.AddJitter(retryInterval))
+			}
+			a.registered.Broadcast()
+		case a.GetBound(head) != 0 && a.GetBound(head) < liveProofAge:
+			if a.IsProofOlder(head, a.GetBound(head)/2) {
+				_ = a.submitRequest(ctx, forward.Request{}) // Without a new proof the node becomes fenced.
+			}
+			clock.Sleep(ctx, retryInterval)
+		default:
+			a.entryChanged.Wait(ctx)
+		}
+	}
+}
+
+// GetRegistrationChannel returns a channel that is closed when the result of IsListed may have changed.
+func (a *Agent) GetRegistrationChannel() <-chan struct{} { return a.registered.GetChannel() }
+
+func (a *Agent) submitRegistration(ctx context.Context) error {
+	head := a.options.Store.GetHead()
+	update := a.NewRegistration(head)
+	if update == nil || ctx.Err() != nil {
+		return nil
+	}
+	if err := a.SyncStore(); err != nil {
+		return err
+	}
+	defer a.syncNeeded.Notify() // The next process can serve stale only from a disk that holds the entry.
+	// An abandoned registration could be saved after the deregistration has found no entry.
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { clock.Sleep(extended, deregistrationTimeout); cancel() })()
+	return a.submitRequest(extended, forward.Request{StateUpdate: update})
+}
+
+// submitRequest also takes a saved request as a proof: the store then has every batch from before its submission.
+func (a *Agent) submitRequest(ctx context.Context, request forward.Request) error {
+	submitTime := a.options.Clock.GetElapsed()
+	err := a.options.Forwarder.Write(ctx, request).Err
+	if err == nil {
+		a.ObserveProof(submitTime)
+	}
+	return err
+}
+
+// deregistrationTimeout allows the handshakes with the writer and a failover.
+const deregistrationTimeout = 2 * time.Second
+
+// Deregister removes the entry. KeepRegistered must have returned, and the node must have stopped serving for good.
+func (a *Agent) Deregister(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, deregistrationTimeout)
+	defer cancel()
+	for ; ; clock.Sleep(ctx, retryInterval) {
+		update := a.NewDeregistration(a.options.Store.GetHead())
+		if update == nil {
+			return
+		}
+		err := a.submitRequest(ctx, forward.Request{StateUpdate: update})
+		if err == nil {
+			return
+		}
+		if ctx.Err() != nil {
+			a.options.Logger.Warn("the node stays in the roster until it starts again, or until tidemark fleet remove", "error", err)
+			return
+		}
+	}
+}
+
+func (a *Agent) runSyncs(ctx context.Context) {
+	for a.syncNeeded.Wait(ctx) {
+		if err := a.SyncStore(); err != nil {
+			a.options.Logger.Warn("the node cannot confirm, because its store cannot sync", "error", err)
+		}
+		a.stateChanged.Notify()
+		clock.Sleep(ctx, minSyncInterval)
+	}
+}

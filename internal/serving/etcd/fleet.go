@@ -1,0 +1,64 @@
+package etcd
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/serving/service"
+)
+
+// The keys of gRPC metadata, which carries what etcd's messages have no field for.
+const (
+	waitFleetKey        = "wait-fleet"
+	waitFleetRegionsKey = "wait-fleet-regions"
+	confirmedCountKey   = "fleet-confirmed-count"
+	staleKey            = "stale"
+)
+
+// parseFleetOptions returns nil if the call asks for no confirmation.
+func parseFleetOptions(ctx context.Context) (*service.FleetOptions, error) {
+	var regions []string
+	for _, list := range metadata.ValueFromIncomingContext(ctx, waitFleetRegionsKey) {
+		for region := range strings.SplitSeq(list, ",") {
+			regions = append(regions, strings.TrimSpace(region))
+		}
+	}
+	isRequested := len(regions) > 0
+	for _, text := range metadata.ValueFromIncomingContext(ctx, waitFleetKey) {
+		value, err := strconv.ParseBool(text)
+		if err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "metadata %s is %q, expected true or false", waitFleetKey, text)
+		}
+		isRequested = isRequested || value
+	}
+	if !isRequested {
+		return nil, nil
+	}
+	return &service.FleetOptions{Regions: regions}, nil
+}
+
+// confirmWrite fails the call unless the fleet confirms, since most etcd clients hide a response's
+// metadata. Its status code is one of those after which the write may have taken effect.
+func (a *adapter) confirmWrite(ctx context.Context, cursor uint64, options *service.FleetOptions) error {
+	if options == nil {
+		return nil
+	}
+	result := a.service.ConfirmWrite(ctx, cursor, *options)
+	if result.Err != nil {
+		return status.Errorf(codes.DeadlineExceeded, "the write was saved at revision %d, but %v", cursor, result.Err)
+	}
+	return grpc.SetHeader(ctx, metadata.Pairs(confirmedCountKey, strconv.Itoa(result.ConfirmedCount)))
+}
+
+// markStale adds nothing to the response of a live node.
+func markStale(ctx context.Context, header service.Header) {
+	if header.IsStale() {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(staleKey, "true")) // It fails only on a stream that has sent its header.
+	}
+}

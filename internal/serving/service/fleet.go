@@ -1,0 +1,159 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/replica/roster"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
+)
+
+const (
+	// responseAllowance is left of a call's deadline, so that the client receives the names of the unconfirmed nodes.
+	responseAllowance = 250 * time.Millisecond
+	// maxFleetRegionCount bounds the work of one confirmation.
+	maxFleetRegionCount = 64
+)
+
+var (
+	// ErrFenced means that the node cannot prove that it is within the cluster's staleness bound.
+	ErrFenced   = fmt.Errorf("%w: it is fenced, because it may be further behind than the cluster's max-staleness", ErrUnavailable)
+	errUnlisted = fmt.Errorf("%w: it is not in the fleet's roster yet", ErrUnavailable)
+)
+
+// checkRoster is the part of CheckServing that keeps I13.
+func (s *Service) checkRoster() error {
+	if s.options.Roster == nil {
+		return nil
+	}
+	switch head := s.options.Store.GetHead(); {
+	case s.options.Roster.IsFenced(head):
+		return ErrFenced
+	case s.options.Roster.IsListed(head):
+		if !s.wasListed.Load() {
+			s.wasListed.Store(true)
+		}
+	case !s.wasListed.Load() || !s.options.Liveness.GetState().Live:
+		return errUnlisted
+	}
+	return nil
+}
+
+// waitUntilReadable returns once the node may begin a read. A live node that has
+// lost its entry, as every node does at the upgrade, delays reads until it has a new one.
+func (s *Service) waitUntilReadable(ctx context.Context, options *ReadOptions) error {
+	var registered <-chan struct{}
+	for {
+		// A listing that is seen after the check of the bound could come with a stricter bound.
+		isListed := s.options.Roster == nil || s.options.Roster.IsListed(s.options.Store.GetHead())
+		err := s.checkCluster(options.ClusterID)
+		switch {
+		case err == nil && isListed:
+			return nil
+		case errors.Is(err, ErrFenced) && options.IgnoresStalenessBound && s.isAdministrator(ctx):
+			return s.checkClusterID(options.ClusterID)
+		case err != nil:
+			return err
+		case options.NoWait:
+			return errWouldWait
+		case registered != nil:
+			select {
+			case <-registered:
+			case <-time.After(HeartbeatInterval):
+			case <-ctx.Done():
+				return fmt.Errorf("%w: %w", errUnlisted, ctx.Err())
+			}
+		}
+		registered = s.options.Roster.GetRegistrationChannel()
+	}
+}
+
+func (s *Service) isAdministrator(ctx context.Context) bool {
+	return s.options.Permissions == nil || auth.GetIdentity(ctx).Role == auth.RoleAdministrator
+}
+
+// FleetOptions limits a confirmation.
+type FleetOptions struct {
+	// Regions, if not empty, selects the nodes that count.
+	Regions []string
+	// Timeout, if not 0, ends the wait before the caller's deadline does.
+	Timeout time.Duration
+}
+
+// FleetRequest asks for a confirmation.
+type FleetRequest struct {
+	FleetOptions
+	// ClusterID, if set, must be the node's.
+	ClusterID string
+	Cursor    uint64
+	// IsCursorOnly omits the barrier that makes the confirmation cover everything saved before the call.
+	IsCursorOnly bool
+}
+
+// WaitFleet waits until no node can answer a read from before request.Cursor (I13).
+// An error refuses the request. A timeout is reported in the result.
+func (s *Service) WaitFleet(ctx context.Context, request FleetRequest) (roster.Result, error) {
+	if err := s.checkCluster(request.ClusterID); err != nil {
+		return roster.Result{}, err
+	}
+	if _, err := s.getReportRecipient(ctx, request.FleetOptions); err != nil {
+		return roster.Result{}, err
+	}
+	grant, err := s.options.Admission.WaitingReads.TryAcquire(admission.GetCall(ctx).GetClient(), 1)
+	if err != nil {
+		return roster.Result{}, err
+	}
+	defer grant.Release()
+	ctx, cancel := context.WithTimeout(ctx, getFleetTimeout(ctx, request.Timeout))
+	defer cancel()
+	target := roster.Target{Cursor: request.Cursor, Regions: request.Regions}
+	if request.IsCursorOnly {
+		return s.options.Roster.Confirm(ctx, target), nil
+	}
+	return s.options.Roster.ConfirmHead(ctx, target), nil
+}
+
+// ConfirmWrite completes a write with WriteRequest.WaitFleet that was saved at cursor.
+func (s *Service) ConfirmWrite(ctx context.Context, cursor uint64, options FleetOptions) roster.Result {
+	result, err := s.WaitFleet(ctx, FleetRequest{FleetOptions: options, Cursor: cursor, IsCursorOnly: true})
+	if err != nil {
+		result.Err = err
+	}
+	return result
+}
+
+func getFleetTimeout(ctx context.Context, requested time.Duration) time.Duration {
+	timeout := defaultTimeout
+	deadline, hasDeadline := ctx.Deadline()
+	if remaining := time.Until(deadline); hasDeadline {
+		timeout = remaining - min(responseAllowance, remaining/10)
+	}
+	if requested != 0 && (!hasDeadline || requested < timeout) {
+		return requested
+	}
+	return timeout
+}
+
+func (s *Service) getReportRecipient(ctx context.Context, options FleetOptions) (string, error) {
+	if err := s.options.Permissions.GetAccess(ctx).CheckAnyWrite(); err != nil {
+		return "", err
+	}
+	if len(options.Regions) > maxFleetRegionCount {
+		return "", fmt.Errorf("%w: it names %d regions; the limit is %d", ErrInvalid, len(options.Regions), maxFleetRegionCount)
+	}
+	recipient, err := "", forward.ErrNotUpgraded
+	if s.options.Roster != nil {
+		recipient, err = s.options.Roster.GetRecipient(options.Regions)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: %w: %w", ErrInvalid, errCannotConfirm, err)
+	}
+	return recipient, nil
+}
+
+// errCannotConfirm depends on the node's state, so another node may have accepted the same write.
+var errCannotConfirm = errors.New("the fleet cannot confirm it")
