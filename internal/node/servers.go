@@ -23,7 +23,6 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
@@ -62,7 +61,7 @@ func (n *Node) openListeners() (err error) {
 
 func (n *Node) openListener(address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{Control: func(network, address string, socket syscall.RawConn) error {
-		return errors.Join(setUserTimeout(socket), stripe.GrowReceiveBuffer(network, address, socket))
+		return errors.Join(setUserTimeout(socket), transport.GrowReceiveBuffer(network, address, socket))
 	}}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP, the default, supports only some TCP options.
 	listener, err := listenConfig.Listen(context.Background(), "tcp", address)

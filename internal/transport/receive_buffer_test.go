@@ -1,19 +1,14 @@
-package stripe
+package transport
 
 import (
 	"net"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/dosmark/tidemark/internal/transport"
-	"github.com/dosmark/tidemark/internal/transport/stripe/losstest"
 )
 
-func connectToListener(t *testing.T, dialer transport.Dialer, config net.ListenConfig) (dialed, accepted net.Conn) {
+func connectToListener(t *testing.T, dialer Dialer, config net.ListenConfig) (dialed, accepted net.Conn) {
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -44,24 +39,4 @@ func TestGrowReceiveBufferAffectsBothEndsAndDelaysNoRead(t *testing.T) {
 		require.Greater(t, getSocketOption(t, connection, unix.SO_RCVBUF), getSocketOption(t, plain, unix.SO_RCVBUF))
 		require.Equal(t, 1, getSocketOption(t, connection, unix.SO_RCVLOWAT))
 	}
-}
-
-func TestLossMonitorReportsRecentLossAndForgetsClosedSockets(t *testing.T) {
-	var dialer losstest.Dialer
-	network, monitor := MonitorLoss(transport.Network{Dialer: &dialer})
-	connection, _ := connectToListener(t, network.Dialer, net.ListenConfig{})
-	require.False(t, monitor.IsLossy())
-
-	require.Eventually(t, func() bool {
-		dialer.DropPackets(func() {
-			_, err := connection.Write([]byte("request"))
-			assert.NoError(t, err)
-		})
-		return monitor.IsLossy()
-	}, time.Minute, time.Millisecond)
-
-	require.NoError(t, connection.Close())
-	monitor.polledAt, monitor.lostAt = time.Time{}, monitor.lostAt.Add(-lossHoldDuration)
-	require.False(t, monitor.IsLossy())
-	require.Empty(t, monitor.lossCounts)
 }

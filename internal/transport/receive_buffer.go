@@ -1,4 +1,4 @@
-package stripe
+package transport
 
 import (
 	"errors"
