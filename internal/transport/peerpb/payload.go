@@ -12,7 +12,10 @@ import (
 const payloadField = 1
 
 // MarshalBuffers implements transport.BufferMarshaler. All subscribers share the bytes of a batch.
-func (m *BatchGroup) MarshalBuffers() mem.BufferSlice { return marshalPayloads(m.Batches, nil) }
+func (m *BatchGroup) MarshalBuffers() mem.BufferSlice {
+	const afterIndexField = 2
+	return marshalPayloads(m.Batches, protowire.AppendVarint(protowire.AppendTag(nil, afterIndexField, protowire.VarintType), m.AfterIndex))
+}
 
 // UnmarshalOwned implements transport.OwningUnmarshaler.
 func (m *BatchGroup) UnmarshalOwned(data []byte) (err error) {

@@ -189,8 +189,16 @@ type NodeStatus struct {
 	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// The latest format version that the node reads; 0 stands for 1.
 	MaxFormatVersion uint32 `protobuf:"varint,39,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why the node cannot feed others, although the cluster may be healthy. Usually empty.
+	Impairment string `protobuf:"bytes,41,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	// The number of nodes that are attached with is_backup. Unset if the node cannot be a backup parent.
+	BackupChildCount *uint32 `protobuf:"varint,42,opt,name=backup_child_count,json=backupChildCount,proto3,oneof" json:"backup_child_count,omitempty"`
+	// For a relay, the head index of the voter that admitted it. The relay with the lower one is senior.
+	RelaySinceIndex uint64 `protobuf:"varint,43,opt,name=relay_since_index,json=relaySinceIndex,proto3" json:"relay_since_index,omitempty"`
+	// For a voter, when it applied some recent batches, newest first.
+	BatchAges     []*BatchAge `protobuf:"bytes,44,rep,name=batch_ages,json=batchAges,proto3" json:"batch_ages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -426,6 +434,86 @@ func (x *NodeStatus) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetImpairment() string {
+	if x != nil {
+		return x.Impairment
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetBackupChildCount() uint32 {
+	if x != nil && x.BackupChildCount != nil {
+		return *x.BackupChildCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRelaySinceIndex() uint64 {
+	if x != nil {
+		return x.RelaySinceIndex
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBatchAges() []*BatchAge {
+	if x != nil {
+		return x.BatchAges
+	}
+	return nil
+}
+
+type BatchAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	AgeNanos      int64                  `protobuf:"varint,2,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchAge) Reset() {
+	*x = BatchAge{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchAge) ProtoMessage() {}
+
+func (x *BatchAge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchAge.ProtoReflect.Descriptor instead.
+func (*BatchAge) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BatchAge) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *BatchAge) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
 // JournalPosition is a batch.Position.
 type JournalPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +528,7 @@ type JournalPosition struct {
 
 func (x *JournalPosition) Reset() {
 	*x = JournalPosition{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +540,7 @@ func (x *JournalPosition) String() string {
 func (*JournalPosition) ProtoMessage() {}
 
 func (x *JournalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +553,7 @@ func (x *JournalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalPosition.ProtoReflect.Descriptor instead.
 func (*JournalPosition) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JournalPosition) GetEpoch() uint64 {
@@ -514,7 +602,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +614,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +627,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -561,14 +649,18 @@ type AttachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Asks a voter to refuse if the region already has this many relays; 0 never refuses.
-	RelayLimit    uint32 `protobuf:"varint,2,opt,name=relay_limit,json=relayLimit,proto3" json:"relay_limit,omitempty"`
+	RelayLimit uint32 `protobuf:"varint,2,opt,name=relay_limit,json=relayLimit,proto3" json:"relay_limit,omitempty"`
+	// The addresses of relays that the caller cannot use. They do not count toward relay_limit.
+	UnusableRelays []string `protobuf:"bytes,3,rep,name=unusable_relays,json=unusableRelays,proto3" json:"unusable_relays,omitempty"`
+	// The node is not the caller's primary parent.
+	IsBackup      bool `protobuf:"varint,4,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +672,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +685,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AttachRequest) GetPeer() *Peer {
@@ -610,10 +702,25 @@ func (x *AttachRequest) GetRelayLimit() uint32 {
 	return 0
 }
 
+func (x *AttachRequest) GetUnusableRelays() []string {
+	if x != nil {
+		return x.UnusableRelays
+	}
+	return nil
+}
+
+func (x *AttachRequest) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
+	}
+	return false
+}
+
 type SubscribeRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	AfterIndex uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// The stream carries the batches whose index modulo stripe_count is stripe.
+	// Only release 0.1.0 asks for more than one stripe.
 	Stripe        uint32 `protobuf:"varint,2,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	StripeCount   uint32 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -622,7 +729,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +741,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +754,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubscribeRequest) GetAfterIndex() uint64 {
@@ -671,17 +778,72 @@ func (x *SubscribeRequest) GetStripeCount() uint32 {
 	return 0
 }
 
+type PullRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True asks for every batch after after_index, until the next request. False asks for announcements.
+	IsPulling     bool   `protobuf:"varint,1,opt,name=is_pulling,json=isPulling,proto3" json:"is_pulling,omitempty"`
+	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullRequest) Reset() {
+	*x = PullRequest{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullRequest) ProtoMessage() {}
+
+func (x *PullRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
+func (*PullRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PullRequest) GetIsPulling() bool {
+	if x != nil {
+		return x.IsPulling
+	}
+	return false
+}
+
+func (x *PullRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
 type BatchGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In index order, as the writer encoded them.
-	Batches       [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batches [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	// Set by SubscribeBackup: the index before the first batch or, without batches, the announced head.
+	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchGroup) Reset() {
 	*x = BatchGroup{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +855,7 @@ func (x *BatchGroup) String() string {
 func (*BatchGroup) ProtoMessage() {}
 
 func (x *BatchGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +868,7 @@ func (x *BatchGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGroup.ProtoReflect.Descriptor instead.
 func (*BatchGroup) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchGroup) GetBatches() [][]byte {
@@ -714,6 +876,13 @@ func (x *BatchGroup) GetBatches() [][]byte {
 		return x.Batches
 	}
 	return nil
+}
+
+func (x *BatchGroup) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
 }
 
 type OpenSnapshotRequest struct {
@@ -726,7 +895,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +907,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +920,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenSnapshotRequest) GetWithRequests() bool {
@@ -770,7 +939,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +951,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +964,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetSnapshotId() uint64 {
@@ -814,7 +983,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +995,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1008,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotId() uint64 {
@@ -860,7 +1029,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1041,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1054,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetSequence() uint64 {
@@ -915,7 +1084,7 @@ type ReadValuesRequest struct {
 
 func (x *ReadValuesRequest) Reset() {
 	*x = ReadValuesRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1096,7 @@ func (x *ReadValuesRequest) String() string {
 func (*ReadValuesRequest) ProtoMessage() {}
 
 func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1109,7 @@ func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesRequest.ProtoReflect.Descriptor instead.
 func (*ReadValuesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadValuesRequest) GetKeys() [][]byte {
@@ -978,7 +1147,7 @@ type ReadValuesResponse struct {
 
 func (x *ReadValuesResponse) Reset() {
 	*x = ReadValuesResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1159,7 @@ func (x *ReadValuesResponse) String() string {
 func (*ReadValuesResponse) ProtoMessage() {}
 
 func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1172,7 @@ func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesResponse.ProtoReflect.Descriptor instead.
 func (*ReadValuesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadValuesResponse) GetValues() [][]byte {
@@ -1037,7 +1206,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1218,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1231,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyRequest) GetWithValues() bool {
@@ -1085,7 +1254,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1266,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1279,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyResponse) GetPosition() *JournalPosition {
@@ -1145,7 +1314,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xa4\t\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf5\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1183,7 +1353,18 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0fproof_age_nanos\x18\x1a \x01(\x03R\rproofAgeNanos\x12\x1b\n" +
 	"\tmember_id\x18F \x01(\x06R\bmemberId\x12!\n" +
 	"\fcluster_name\x18( \x01(\tR\vclusterName\x12,\n" +
-	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\"\x81\x01\n" +
+	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\x12\x1e\n" +
+	"\n" +
+	"impairment\x18) \x01(\tR\n" +
+	"impairment\x121\n" +
+	"\x12backup_child_count\x18* \x01(\rH\x00R\x10backupChildCount\x88\x01\x01\x12*\n" +
+	"\x11relay_since_index\x18+ \x01(\x04R\x0frelaySinceIndex\x129\n" +
+	"\n" +
+	"batch_ages\x18, \x03(\v2\x1a.tidemark.peer.v1.BatchAgeR\tbatchAgesB\x15\n" +
+	"\x13_backup_child_count\"=\n" +
+	"\bBatchAge\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tage_nanos\x18\x02 \x01(\x03R\bageNanos\"\x81\x01\n" +
 	"\x0fJournalPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1192,19 +1373,28 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\\\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa2\x01\n" +
 	"\rAttachRequest\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x1f\n" +
 	"\vrelay_limit\x18\x02 \x01(\rR\n" +
-	"relayLimit\"n\n" +
+	"relayLimit\x12'\n" +
+	"\x0funusable_relays\x18\x03 \x03(\tR\x0eunusableRelays\x12\x1b\n" +
+	"\tis_backup\x18\x04 \x01(\bR\bisBackup\"n\n" +
 	"\x10SubscribeRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
-	"\fstripe_count\x18\x03 \x01(\rR\vstripeCount\"&\n" +
+	"\fstripe_count\x18\x03 \x01(\rR\vstripeCount\"M\n" +
+	"\vPullRequest\x12\x1d\n" +
+	"\n" +
+	"is_pulling\x18\x01 \x01(\bR\tisPulling\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\"G\n" +
 	"\n" +
 	"BatchGroup\x12\x18\n" +
-	"\abatches\x18\x01 \x03(\fR\abatches\":\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\":\n" +
 	"\x13OpenSnapshotRequest\x12#\n" +
 	"\rwith_requests\x18\x01 \x01(\bR\fwithRequests\"1\n" +
 	"\x0eSnapshotHeader\x12\x1f\n" +
@@ -1231,10 +1421,11 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0eVerifyResponse\x12=\n" +
 	"\bposition\x18\x01 \x01(\v2!.tidemark.peer.v1.JournalPositionR\bposition\x12'\n" +
 	"\x0fcomputed_digest\x18\x02 \x01(\x06R\x0ecomputedDigest\x12.\n" +
-	"\x13missing_value_count\x18\x03 \x01(\x04R\x11missingValueCount2\xbd\x03\n" +
+	"\x13missing_value_count\x18\x03 \x01(\x04R\x11missingValueCount2\x91\x04\n" +
 	"\vReplication\x12K\n" +
 	"\x06Attach\x12\x1f.tidemark.peer.v1.AttachRequest\x1a\x1c.tidemark.peer.v1.NodeStatus(\x010\x01\x12O\n" +
-	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12Y\n" +
+	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12R\n" +
+	"\x0fSubscribeBackup\x12\x1d.tidemark.peer.v1.PullRequest\x1a\x1c.tidemark.peer.v1.BatchGroup(\x010\x01\x12Y\n" +
 	"\fOpenSnapshot\x12%.tidemark.peer.v1.OpenSnapshotRequest\x1a .tidemark.peer.v1.SnapshotHeader0\x01\x12X\n" +
 	"\fReadSnapshot\x12%.tidemark.peer.v1.ReadSnapshotRequest\x1a\x1f.tidemark.peer.v1.SnapshotChunk0\x01\x12[\n" +
 	"\n" +
@@ -1256,56 +1447,61 @@ func file_internal_transport_peerpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_replication_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_transport_peerpb_replication_proto_goTypes = []any{
 	(*Peer)(nil),                // 0: tidemark.peer.v1.Peer
 	(*ProbeRequest)(nil),        // 1: tidemark.peer.v1.ProbeRequest
 	(*NodeStatus)(nil),          // 2: tidemark.peer.v1.NodeStatus
-	(*JournalPosition)(nil),     // 3: tidemark.peer.v1.JournalPosition
-	(*VersionRange)(nil),        // 4: tidemark.peer.v1.VersionRange
-	(*AttachRequest)(nil),       // 5: tidemark.peer.v1.AttachRequest
-	(*SubscribeRequest)(nil),    // 6: tidemark.peer.v1.SubscribeRequest
-	(*BatchGroup)(nil),          // 7: tidemark.peer.v1.BatchGroup
-	(*OpenSnapshotRequest)(nil), // 8: tidemark.peer.v1.OpenSnapshotRequest
-	(*SnapshotHeader)(nil),      // 9: tidemark.peer.v1.SnapshotHeader
-	(*ReadSnapshotRequest)(nil), // 10: tidemark.peer.v1.ReadSnapshotRequest
-	(*SnapshotChunk)(nil),       // 11: tidemark.peer.v1.SnapshotChunk
-	(*ReadValuesRequest)(nil),   // 12: tidemark.peer.v1.ReadValuesRequest
-	(*ReadValuesResponse)(nil),  // 13: tidemark.peer.v1.ReadValuesResponse
-	(*VerifyRequest)(nil),       // 14: tidemark.peer.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 15: tidemark.peer.v1.VerifyResponse
+	(*BatchAge)(nil),            // 3: tidemark.peer.v1.BatchAge
+	(*JournalPosition)(nil),     // 4: tidemark.peer.v1.JournalPosition
+	(*VersionRange)(nil),        // 5: tidemark.peer.v1.VersionRange
+	(*AttachRequest)(nil),       // 6: tidemark.peer.v1.AttachRequest
+	(*SubscribeRequest)(nil),    // 7: tidemark.peer.v1.SubscribeRequest
+	(*PullRequest)(nil),         // 8: tidemark.peer.v1.PullRequest
+	(*BatchGroup)(nil),          // 9: tidemark.peer.v1.BatchGroup
+	(*OpenSnapshotRequest)(nil), // 10: tidemark.peer.v1.OpenSnapshotRequest
+	(*SnapshotHeader)(nil),      // 11: tidemark.peer.v1.SnapshotHeader
+	(*ReadSnapshotRequest)(nil), // 12: tidemark.peer.v1.ReadSnapshotRequest
+	(*SnapshotChunk)(nil),       // 13: tidemark.peer.v1.SnapshotChunk
+	(*ReadValuesRequest)(nil),   // 14: tidemark.peer.v1.ReadValuesRequest
+	(*ReadValuesResponse)(nil),  // 15: tidemark.peer.v1.ReadValuesResponse
+	(*VerifyRequest)(nil),       // 16: tidemark.peer.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 17: tidemark.peer.v1.VerifyResponse
 }
 var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 0: tidemark.peer.v1.NodeStatus.peer:type_name -> tidemark.peer.v1.Peer
-	3,  // 1: tidemark.peer.v1.NodeStatus.head:type_name -> tidemark.peer.v1.JournalPosition
-	4,  // 2: tidemark.peer.v1.NodeStatus.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
+	4,  // 1: tidemark.peer.v1.NodeStatus.head:type_name -> tidemark.peer.v1.JournalPosition
+	5,  // 2: tidemark.peer.v1.NodeStatus.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
 	0,  // 3: tidemark.peer.v1.NodeStatus.path:type_name -> tidemark.peer.v1.Peer
 	0,  // 4: tidemark.peer.v1.NodeStatus.children:type_name -> tidemark.peer.v1.Peer
 	0,  // 5: tidemark.peer.v1.NodeStatus.relays:type_name -> tidemark.peer.v1.Peer
 	0,  // 6: tidemark.peer.v1.NodeStatus.voters:type_name -> tidemark.peer.v1.Peer
-	3,  // 7: tidemark.peer.v1.NodeStatus.requested_position:type_name -> tidemark.peer.v1.JournalPosition
-	0,  // 8: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
-	4,  // 9: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
-	3,  // 10: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
-	5,  // 11: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
-	6,  // 12: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
-	8,  // 13: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
-	10, // 14: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
-	12, // 15: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
-	1,  // 16: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
-	14, // 17: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
-	2,  // 18: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
-	7,  // 19: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
-	9,  // 20: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
-	11, // 21: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
-	13, // 22: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
-	2,  // 23: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
-	15, // 24: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 7: tidemark.peer.v1.NodeStatus.requested_position:type_name -> tidemark.peer.v1.JournalPosition
+	3,  // 8: tidemark.peer.v1.NodeStatus.batch_ages:type_name -> tidemark.peer.v1.BatchAge
+	0,  // 9: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
+	5,  // 10: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
+	4,  // 11: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
+	6,  // 12: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
+	7,  // 13: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
+	8,  // 14: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
+	10, // 15: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
+	12, // 16: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
+	14, // 17: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
+	1,  // 18: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
+	16, // 19: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
+	2,  // 20: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
+	9,  // 21: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
+	9,  // 22: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
+	11, // 23: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
+	13, // 24: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
+	15, // 25: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
+	2,  // 26: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
+	17, // 27: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_replication_proto_init() }
@@ -1313,13 +1509,14 @@ func file_internal_transport_peerpb_replication_proto_init() {
 	if File_internal_transport_peerpb_replication_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_replication_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_replication_proto_rawDesc), len(file_internal_transport_peerpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

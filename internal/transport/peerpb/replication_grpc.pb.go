@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replication_Attach_FullMethodName       = "/tidemark.peer.v1.Replication/Attach"
-	Replication_Subscribe_FullMethodName    = "/tidemark.peer.v1.Replication/Subscribe"
-	Replication_OpenSnapshot_FullMethodName = "/tidemark.peer.v1.Replication/OpenSnapshot"
-	Replication_ReadSnapshot_FullMethodName = "/tidemark.peer.v1.Replication/ReadSnapshot"
-	Replication_ReadValues_FullMethodName   = "/tidemark.peer.v1.Replication/ReadValues"
+	Replication_Attach_FullMethodName          = "/tidemark.peer.v1.Replication/Attach"
+	Replication_Subscribe_FullMethodName       = "/tidemark.peer.v1.Replication/Subscribe"
+	Replication_SubscribeBackup_FullMethodName = "/tidemark.peer.v1.Replication/SubscribeBackup"
+	Replication_OpenSnapshot_FullMethodName    = "/tidemark.peer.v1.Replication/OpenSnapshot"
+	Replication_ReadSnapshot_FullMethodName    = "/tidemark.peer.v1.Replication/ReadSnapshot"
+	Replication_ReadValues_FullMethodName      = "/tidemark.peer.v1.Replication/ReadValues"
 )
 
 // ReplicationClient is the client API for Replication service.
@@ -33,13 +34,15 @@ const (
 // Replication copies saved data between nodes. Every node serves it from its
 // store, so nothing here can reach past the watermark.
 type ReplicationClient interface {
-	// Attach holds a slot in the relay tree for as long as the stream lasts. The
+	// Attach registers the caller as a child for as long as the stream lasts. The
 	// node answers each request with one status: the first at once, later ones
 	// after the probe interval or as soon as it has news of liveness or path.
-	// RESOURCE_EXHAUSTED means that no slot is free.
+	// RESOURCE_EXHAUSTED means that the node takes no further child.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AttachRequest, NodeStatus], error)
 	// Subscribe streams saved batches. OUT_OF_RANGE means that they are trimmed.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BatchGroup], error)
+	// SubscribeBackup announces the node's head, and streams batches only while the caller pulls them.
+	SubscribeBackup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PullRequest, BatchGroup], error)
 	// OpenSnapshot cuts the index at the node's head and sends one header. The
 	// batches after the cut are pinned until the caller ends the stream.
 	OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotHeader], error)
@@ -91,9 +94,22 @@ func (c *replicationClient) Subscribe(ctx context.Context, in *SubscribeRequest,
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_SubscribeClient = grpc.ServerStreamingClient[BatchGroup]
 
+func (c *replicationClient) SubscribeBackup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PullRequest, BatchGroup], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[2], Replication_SubscribeBackup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PullRequest, BatchGroup]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replication_SubscribeBackupClient = grpc.BidiStreamingClient[PullRequest, BatchGroup]
+
 func (c *replicationClient) OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotHeader], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[2], Replication_OpenSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[3], Replication_OpenSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +128,7 @@ type Replication_OpenSnapshotClient = grpc.ServerStreamingClient[SnapshotHeader]
 
 func (c *replicationClient) ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[3], Replication_ReadSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[4], Replication_ReadSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +147,7 @@ type Replication_ReadSnapshotClient = grpc.ServerStreamingClient[SnapshotChunk]
 
 func (c *replicationClient) ReadValues(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadValuesRequest, ReadValuesResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[4], Replication_ReadValues_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[5], Replication_ReadValues_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -149,13 +165,15 @@ type Replication_ReadValuesClient = grpc.BidiStreamingClient[ReadValuesRequest, 
 // Replication copies saved data between nodes. Every node serves it from its
 // store, so nothing here can reach past the watermark.
 type ReplicationServer interface {
-	// Attach holds a slot in the relay tree for as long as the stream lasts. The
+	// Attach registers the caller as a child for as long as the stream lasts. The
 	// node answers each request with one status: the first at once, later ones
 	// after the probe interval or as soon as it has news of liveness or path.
-	// RESOURCE_EXHAUSTED means that no slot is free.
+	// RESOURCE_EXHAUSTED means that the node takes no further child.
 	Attach(grpc.BidiStreamingServer[AttachRequest, NodeStatus]) error
 	// Subscribe streams saved batches. OUT_OF_RANGE means that they are trimmed.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[BatchGroup]) error
+	// SubscribeBackup announces the node's head, and streams batches only while the caller pulls them.
+	SubscribeBackup(grpc.BidiStreamingServer[PullRequest, BatchGroup]) error
 	// OpenSnapshot cuts the index at the node's head and sends one header. The
 	// batches after the cut are pinned until the caller ends the stream.
 	OpenSnapshot(*OpenSnapshotRequest, grpc.ServerStreamingServer[SnapshotHeader]) error
@@ -180,6 +198,9 @@ func (UnimplementedReplicationServer) Attach(grpc.BidiStreamingServer[AttachRequ
 }
 func (UnimplementedReplicationServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[BatchGroup]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
+}
+func (UnimplementedReplicationServer) SubscribeBackup(grpc.BidiStreamingServer[PullRequest, BatchGroup]) error {
+	return status.Error(codes.Unimplemented, "method SubscribeBackup not implemented")
 }
 func (UnimplementedReplicationServer) OpenSnapshot(*OpenSnapshotRequest, grpc.ServerStreamingServer[SnapshotHeader]) error {
 	return status.Error(codes.Unimplemented, "method OpenSnapshot not implemented")
@@ -229,6 +250,13 @@ func _Replication_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_SubscribeServer = grpc.ServerStreamingServer[BatchGroup]
 
+func _Replication_SubscribeBackup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ReplicationServer).SubscribeBackup(&grpc.GenericServerStream[PullRequest, BatchGroup]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replication_SubscribeBackupServer = grpc.BidiStreamingServer[PullRequest, BatchGroup]
+
 func _Replication_OpenSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(OpenSnapshotRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -276,6 +304,12 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Subscribe",
 			Handler:       _Replication_Subscribe_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "SubscribeBackup",
+			Handler:       _Replication_SubscribeBackup_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "OpenSnapshot",
