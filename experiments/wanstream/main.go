@@ -28,7 +28,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/replica/fanout"
+	"github.com/dosmark/tidemark/internal/replica/subscription"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -78,7 +78,7 @@ func (s source) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replic
 	if err := grpc.SetSendCompressor(stream.Context(), *compression); err != nil {
 		return err
 	}
-	return fanout.ServeTail(s.reader, batch.Batch.GetBytes, request, stream)
+	return (&subscription.Server{Reader: s.reader}).Subscribe(request, stream)
 }
 
 func runSource() error {
@@ -154,7 +154,7 @@ func runSubscriber() error {
 	results := make(chan error)
 	for range *upstreamCount {
 		go func() {
-			results <- fanout.Subscription{Pool: pool, Address: *sourceAddress, ConnectionCount: *connectionCount}.Receive(ctx, deliver)
+			results <- stripedSubscription{Pool: pool, Address: *sourceAddress, ConnectionCount: *connectionCount}.Receive(ctx, deliver)
 		}()
 	}
 	for range *upstreamCount {

@@ -121,6 +121,7 @@ func (n *Node) assembleParts(replication replica.Options) error {
 	replication.IsVoter, replication.Store, replication.Liveness = n.identity.IsVoter, n.store, n.liveness
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
 	replication.MemberID = entry.MemberId
+	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
 	n.replica = replica.New(replication)
 
 	n.forwarder = forward.New(forward.Options{Store: n.store.Reader, Network: n.newNetwork(auth.RoleVoter), Clock: n.clock, Logger: n.logger})

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -36,22 +39,25 @@ func (n *Node) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) error {
 		return fmt.Errorf("%s has no saved data", source.Peer.Name)
 	}
 	n.catchUpSource.Store(source.Peer)
-	catchUp := feed{node: n}
-	defer catchUp.stopSubscriptions()
-	if err := catchUp.switchSource(ctx, source); err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer n.feed.Wait()
+	defer cancel(nil)
+	subscribe := func() { n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassBulk), false, cancel) }
+	if !tree.NeedsSnapshot(n.options.Store.GetHead().Index, source) {
+		subscribe()
+	} else if err := n.installSnapshot(ctx, source, subscribe); err != nil {
 		return err
 	}
 	// The last round starts with a complete store, so its target is recent.
 	for isLastRound := false; !isLastRound; {
 		if isLastRound = n.options.Store.GetHead().IsComplete(); !isLastRound {
-			clock.Sleep(ctx, reviewInterval)
+			clock.Sleep(ctx, retryInterval)
 		}
 		if source, err = n.probePeer(ctx, source.Peer, &peerpb.ProbeRequest{}); err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
-		if !catchUp.waitForIndex(ctx, source.Head.GetIndex()) {
-			catchUp.stopSubscriptions()
-			return catchUp.current.err
+		if err := n.waitForIndex(ctx, source.Head.GetIndex()); err != nil {
+			return fmt.Errorf("journal from %s: %w", source.Peer.Name, err)
 		}
 	}
 	return nil

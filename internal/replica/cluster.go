@@ -125,7 +125,7 @@ func selectSeed(answers []*peerpb.NodeStatus, clusterName string) (selected *pee
 // monitorCluster stops a replica whose data belongs to a cluster that it must not serve.
 func (n *Node) monitorCluster(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
-		if n.upstream.getStatus() == nil && !n.options.Store.GetHead().ClusterID.IsZero() {
+		if n.view.Load().Upstream == nil && !n.options.Store.GetHead().ClusterID.IsZero() {
 			n.stopOnMismatch(n.checkClusterExists(ctx))
 		}
 	}
@@ -135,7 +135,7 @@ func (n *Node) monitorCluster(ctx context.Context) {
 // store's, as after a restore, or if the store's cluster does not have the configured name.
 func (n *Node) checkClusterExists(ctx context.Context) error {
 	head, addresses := n.options.Store.GetHead(), slices.Clone(n.options.Seeds)
-	for _, voter := range listVoters(head.Membership) {
+	for _, voter := range peerpb.ListVoters(head.Membership) {
 		addresses = append(addresses, voter.Address)
 	}
 	answers, _ := n.probeAddresses(ctx, addresses) // A node that does not answer proves nothing.

@@ -17,7 +17,7 @@ import (
 func (c *testCluster) startForeignVoter() *testNode {
 	foreign := c.startNode(Options{Name: "foreign", Region: voterRegion, IsVoter: true, ClusterName: "other"}, faultfs.NewMemory(0))
 	membership := &batch.Membership{Voters: []batch.Voter{{Name: "foreign", Region: voterRegion, Address: foreign.self.Address}}}
-	require.NoError(c.t, foreign.applyBatch(c.t.Context(), batch.BuildControl(batch.ClusterID{9}, batch.Genesis, 1, membership)))
+	require.NoError(c.t, foreign.applyBatch(batch.BuildControl(batch.ClusterID{9}, batch.Genesis, 1, membership)))
 	return foreign
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -118,7 +119,7 @@ func (c *testCluster) feedVoter(ctx context.Context, voter *testNode) {
 		c.mutex.Unlock()
 		for _, saved := range pending {
 			time.Sleep(time.Until(saved.savedAt.Add(time.Duration(voter.watermarkDelay.Load()))))
-			if voter.applyBatch(ctx, saved.Batch) != nil {
+			if voter.applyBatch(saved.Batch) != nil {
 				return // The test has stopped the voter.
 			}
 		}
@@ -233,12 +234,13 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 	listener, err := net.Listen("tcp", testnode.ReserveAddress(c.t))
 	require.NoError(c.t, err)
 	options.GetLagBound = func() time.Duration { return 0 }
-	options.Address, options.Clock, options.Store = listener.Addr().String(), clock.System{}, c.openStore(disk, options.IsVoter)
+	options.Address, options.Clock, options.Store = cmp.Or(options.Address, listener.Addr().String()), clock.System{}, c.openStore(disk, options.IsVoter)
 	options.Liveness = liveness.NewTracker(options.Clock)
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", options.Name)
 	if options.Network.Dialer == nil {
 		options.Network.Dialer = c
 	}
+	options.VoterNetwork.Dialer = cmp.Or(options.VoterNetwork.Dialer, options.Network.Dialer)
 	node := &testNode{Node: New(options), disk: disk, server: transport.NewServer(nil), result: make(chan error, 1)}
 	node.Register(node.server)
 	node.stop = c.runUntilCleanup(func(ctx context.Context) {
@@ -255,6 +257,14 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 		}
 	})
 	return node
+}
+
+func (n *testNode) applyBatch(b batch.Batch) error {
+	err := n.options.Store.Apply(b)
+	if err == nil {
+		n.options.Liveness.ObserveBatch(b)
+	}
+	return err
 }
 
 func (n *testNode) getHead() *store.Head { return n.options.Store.GetHead() }
@@ -301,10 +311,6 @@ func filterNodes(nodes []*testNode, matches func(*peerpb.NodeStatus) bool) (matc
 		}
 	}
 	return matching
-}
-
-func isRelay(status *peerpb.NodeStatus) bool {
-	return len(status.Path) == 1 && peerpb.ContainsAddress(status.Voters, status.Path[0].Address)
 }
 
 // faultyDialer injects faults into one node's connections to address, or to every node if that is empty.

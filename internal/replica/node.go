@@ -2,7 +2,7 @@
 // supplies other nodes from it. A replica gets everything this way. A voter
 // only serves others, repairs values, and catches up before it is admitted.
 //
-// This package holds the goroutines and sockets. The decisions are in fanout,
+// This package holds the goroutines and sockets. The decisions are in tree,
 // snapshot and liveness.
 package replica
 
@@ -15,12 +15,12 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
-	"github.com/dosmark/tidemark/internal/replica/fanout"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
+	"github.com/dosmark/tidemark/internal/replica/subscription"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -28,8 +28,9 @@ import (
 
 const (
 	// leaveTimeout bounds how long a shutdown waits for subscribers to move.
-	leaveTimeout = 3 * time.Second
-	pollInterval = 20 * time.Millisecond
+	leaveTimeout  = 3 * time.Second
+	pollInterval  = 20 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
 )
 
 // Options configures a Node.
@@ -50,9 +51,10 @@ type Options struct {
 
 	Store    *store.Store
 	Liveness *liveness.Tracker
-	Network  transport.Network
-	Clock    clock.Clock
-	Logger   *slog.Logger
+	// Network connects to any node, and VoterNetwork only to one that proves to be a voter.
+	Network, VoterNetwork transport.Network
+	Clock                 clock.Clock
+	Logger                *slog.Logger
 }
 
 // Node is the replication side of a voter or a replica.
@@ -60,14 +62,22 @@ type Node struct {
 	options   Options
 	self      *peerpb.Peer
 	pool      *transport.Pool
+	feed      *subscription.Feed
 	copier    *snapshot.Copier
 	snapshots *snapshot.Server
-	upstream  upstreamState
-	children  fanout.Registry
+	// view is never nil.
+	view     atomic.Pointer[tree.View]
+	children tree.Registry
 	// statusChanged is broadcast when children must hear of a change at once.
 	statusChanged syncutil.Signal
 	// mismatch holds the first proof that this node's data differs from the cluster's.
 	mismatch chan error
+	// rejections holds a batch that the store has rejected, until the auditor has asked a voter about it.
+	rejections chan *subscription.MismatchError
+	// leaving is closed when isLeaving is set.
+	leaving chan struct{}
+	// addressError is nil unless the replica cannot reach its own address.
+	addressError atomic.Pointer[error]
 	// catchUpSource is nil unless CatchUp is running.
 	catchUpSource atomic.Pointer[peerpb.Peer]
 	// selectedSeed is the status on which an empty replica has based its choice of a cluster.
@@ -76,21 +86,24 @@ type Node struct {
 
 	isLeaving         atomic.Bool
 	isInstalling      atomic.Bool
-	packer            batch.Packer
 	subscriberCount   atomic.Int64
 	snapshotCount     atomic.Int64
-	wanTailBytes      atomic.Uint64
 	wanBootstrapBytes atomic.Uint64
 }
 
 // New returns a node that does nothing until Register and Run.
 func New(options Options) *Node {
 	n := &Node{
-		options:  options,
-		self:     &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
-		pool:     transport.NewPool(options.Network),
-		mismatch: make(chan error, 1),
+		options:    options,
+		self:       &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
+		pool:       transport.NewPool(options.Network),
+		children:   tree.Registry{IsVoter: options.IsVoter},
+		mismatch:   make(chan error, 1),
+		rejections: make(chan *subscription.MismatchError, 1),
+		leaving:    make(chan struct{}),
 	}
+	n.view.Store(&tree.View{})
+	n.feed = &subscription.Feed{Store: options.Store, Liveness: options.Liveness, Pool: n.pool, Region: options.Region}
 	n.copier = snapshot.NewCopier(snapshot.CopierOptions{
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},
 		Clock: options.Clock, Logger: options.Logger, RateLimit: options.CopyRateLimit,
@@ -101,13 +114,15 @@ func New(options Options) *Node {
 
 // Register adds the Replication and Inspection services to registrar.
 func (n *Node) Register(registrar grpc.ServiceRegistrar) {
-	peerpb.RegisterReplicationServer(registrar, replicationServer{Server: n.snapshots, node: n})
+	peerpb.RegisterReplicationServer(registrar, replicationServer{
+		Server: n.snapshots, subscriptions: &subscription.Server{Reader: n.options.Store.Reader, IsCompressing: n.options.IsVoter}, node: n,
+	})
 	peerpb.RegisterInspectionServer(registrar, inspectionServer{node: n})
 }
 
 // Run copies missing values and, on a replica, follows the journal. It returns
 // nil when ctx ends. An error means that the node's cluster ID, hash chain or
-// state digest contradicts another node's, and that it must stop serving (I8).
+// state digest contradicts the voters', and that it must stop serving (I8).
 func (n *Node) Run(ctx context.Context) error {
 	defer n.pool.Close()
 	var group sync.WaitGroup
@@ -115,12 +130,14 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group.Go(func() { n.copier.Run(ctx) })
+	group.Go(func() { n.monitorDisk(ctx) })
 	if !n.options.IsVoter {
-		group.Go(func() { n.monitorLag(ctx) })
+		group.Go(func() { n.runAudits(ctx) })
+		group.Go(func() { n.checkOwnAddress(ctx) })
 		group.Go(func() { n.monitorCluster(ctx) })
 		group.Go(func() {
 			n.selectCluster(ctx)
-			newFollower(n).followJournal(ctx)
+			n.followJournal(ctx)
 		})
 	}
 	select {
@@ -132,11 +149,13 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 }
 
-// Leave prepares a shutdown: the node gives up its slot in the relay tree, and
+// Leave prepares a shutdown: the node detaches from the relay tree, and
 // keeps feeding its subscribers until they have another upstream. Call it
 // before ending Run's context. It returns within leaveTimeout.
 func (n *Node) Leave(ctx context.Context) {
-	n.isLeaving.Store(true)
+	if !n.isLeaving.Swap(true) {
+		close(n.leaving)
+	}
 	n.statusChanged.Broadcast()
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()

@@ -64,23 +64,6 @@ func (n *Node) probeAddresses(ctx context.Context, addresses []string) ([]*peerp
 	return answers, cmp.Or(failures...)
 }
 
-type probeResult struct {
-	status *peerpb.NodeStatus
-	err    error
-}
-
-// probePeers probes all peers at once. The channel yields one result for each, and need not be drained.
-func (n *Node) probePeers(ctx context.Context, peers []*peerpb.Peer) <-chan probeResult {
-	results := make(chan probeResult, len(peers))
-	for _, peer := range peers {
-		go func() {
-			status, err := n.probePeer(ctx, peer, &peerpb.ProbeRequest{})
-			results <- probeResult{status, err}
-		}()
-	}
-	return results
-}
-
 func (n *Node) isRemote(peer *peerpb.Peer) bool { return peer.Region != n.self.Region }
 
 func (n *Node) getTimeout(peer *peerpb.Peer) time.Duration {

@@ -7,34 +7,30 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/replica/fanout"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
+	"github.com/dosmark/tidemark/internal/replica/subscription"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-)
-
-const (
-	// reportInterval is the longest that an Attach request waits for its answer.
-	reportInterval = 200 * time.Millisecond
-	// childTimeout frees the slot of a child that is paused or cut off.
-	childTimeout = 1500 * time.Millisecond
 )
 
 // replicationServer needs neither a read barrier nor a quorum: everything in a store is saved.
 type replicationServer struct {
 	peerpb.UnsafeReplicationServer
 	*snapshot.Server
-	node *Node
+	subscriptions *subscription.Server
+	node          *Node
 }
 
 func (s replicationServer) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
 	s.node.subscriberCount.Add(1)
 	defer s.node.subscriberCount.Add(-1)
-	encode := batch.Batch.GetBytes
-	if s.node.options.IsVoter { // Only voters send to other regions.
-		encode = s.node.packer.Pack
-	}
-	return fanout.ServeTail(s.node.options.Store.Reader, encode, request, stream)
+	return s.subscriptions.Subscribe(request, stream)
+}
+
+func (s replicationServer) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer) error {
+	s.node.subscriberCount.Add(1)
+	defer s.node.subscriberCount.Add(-1)
+	return s.subscriptions.SubscribeBackup(stream)
 }
 
 func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error {
@@ -45,17 +41,13 @@ func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error 
 	if request.Peer.GetAddress() == "" {
 		return status.Error(codes.InvalidArgument, "the first Attach request has no peer address")
 	}
-	limit := fanout.MaxChildren
-	if s.node.options.IsVoter {
-		limit = int(request.RelayLimit)
-	}
-	if err := s.node.children.AddPeer(request.Peer, limit); err != nil {
+	if err := s.node.children.AddChild(request); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
-	defer s.node.children.RemovePeer(request.Peer)
+	defer s.node.children.RemoveChild(request)
 
 	// Only the handler's return interrupts Recv, so the exchange runs in a goroutine of its own.
-	silence := time.NewTimer(childTimeout)
+	silence := time.NewTimer(tree.ChildTimeout)
 	defer silence.Stop()
 	ended := make(chan error, 1)
 	go func() { ended <- s.node.sendReports(stream, silence) }()
@@ -63,7 +55,7 @@ func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error 
 	case err := <-ended:
 		return err
 	case <-silence.C:
-		return status.Errorf(codes.DeadlineExceeded, "no Attach request for %v", childTimeout)
+		return status.Errorf(codes.DeadlineExceeded, "no Attach request for %v", tree.ChildTimeout)
 	}
 }
 
@@ -81,13 +73,13 @@ func (n *Node) sendReports(stream peerpb.Replication_AttachServer, silence *time
 			return err
 		}
 		receivedAt = n.options.Clock.GetElapsed()
-		silence.Reset(childTimeout)
+		silence.Reset(tree.ChildTimeout)
 		select {
 		case <-stream.Context().Done():
 			return context.Cause(stream.Context())
 		case <-livenessChanged:
 		case <-statusChanged:
-		case <-time.After(reportInterval):
+		case <-time.After(tree.ReportInterval):
 		}
 	}
 }

@@ -1,12 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/version"
-	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -24,8 +25,12 @@ const (
 // Status describes a node's replication, for operators.
 type Status struct {
 	// Upstream is the name of the node that feeds this one, or "".
-	Upstream   string
-	ChildCount int
+	Upstream string
+	// SourceCount is the number of nodes that a replica subscribes to. With fewer than 2, one failure delays it.
+	SourceCount int
+	ChildCount  int
+	// DiskError is nil while the store can write, and AddressError unless a replica cannot reach its advertised address.
+	DiskError, AddressError error
 	// Lag is how far the node is behind the voters, with the resolution of a probe.
 	Lag   time.Duration
 	Phase Phase
@@ -34,13 +39,16 @@ type Status struct {
 
 // GetStatus returns the current status.
 func (n *Node) GetStatus() Status {
-	upstream, head := n.upstream.getStatus(), n.options.Store.GetHead()
+	view, head := n.view.Load(), n.options.Store.GetHead()
 	status := Status{
-		Upstream:   upstream.GetPeer().GetName(),
-		ChildCount: len(n.children.GetPeers()),
-		Lag:        n.upstream.getLag().BehindVoters,
-		Phase:      PhaseComplete,
-		Progress:   n.copier.GetProgress(),
+		Upstream:     view.Upstream.GetPeer().GetName(),
+		SourceCount:  view.SourceCount,
+		DiskError:    n.options.Store.GetDiskError(),
+		AddressError: *cmp.Or(n.addressError.Load(), new(error)),
+		ChildCount:   len(n.GetChildren()),
+		Lag:          view.Lag.BehindVoters,
+		Phase:        PhaseComplete,
+		Progress:     n.copier.GetProgress(),
 	}
 	switch {
 	case n.isInstalling.Load():
@@ -53,19 +61,13 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
-// measureOwnLag returns the fields of a liveness.Report about this node.
-func (n *Node) measureOwnLag() (lag, proofAge time.Duration) {
-	if n.options.IsVoter {
-		bound := n.options.GetLagBound()
-		return liveness.GetVoterLag(bound), bound
-	}
-	measured := n.upstream.getLag()
-	return measured.BehindVoters, n.options.Clock.GetElapsed() - measured.ProvenAt
-}
-
 // buildNodeStatus returns what this node tells other nodes.
 func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
-	lag, proofAge := n.measureOwnLag() // First, so that the head is no older than the proof.
+	// The proofs come first, so that the head is no older than they are.
+	view, lagBound := n.view.Load(), time.Duration(0)
+	if n.options.IsVoter {
+		lagBound = n.options.GetLagBound()
+	}
 	head := n.options.Store.GetHead()
 	status := &peerpb.NodeStatus{
 		Peer:              n.self,
@@ -81,20 +83,18 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 		KeyCount:          uint64(head.KeyCount),
 		MissingValueCount: uint64(head.MissingCount),
 		StaleReason:       n.options.Liveness.GetState().Reason,
-		LagNanos:          int64(lag),
-		ProofAgeNanos:     int64(proofAge),
 		IsLeaving:         n.isLeaving.Load(),
 		IsExporting:       n.snapshots.IsExporting(),
-		Children:          n.children.GetPeers(),
-		Relays:            n.upstream.getRelays(n.self.Region),
-		Voters:            listVoters(head.Membership),
+		Voters:            peerpb.ListVoters(head.Membership),
 		SnapshotCount:     uint64(n.snapshotCount.Load()),
-		WanTailBytes:      n.wanTailBytes.Load(),
+		WanTailBytes:      n.feed.GetRemoteBytes(),
 		WanBootstrapBytes: n.wanBootstrapBytes.Load(),
 	}
-	if !status.IsLeaving {
-		// Without a path, no node in this one's subtree is chosen as a parent.
-		status.Path = n.upstream.getPath()
+	now := n.options.Clock.GetElapsed()
+	if n.children.FillStatus(status); n.options.IsVoter {
+		tree.FillVoterStatus(status, lagBound, n.options.Liveness, now)
+	} else {
+		view.FillStatus(status, now)
 	}
 	if !head.ClusterID.IsZero() {
 		status.ClusterId = head.ClusterID[:]
@@ -103,33 +103,27 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 		status.WriterName = head.Membership.GetWriter().Name
 	}
 	if appliedAt, isKnown := n.options.Liveness.GetApplyTime(head.Index); isKnown {
-		status.HeadAgeNanos = int64(n.options.Clock.GetElapsed() - appliedAt)
+		status.HeadAgeNanos = int64(now - appliedAt)
 	}
 	return status
 }
 
-func listVoters(membership *batch.Membership) []*peerpb.Peer {
-	if membership == nil {
-		return nil
-	}
-	voters := make([]*peerpb.Peer, len(membership.Voters))
-	for index, voter := range membership.Voters {
-		voters[index] = &peerpb.Peer{Name: voter.Name, Region: voter.Region, Address: voter.Address}
-	}
-	return voters
-}
-
 // GetParents returns the nodes that feed this one, the primary first. A relay's primary is a voter.
 func (n *Node) GetParents() (parents []*peerpb.Peer, isRelay bool) {
-	upstream := n.upstream.getStatus()
-	if upstream == nil {
-		return nil, false
+	view := n.view.Load()
+	for _, parent := range [...]*peerpb.Peer{view.Upstream.GetPeer(), view.Backup} {
+		if parent != nil {
+			parents = append(parents, parent)
+		}
 	}
-	return []*peerpb.Peer{upstream.Peer}, upstream.IsVoter
+	return parents, view.Upstream.GetIsVoter()
 }
 
 // GetChildren returns the replicas whose primary parent is this node, or on a voter the relays of all regions.
-func (n *Node) GetChildren() []*peerpb.Peer { return n.children.GetPeers() }
+func (n *Node) GetChildren() []*peerpb.Peer {
+	children, _ := n.children.GetChildren()
+	return children
+}
 
 // GetProofTime returns an elapsed time such that a replica's store has every batch that was saved before it.
-func (n *Node) GetProofTime() time.Duration { return n.upstream.getLag().ProvenAt }
+func (n *Node) GetProofTime() time.Duration { return n.view.Load().Lag.ProvenAt }

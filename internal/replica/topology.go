@@ -24,7 +24,7 @@ type copyTopology struct {
 // waits for its region to have a value, so that it crosses regions only once.
 func (t copyTopology) ListCopySources() []*peerpb.Peer {
 	replicas, voters := t.listNeighbors()
-	if t.node.options.IsVoter || t.node.upstream.getStatus().GetIsVoter() {
+	if t.node.options.IsVoter || t.node.view.Load().Upstream.GetIsVoter() {
 		return append(replicas, voters...)
 	}
 	return replicas
@@ -38,10 +38,11 @@ func (t copyTopology) ListFetchSources() []*peerpb.Peer {
 // listNeighbors returns the region's replicas above this node, and the other voters. Both start with the nearest.
 func (t copyTopology) listNeighbors() (replicas, voters []*peerpb.Peer) {
 	n := t.node
-	members := listVoters(n.options.Store.GetHead().Membership)
-	path := n.upstream.getPath()
+	members := peerpb.ListVoters(n.options.Store.GetHead().Membership)
+	view := n.view.Load()
+	path := view.GetPath()
 	slices.Reverse(path)
-	peers := slices.Concat(peerpb.FilterByRegion(members, n.self.Region), path, n.upstream.getRelays(n.self.Region), members)
+	peers := slices.Concat(peerpb.FilterByRegion(members, n.self.Region), path, view.ListRelays(n.self.Region), members)
 	if source := n.catchUpSource.Load(); source != nil {
 		peers = append(peers, source) // A restored backup has no membership yet.
 	}
@@ -65,10 +66,9 @@ func (t copyTopology) ProbePeer(ctx context.Context, peer *peerpb.Peer, request 
 // IsLagging measures anew, because the published lag can be older than the limit.
 func (t copyTopology) IsLagging() bool {
 	n := t.node
-	n.upstream.mutex.Lock()
-	defer n.upstream.mutex.Unlock()
-	lag := n.upstream.monitor.MeasureLag(n.options.Store.GetHead().Index, n.options.Clock.GetElapsed()).BehindUpstream
-	return lag > remoteYieldLag || lag > regionalYieldLag && n.upstream.status.GetPeer().GetRegion() == n.self.Region
+	view := n.view.Load()
+	lag := view.Lag.MeasureBehindUpstream(n.options.Store.GetHead().Index, n.options.Clock.GetElapsed())
+	return lag > remoteYieldLag || lag > regionalYieldLag && view.Upstream.GetPeer().GetRegion() == n.self.Region
 }
 
 func (t copyTopology) CountBootstrapBytes(peer *peerpb.Peer, size int) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/replica/fanout"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -30,10 +30,10 @@ func (c *testCluster) waitForTree(replicas []*testNode) {
 	c.t.Helper()
 	c.waitUntil("the tree has formed", func() bool {
 		rooted := filterNodes(replicas, func(status *peerpb.NodeStatus) bool {
-			require.LessOrEqual(c.t, len(status.Children), fanout.MaxChildren)
-			return status.IsLive() && fanout.IsRooted(status)
+			require.LessOrEqual(c.t, len(status.Children), tree.MaxChildren)
+			return status.IsLive() && tree.IsRooted(status)
 		})
-		return len(rooted) == len(replicas) && len(filterNodes(replicas, isRelay)) == min(len(replicas), fanout.RelayCount)
+		return len(rooted) == len(replicas) && len(filterNodes(replicas, tree.IsRelay)) == min(len(replicas), tree.RelayCount)
 	})
 }
 
@@ -68,7 +68,7 @@ func TestSeedMayBeAnyNode(t *testing.T) {
 	c.requireConverged(first)
 	second := c.startReplica(func(options *Options) { options.Seeds = []string{first.self.Address} })
 	c.requireConverged(second)
-	require.Empty(t, elsewhere.children.GetPeers(), "the tree must not cross regions")
+	require.Empty(t, elsewhere.GetChildren(), "the tree must not cross regions")
 	require.Zero(t, second.wanBootstrapBytes.Load())
 }
 
@@ -78,7 +78,7 @@ func TestTreeSurvivesLossOfBothRelays(t *testing.T) {
 	stopLoad := c.startLoad(100)
 	replicas := c.startTree(12)
 	for range 2 {
-		relays := filterNodes(replicas, isRelay)
+		relays := filterNodes(replicas, tree.IsRelay)
 		for _, relay := range relays {
 			relay.stop()
 		}
@@ -95,7 +95,7 @@ func TestLeavingNodeHandsOverItsChildren(t *testing.T) {
 	stopLoad := c.startLoad(100)
 	replicas := c.startTree(6)
 	for len(replicas) > 1 {
-		relay := slices.MaxFunc(filterNodes(replicas, isRelay), compareChildCounts)
+		relay := slices.MaxFunc(filterNodes(replicas, tree.IsRelay), compareChildCounts)
 		relay.Leave(t.Context())
 		replicas = removeNodes(replicas, relay)
 		c.waitUntil("the children have moved while their parent still runs", func() bool { return relay.subscriberCount.Load() == 0 })
@@ -139,7 +139,7 @@ func TestOldSubscriptionLastsUntilTheNewOneKeepsUp(t *testing.T) {
 	next.watermarkDelay.Store(0)
 	old.isLeaving.Store(true)
 	c.waitUntil("the relay has moved", func() bool { return relay.GetStatus().Upstream == next.self.Name })
-	require.Never(t, func() bool { return old.subscriberCount.Load() == 0 }, 3*overlapDuration, 10*time.Millisecond)
+	require.Never(t, func() bool { return old.subscriberCount.Load() == 0 }, 3*time.Second, 10*time.Millisecond)
 	stopLoad()
 	dialer.isSlow.Store(false)
 	c.waitUntil("the old subscription has ended", func() bool { return old.subscriberCount.Load() == 0 })
@@ -230,7 +230,7 @@ func TestSchedule10OrphanedRegionStaysStaleAndAcyclic(t *testing.T) {
 	replicas := c.startTree(7)
 	link.SetBlocked(true, true)
 	c.waitUntil("no replica is rooted or live", func() bool {
-		return len(filterNodes(replicas, func(status *peerpb.NodeStatus) bool { return status.IsLive() || fanout.IsRooted(status) })) == 0
+		return len(filterNodes(replicas, func(status *peerpb.NodeStatus) bool { return status.IsLive() || tree.IsRooted(status) })) == 0
 	})
 	require.Never(t, func() bool {
 		return len(filterNodes(replicas, func(status *peerpb.NodeStatus) bool {

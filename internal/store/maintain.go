@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -28,7 +29,8 @@ type task interface {
 // maintainer does the store's background work, in bounded steps.
 type maintainer struct {
 	*state
-	buffers *writeBuffers
+	buffers     *writeBuffers
+	diskFailure atomic.Pointer[diskFailure]
 	// maintenanceMutex guards the fields below.
 	maintenanceMutex sync.Mutex
 	trimmer          trimmer
@@ -82,6 +84,7 @@ func (m *maintainer) Run(ctx context.Context) {
 		interval, wake := maintenanceInterval, m.buffers.flushNeeded
 		if err != nil {
 			m.options.Logger.Error("store maintenance failed and will be retried", "error", err)
+			m.diskFailure.Store(&diskFailure{err: err, failedAt: m.options.Clock.GetElapsed()})
 			interval, wake = errorRetryInterval, nil
 		}
 		if !more {

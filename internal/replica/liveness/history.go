@@ -2,26 +2,28 @@ package liveness
 
 import "time"
 
+// maxHistoryLength covers more than a second at peak load.
+const maxHistoryLength = 4096
+
 // applyHistory remembers when the most recent batches were applied.
 type applyHistory struct {
-	// entries is a ring that is addressed by batch index. It covers at least a second at peak load.
-	entries   [4096]applyEntry
+	// times belongs to consecutive batches, the last of which is at lastIndex.
+	times     []time.Duration
 	lastIndex uint64
-}
-
-type applyEntry struct {
-	index     uint64
-	appliedAt time.Duration
 }
 
 func (h *applyHistory) isEmpty() bool { return h.lastIndex == 0 }
 
 func (h *applyHistory) recordIndex(index uint64, now time.Duration) {
-	h.entries[index%uint64(len(h.entries))] = applyEntry{index: index, appliedAt: now}
-	h.lastIndex = index
+	if index != h.lastIndex+1 {
+		h.times = nil // A snapshot was installed.
+	}
+	h.times, h.lastIndex = append(h.times[max(0, len(h.times)+1-maxHistoryLength):], now), index
 }
 
 func (h *applyHistory) getTime(index uint64) (time.Duration, bool) {
-	entry := h.entries[index%uint64(len(h.entries))]
-	return entry.appliedAt, index != 0 && entry.index == index
+	if index > h.lastIndex || h.lastIndex-index >= uint64(len(h.times)) {
+		return 0, false
+	}
+	return h.times[len(h.times)-1-int(h.lastIndex-index)], true
 }

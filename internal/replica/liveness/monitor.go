@@ -53,15 +53,25 @@ const maxReportAge = 300 * time.Millisecond
 
 // Lag is the result of a measurement.
 type Lag struct {
-	// BehindUpstream is the age of the oldest reported head that is not applied yet.
-	BehindUpstream time.Duration
-	// BehindVoters adds the upstream's own lag.
+	// pending is LagMonitor.pending, whose elements never change.
+	pending []Report
+	// BehindVoters is MeasureBehindUpstream plus the upstream's own lag.
 	BehindVoters time.Duration
 	// The replica has every batch that was saved before the elapsed time ProvenAt.
 	ProvenAt time.Duration
 	// StaleReason is empty if the replica may call itself live, until the elapsed time LiveUntil.
 	StaleReason string
 	LiveUntil   time.Duration
+}
+
+// MeasureBehindUpstream returns the age of the oldest reported head that is beyond appliedIndex, or 0.
+func (l Lag) MeasureBehindUpstream(appliedIndex uint64, now time.Duration) time.Duration {
+	for _, report := range l.pending {
+		if report.HeadIndex > appliedIndex {
+			return now - report.CreatedAt
+		}
+	}
+	return 0
 }
 
 // ObserveReport records the newest report.
@@ -82,13 +92,10 @@ func (m *LagMonitor) MeasureLag(appliedIndex uint64, now time.Duration) Lag {
 			m.provenUntil = max(m.provenUntil, reached.CreatedAt-reached.ProofAge+maxProofAge)
 		}
 	}
-	lag := Lag{ProvenAt: m.provenUntil - maxProofAge, LiveUntil: min(m.liveUntil, m.provenUntil)}
-	if len(m.pending) > 0 {
-		lag.BehindUpstream = now - m.pending[0].CreatedAt
-	}
+	lag := Lag{pending: m.pending, ProvenAt: m.provenUntil - maxProofAge, LiveUntil: min(m.liveUntil, m.provenUntil)}
 	if m.latest != (Report{}) {
 		// Without reports, the upstream's head may have moved on unseen.
-		lag.BehindVoters = max(lag.BehindUpstream, now-m.latest.CreatedAt-maxReportAge) + m.latest.Lag
+		lag.BehindVoters = max(lag.MeasureBehindUpstream(appliedIndex, now), now-m.latest.CreatedAt-maxReportAge) + m.latest.Lag
 	}
 	switch {
 	case m.latest == Report{} || now >= m.latest.CreatedAt+MaxLag:

@@ -8,6 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -24,15 +25,13 @@ type process struct {
 	clockOffset time.Duration
 	pausedUntil time.Duration
 
-	store      *store.Store
-	liveness   *liveness.Tracker
-	session    *forward.Session
-	sessionID  uint64
-	isServing  bool
-	lagMonitor liveness.LagMonitor
-	lag        liveness.Lag
-	// path leads from a voter to a replica's upstream, as of the last report.
-	path []*machine
+	store     *store.Store
+	liveness  *liveness.Tracker
+	session   *forward.Session
+	sessionID uint64
+	isServing bool
+	view      tree.View
+	children  tree.Registry
 	// problem is what the liveness tracker was last told.
 	problem string
 	// advancedAt is when the node last applied a batch.
@@ -58,7 +57,7 @@ func (p *process) GetWallTime() time.Time { return time.Unix(0, int64(p.GetElaps
 func (s *simulation) startProcess(m *machine) {
 	s.writeTrace("%s starts", m.name)
 	p := &process{machine: m, sim: s, clockOffset: s.drawDuration(time.Millisecond, 5*time.Second), sessionID: s.random.Uint64()}
-	m.process = p
+	m.process, p.children.IsVoter = p, m.isVoter()
 	p.runStep(func() {
 		if err := p.openStorage(); err != nil {
 			p.requireDiskFault(err)
@@ -67,7 +66,6 @@ func (s *simulation) startProcess(m *machine) {
 			return
 		}
 		if !m.isVoter() {
-			p.measureLag()
 			p.followJournal()
 		}
 		p.awaitServing()
@@ -151,7 +149,6 @@ func (p *process) recoverCrash() {
 func (p *process) runTimers() {
 	p.scheduleStep(tickInterval, p.runTimers)
 	p.session.Tick(p.GetElapsed())
-	p.measureLag()
 	p.copyValues()
 	// A task can span ticks, and so is interleaved with applies, fills and crashes.
 	for range 1 + p.sim.random.IntN(6) {

@@ -2,141 +2,141 @@ package sim
 
 import (
 	"errors"
-	"io"
-	"slices"
+	"log/slog"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/replica/fanout"
-	"github.com/dosmark/tidemark/internal/replica/liveness"
-	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/replica/tree"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// exportLifetime is how long a source keeps a snapshot open, whatever became of its receiver.
-const exportLifetime = 5 * time.Second
+var errCallFailed = errors.New("the call failed")
 
-// followJournal feeds a replica for as long as it runs. The upstream changes often,
-// and may be behind. As in the relay tree, it is any node whose path, which can
-// be out of date, does not contain this replica.
+// replicaHost implements tree.Host for a process. Its streams are repeated calls, which may be lost or delayed.
+type replicaHost struct {
+	*process
+}
+
+// polledSubscription implements tree.Subscription.
+type polledSubscription struct {
+	receivedIndex uint64
+	isCanceled    bool
+}
+
+func (s *polledSubscription) GetReceivedIndex() uint64 { return s.receivedIndex }
+
+func (s *polledSubscription) Cancel() { s.isCanceled = true }
+
+// followJournal feeds a replica for as long as it runs. Its seeds are the current voters, as if found through DNS.
 func (p *process) followJournal() {
-	s := p.sim
-	upstream := drawElement(s.random, s.machines...)
-	var pullNext func(hasSucceeded bool)
-	pullNext = func(hasSucceeded bool) {
-		if !hasSucceeded || s.drawChance(0.05) || !p.liveness.GetState().Live && s.drawChance(0.3) {
-			upstream = drawElement(s.random, s.machines...)
+	seeds := make([]string, p.sim.scenario.voterCount)
+	selector := tree.NewSelector(tree.Options{
+		Self: p.getPeer(), Seeds: seeds, Voters: peerpb.ListVoters(p.store.GetHead().Membership),
+		Host: replicaHost{p}, Random: p.sim.random, Logger: slog.New(slog.DiscardHandler),
+	})
+	var runTick func()
+	runTick = func() {
+		p.scheduleStep(tree.TickInterval, runTick)
+		for index, voters := 0, p.sim.listVoters(); index < len(seeds); index++ {
+			seeds[index] = voters[index%len(voters)].getSlot().Address
 		}
-		p.scheduleStep(s.drawDuration(10*time.Millisecond, tickInterval), func() { p.pullJournal(upstream, pullNext) })
+		selector.Tick()
 	}
-	pullNext(true)
+	runTick()
 }
 
-// pullJournal brings the store to a recent head of source: by its tail, or by a snapshot and then its tail.
-func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
-	own, requestTime := p.store.GetHead().Position, p.GetElapsed()
-	seeker := fanout.Seeker{AppliedIndex: own.Index, IsEmpty: own == batch.Genesis}
-	onFailure := func() { onDone(false) }
-	p.callPeer(source, func(server *process) func() {
-		status := server.buildNodeStatus()
-		path := append(slices.Clone(server.path), server.machine)
-		if !status.HasData() || !p.isVoter() && slices.Contains(path, p.machine) {
-			return onFailure
+// buildTreeStatus adds to buildNodeStatus what the relay tree needs.
+func (p *process) buildTreeStatus() *peerpb.NodeStatus {
+	status := p.buildNodeStatus()
+	status.StaleReason, status.Voters = p.liveness.GetState().Reason, peerpb.ListVoters(p.store.GetHead().Membership)
+	if p.children.FillStatus(status); p.voter != nil {
+		tree.FillVoterStatus(status, p.voter.core.GetStatus().Lag, p.liveness, p.GetElapsed())
+	} else {
+		p.view.FillStatus(status, p.GetElapsed())
+	}
+	return status
+}
+
+func (h replicaHost) GetLocalState() tree.LocalState {
+	head := h.store.GetHead()
+	return tree.LocalState{
+		Now: h.GetElapsed(), AppliedIndex: head.Index, IsComplete: head.IsComplete(),
+		IsLive: h.liveness.GetState().Live, HasInboundLink: h.children.HasChildren(),
+	}
+}
+
+func (h replicaHost) PublishView(view tree.View, _ bool) {
+	h.view = view
+	h.liveness.ObserveLag(view.Lag)
+}
+
+func (h replicaHost) ProbePeer(peer *peerpb.Peer, onResult func(*peerpb.NodeStatus, error)) {
+	h.callPeer(h.sim.findMachine(peer.Address), func(server *process) func() {
+		status := server.buildTreeStatus()
+		return func() { onResult(status, nil) }
+	}, func() { onResult(nil, errCallFailed) })
+}
+
+func (h replicaHost) AttachToPeer(peer *peerpb.Peer, request *peerpb.AttachRequest, onReport func(tree.Report), onFailure func(error)) func() {
+	var isCanceled bool
+	var servedAt time.Duration
+	var requestReport func()
+	requestReport = func() {
+		if isCanceled {
+			return
 		}
-		if !seeker.NeedsSnapshot(status) {
-			tail, isComplete := server.readTail(own.Index)
-			report := liveness.Report{
-				CreatedAt: requestTime, HeadIndex: status.Head.Index,
-				Lag: server.lag.BehindVoters, ProofAge: server.GetElapsed() - server.lag.ProvenAt,
-				StaleReason: server.liveness.GetState().Reason,
+		sentAt := h.GetElapsed()
+		h.callPeer(h.sim.findMachine(peer.Address), func(server *process) func() {
+			if err := server.children.AddChild(request); err != nil {
+				return func() { onFailure(err) }
 			}
-			if server.voter != nil {
-				report.ProofAge = server.voter.core.GetStatus().Lag
-				report.Lag = liveness.GetVoterLag(report.ProofAge)
-			}
-			return func() {
-				if !p.isVoter() {
-					p.path = path
+			servedAt, request.RelayLimit = h.sim.now, 0 // The limit applies to a stream's first request.
+			server.scheduleStep(tree.ChildTimeout, func() {
+				if h.sim.now-servedAt >= tree.ChildTimeout {
+					server.children.RemoveChild(request)
 				}
-				p.lagMonitor.ObserveReport(report)
-				p.measureLag()
-				isApplied := p.applyTail(tail)
-				p.measureLag()
-				onDone(isApplied && isComplete)
-			}
-		}
-		if p.isVoter() && !server.isVoter() {
-			return onFailure
-		}
-		export, err := server.store.ExportSnapshot(p.isVoter())
-		p.sim.requireNoError(err, "export a snapshot of "+server.name)
-		server.scheduleStep(exportLifetime, export.Close)
-		return func() { p.receiveSnapshot(server, export, p.store.BeginInstall(), onDone) }
-	}, onFailure)
-}
-
-// readTail returns what a stream would send at once. isComplete is false if it reaches a batch that is trimmed.
-func (p *process) readTail(afterIndex uint64) (encodedBatches [][]byte, isComplete bool) {
-	for next := afterIndex + 1; next <= p.store.GetHead().Index; {
-		group, err := fanout.ReadGroup(p.store.Reader, batch.Batch.GetBytes, next, 1)
-		if errors.Is(err, store.ErrTrimmed) {
-			return encodedBatches, false
-		}
-		p.sim.requireNoError(err, "read the tail of "+p.name)
-		encodedBatches, next = append(encodedBatches, group.Batches...), next+uint64(len(group.Batches))
-	}
-	return encodedBatches, true
-}
-
-// measureLag does nothing on a voter, whose core reports its lag.
-func (p *process) measureLag() {
-	if !p.isVoter() {
-		p.lag = p.lagMonitor.MeasureLag(p.store.GetHead().Index, p.GetElapsed())
-		p.liveness.ObserveLag(p.lag)
-	}
-}
-
-func (p *process) applyTail(encodedBatches [][]byte) (hasSucceeded bool) {
-	for _, data := range encodedBatches {
-		b, err := batch.Parse(data)
-		p.sim.requireNoError(err, "parse the tail on "+p.name)
-		if err := p.store.Apply(b); err != nil {
-			p.requireDiskFault(err)
-			return false
-		}
-		p.observeApplied(b)
-	}
-	return true
-}
-
-// receiveSnapshot takes a round trip for each chunk, during which the source applies and trims.
-func (p *process) receiveSnapshot(source *process, export *store.Export, install *store.Install, onDone func(hasSucceeded bool)) {
-	s := p.sim
-	abandon := func() {
-		s.countPath(pathSnapshotAbandoned)
-		onDone(false)
-	}
-	p.callPeer(source.machine, func(server *process) func() {
-		if server != source {
-			return abandon
-		}
-		chunk, err := export.ReadChunk()
-		switch {
-		case errors.Is(err, store.ErrTrimmed):
-			return abandon
-		case errors.Is(err, io.EOF):
+			})
+			status := server.buildTreeStatus()
 			return func() {
-				s.requireNoError(install.Commit(), "I8: install a snapshot on "+p.name)
-				s.writeTrace("%s installs %v from %s", p.name, export.Head.Position, source.name)
-				s.countPath(pathSnapshotInstalled)
-				s.checkHead(p)
-				p.checkIndex()
-				p.pullJournal(source.machine, onDone)
+				h.scheduleStep(h.sim.drawDuration(tree.ReportInterval/2, tree.ReportInterval), requestReport)
+				onReport(tree.Report{NodeStatus: status, CreatedAt: sentAt})
 			}
+		}, requestReport)
+	}
+	requestReport()
+	return func() { isCanceled = true }
+}
+
+// SubscribeToPeer ignores the mode, because every simulated subscription pulls.
+func (h replicaHost) SubscribeToPeer(peer *peerpb.Peer, _ tree.Mode, onFailure func(error)) tree.Subscription {
+	started := &polledSubscription{}
+	var pullTail func()
+	pullTail = func() {
+		if started.isCanceled {
+			return
 		}
-		s.requireNoError(err, "read a snapshot of "+server.name)
-		return func() {
-			s.requireNoError(install.AddChunk(chunk), "I8: decode a snapshot on "+p.name)
-			p.receiveSnapshot(source, export, install, onDone)
+		afterIndex := h.store.GetHead().Index
+		h.callPeer(h.sim.findMachine(peer.Address), func(server *process) func() {
+			tail, isComplete := server.readTail(afterIndex)
+			headIndex := server.store.GetHead().Index
+			return func() {
+				if started.receivedIndex = headIndex; !started.isCanceled && (!h.applyTail(tail) || !isComplete) {
+					onFailure(errCallFailed)
+					return
+				}
+				h.scheduleStep(h.sim.drawDuration(10*time.Millisecond, 2*tickInterval), pullTail)
+			}
+		}, pullTail)
+	}
+	pullTail()
+	return started
+}
+
+func (h replicaHost) InstallSnapshot(source *peerpb.NodeStatus, onResult func(error)) {
+	onFailure := func() { onResult(errCallFailed) }
+	h.callPeer(h.sim.findMachine(source.Peer.Address), func(server *process) func() {
+		if server.store.GetHead().Index <= h.store.GetHead().Index {
+			return onFailure // The source has restarted with less.
 		}
-	}, abandon)
+		return h.openSnapshot(server, func() { onResult(nil) }, onFailure)
+	}, onFailure)
 }

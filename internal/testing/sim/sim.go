@@ -67,12 +67,8 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		hasCompression: seed&CompressionSeedBit != 0,
 	}
 	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case violation:
-			err = fmt.Errorf("seed %d at %v: %s", seed, s.now, cause)
-		default:
-			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, s.now, cause, debug.Stack())
+		if cause := recover(); cause != nil {
+			err = describeFailure(seed, s.now, cause)
 		}
 		result = s.result
 		result.SimulatedTime = s.now
@@ -84,6 +80,14 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.runUntil(s.scenario.faultDuration)
 	s.checkRecovery()
 	return result, nil
+}
+
+// describeFailure returns the error for a panic. It must be called from the deferred function that recovered cause.
+func describeFailure(seed uint64, now time.Duration, cause any) error {
+	if _, isViolation := cause.(violation); isViolation {
+		return fmt.Errorf("seed %d at %v: %s", seed, now, cause)
+	}
+	return fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, now, cause, debug.Stack())
 }
 
 func (s *simulation) runUntil(endTime time.Duration) {

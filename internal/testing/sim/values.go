@@ -15,7 +15,7 @@ type copyPass struct {
 }
 
 func (m *machine) getPeer() *peerpb.Peer {
-	return &peerpb.Peer{Name: m.name, Region: m.region, Address: m.name}
+	return &peerpb.Peer{Name: m.name, Region: m.region, Address: m.getSlot().Address}
 }
 
 func (p *process) buildNodeStatus() *peerpb.NodeStatus {

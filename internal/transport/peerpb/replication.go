@@ -13,6 +13,18 @@ func NewJournalPosition(position batch.Position) *JournalPosition {
 	}
 }
 
+// ListVoters returns the voters of membership, which may be nil.
+func ListVoters(membership *batch.Membership) []*Peer {
+	if membership == nil {
+		return nil
+	}
+	voters := make([]*Peer, len(membership.Voters))
+	for index, voter := range membership.Voters {
+		voters[index] = &Peer{Name: voter.Name, Region: voter.Region, Address: voter.Address}
+	}
+	return voters
+}
+
 // ContainsAddress reports whether one of peers has address, which is what identifies a node.
 func ContainsAddress(peers []*Peer, address string) bool {
 	return slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.Address == address })

@@ -1,0 +1,118 @@
+package subscription
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// pullDelay lets a batch that is already in this machine's buffers arrive before it is pulled.
+	pullDelay = time.Millisecond
+	// MaxPullDelay is the longest that a backup parent holds a batch before it is pulled, without the network's delay.
+	MaxPullDelay = 2*announcementDelay + pullDelay
+)
+
+// Subscription is one stream of a Feed.
+type Subscription struct {
+	feed          *Feed
+	source        transport.Target
+	cancel        context.CancelFunc
+	receivedIndex atomic.Uint64
+}
+
+// Subscribe starts to receive the batches after the store's head from source.
+// It calls onFailure if the stream fails before it is canceled or ctx ends.
+func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup bool, onFailure func(error)) *Subscription {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &Subscription{feed: f, source: source, cancel: cancel}
+	receive := s.receivePushes
+	if isBackup {
+		receive = s.receiveAnnouncements
+	}
+	f.group.Go(func() {
+		defer cancel()
+		err := f.Pool.UseTarget(source, func(connection *grpc.ClientConn) error { return receive(ctx, peerpb.NewReplicationClient(connection)) })
+		if ctx.Err() == nil {
+			onFailure(err)
+		}
+	})
+	return s
+}
+
+// Cancel does not wait for the stream to end.
+func (s *Subscription) Cancel() { s.cancel() }
+
+// GetReceivedIndex returns the newest batch that has arrived on this stream, first or not, or 0.
+func (s *Subscription) GetReceivedIndex() uint64 { return s.receivedIndex.Load() }
+
+func (s *Subscription) receivePushes(ctx context.Context, client peerpb.ReplicationClient) error {
+	afterIndex := s.feed.Store.GetHead().Index
+	stream, err := client.Subscribe(ctx, &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1})
+	for err == nil {
+		var group *peerpb.BatchGroup
+		if group, err = stream.Recv(); err == nil {
+			s.feed.pushingCount.Add(1)
+			err = s.deliverBatches(ctx, afterIndex, group.Batches, true)
+			s.feed.pushingCount.Add(-1)
+			afterIndex += uint64(len(group.Batches))
+		}
+	}
+	return err
+}
+
+// receiveAnnouncements pulls from the first announced batch that is overdue, until a push subscription has caught up.
+func (s *Subscription) receiveAnnouncements(ctx context.Context, client peerpb.ReplicationClient) error {
+	stream, err := client.SubscribeBackup(ctx)
+	if err != nil {
+		return err
+	}
+	for request := (&peerpb.PullRequest{}); ; {
+		group, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := s.deliverBatches(ctx, group.AfterIndex, group.Batches, false); err != nil {
+			return err
+		}
+		pushedIndex := s.feed.pushedIndex.Load()
+		hasCaughtUp := pushedIndex > request.AfterIndex && pushedIndex >= group.AfterIndex
+		if request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(ctx, group.AfterIndex) {
+			request = &peerpb.PullRequest{IsPulling: !request.IsPulling, AfterIndex: s.feed.Store.GetHead().Index}
+			_ = stream.Send(request) // Recv returns the cause of a failure.
+		}
+	}
+}
+
+// isOverdue waits until the store reaches index, or no push subscription has delivered for pullDelay.
+// While one is delivering, this node is the bottleneck, and a second copy would only slow it further.
+func (f *Feed) isOverdue(ctx context.Context, index uint64) bool {
+	for wasIdle := false; f.Store.GetHead().Index < index && ctx.Err() == nil; clock.Sleep(ctx, pullDelay) {
+		isIdle := !f.IsBusy()
+		if wasIdle && isIdle {
+			return true
+		}
+		wasIdle = isIdle
+	}
+	return false
+}
+
+func (s *Subscription) deliverBatches(ctx context.Context, afterIndex uint64, batches [][]byte, isPushed bool) error {
+	for offset, data := range batches {
+		index := afterIndex + 1 + uint64(offset)
+		s.receivedIndex.Store(index)
+		if s.source.Region != s.feed.Region {
+			s.feed.remoteBytes.Add(uint64(len(data)))
+		}
+		if err := s.feed.deliverBatch(ctx, index, data, isPushed); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// The biases decide between voters that deliver at about the same time.
+const (
+	writerBias = 2 * time.Millisecond
+	remoteBias = 7 * time.Millisecond
+	// sharedBias applies to a voter that already feeds the region. Both relays still follow one that is clearly
+	// the earliest, or the loss of one relay would leave the region with the later voter.
+	sharedBias = 12 * time.Millisecond
+)
+
+const (
+	// sourceTimeout is how long an empty relay waits for the first report of a better snapshot source.
+	sourceTimeout = 500 * time.Millisecond
+	// pairingDelay is how long a new relay needs to get its own feed.
+	pairingDelay = time.Second
+)
+
+// relayState is reset at each promotion.
+type relayState struct {
+	// sinceIndex is peerpb.NodeStatus.RelaySinceIndex.
+	sinceIndex uint64
+	promotedAt time.Duration
+	ranking    voterRanking
+	// secondFeed stands in for the other relay's feed, while there is no other relay.
+	// standbyFeed comes from a second voter region, if neither of the region's first two feeds does.
+	secondFeed, standbyFeed *link
+}
+
+func (s *Selector) isRelay() bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.role == roleVoter && l.isEstablished() })
+}
+
+// reconcileRelay maintains the links of a relay. It is attached to every voter, so that each can refer joiners to it
+// and can be ranked. It subscribes to the other relay too, which costs no traffic between regions.
+func (s *Selector) reconcileRelay() {
+	s.setLinks(roleVoter, s.voters)
+	voters, partner := s.listLinks(roleVoter), s.findPartner()
+	var seniorVoter *peerpb.Peer
+	if partner != nil && s.isSenior(partner) {
+		seniorVoter = partner.Path[0]
+	}
+	s.setPrimary(s.selectVoter(voters, s.primary, seniorVoter))
+	if !s.isAwaitingSnapshotSource() {
+		s.followPrimary()
+	}
+	s.selectRedundantFeeds(voters, partner)
+	for _, voter := range voters {
+		switch {
+		case voter == s.primary:
+		case voter != s.relay.secondFeed && voter != s.relay.standbyFeed:
+			s.setMode(voter, modeNone)
+		case (voter.peer.Region == s.self.Region || s.journalRate.isHigh) && voter.BackupChildCount != nil:
+			s.setMode(voter, ModeAnnounce)
+		default:
+			s.setMode(voter, ModePush) // A pull from another region would cost a round trip.
+		}
+	}
+	s.setLinks(roleOtherRelay, peerpb.ExcludeAddress(listRelays(s.primary.NodeStatus, s.self.Region), s.self.Address))
+	for _, relay := range s.listLinks(roleOtherRelay) {
+		s.setMode(relay, ModePush)
+	}
+}
+
+// isAwaitingSnapshotSource keeps a new relay's snapshot from crossing regions or loading the writer needlessly.
+func (s *Selector) isAwaitingSnapshotSource() bool {
+	writerName := s.primary.WriterName
+	return s.local.AppliedIndex == 0 && s.local.Now-s.relay.promotedAt < sourceTimeout && slices.ContainsFunc(s.links, func(l *link) bool {
+		isNearer := l.peer.Region == s.self.Region && s.primary.peer.Region != s.self.Region
+		return l.role == roleVoter && !l.isEstablished() && l.peer.Name != writerName && (isNearer || s.primary.peer.Name == writerName)
+	})
+}
+
+// selectRedundantFeeds gives the region a feed from a second voter, and one from a second voter region.
+func (s *Selector) selectRedundantFeeds(voters []*link, partner *link) {
+	r, first := &s.relay, s.primary.peer
+	previousSecond, previousStandby := r.secondFeed, r.standbyFeed
+	r.secondFeed, r.standbyFeed = nil, nil
+	// A backlog crosses regions only once.
+	if !s.health.hasCaughtUp || partner != nil && s.isSenior(partner) {
+		return
+	}
+	var second *peerpb.Peer
+	if partner != nil && s.local.Now-partner.openedAt > pairingDelay {
+		second = partner.Path[0]
+	} else {
+		r.secondFeed = s.selectVoter(voters, previousSecond, first)
+		second = r.secondFeed.peer
+	}
+	// Two voters beside the writer already hear from every other voter region.
+	isBesideWriter := first.Address != second.Address && first.Region == s.self.Region &&
+		(first.Name == s.primary.WriterName || second.Name == s.primary.WriterName)
+	if first.Region == second.Region && !isBesideWriter {
+		elsewhere := slices.DeleteFunc(slices.Clone(voters), func(voter *link) bool { return voter.peer.Region == first.Region })
+		r.standbyFeed = s.selectVoter(elsewhere, previousStandby, nil)
+	}
+}
+
+// selectVoter returns the best of voters, or nil if there is none. It prefers incumbent, and avoids shared. Both may be nil.
+func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.Peer) *link {
+	if !slices.Contains(voters, incumbent) {
+		incumbent = nil
+	}
+	// Followers go stale while they deliver if the writer's network is saturated, and a subscriber would add to that.
+	sparesWriter := incumbent != nil && !incumbent.IsLive() && incumbent.GetHead().GetIndex() > incumbent.previousHeadIndex
+	best := incumbent
+	for _, voter := range voters {
+		if voter == incumbent || sparesWriter && voter.WriterName == voter.peer.Name {
+			continue
+		}
+		if best == nil {
+			best = voter
+			continue
+		}
+		order, bias := cmp.Compare(s.getVoterPenalty(voter), s.getVoterPenalty(best)), s.getBias(voter, shared)-s.getBias(best, shared)
+		if order < 0 || order == 0 && s.relay.ranking.isEarlier(voter.peer, best.peer, bias, best == incumbent) {
+			best = voter
+		}
+	}
+	return best
+}
+
+func (s *Selector) getVoterPenalty(voter *link) int {
+	needsSnapshot := !s.isInstalling && NeedsSnapshot(s.local.AppliedIndex, voter.NodeStatus)
+	return encodeDrawbacks(
+		!hasBatches(voter.NodeStatus),
+		!canFeed(voter.NodeStatus) || s.local.Now-voter.reportedAt > maxReportAge,
+		!voter.IsLive(),
+		needsSnapshot,
+		needsSnapshot && voter.IsExporting,
+		needsSnapshot && voter.WriterName == voter.peer.Name,
+		needsSnapshot && voter.peer.Region != s.self.Region,
+		// Without a writer, the relay still collects every saved batch.
+		!voter.IsLive() && voter.GetHead().GetIndex() <= s.local.AppliedIndex,
+	)
+}
+
+func (s *Selector) getBias(voter *link, shared *peerpb.Peer) (bias time.Duration) {
+	if voter.WriterName == voter.peer.Name {
+		bias += writerBias
+	}
+	if voter.peer.Region != s.self.Region {
+		bias += remoteBias
+	}
+	if voter.peer.Address == shared.GetAddress() {
+		bias += sharedBias
+	}
+	return bias
+}
+
+// findPartner returns the link to another working relay of the region, or nil.
+func (s *Selector) findPartner() *link {
+	for _, l := range s.links {
+		if l.role == roleOtherRelay && l.isEstablished() && IsRelay(l.NodeStatus) {
+			return l
+		}
+	}
+	return nil
+}
+
+// isSenior reports whether the other relay was promoted before this one. Both reach the same result.
+func (s *Selector) isSenior(relay *link) bool {
+	return cmp.Or(cmp.Compare(relay.RelaySinceIndex, s.relay.sinceIndex), cmp.Compare(relay.peer.Address, s.self.Address)) < 0
+}
+
+// isExcessRelay reports whether this relay should step down, because it does not deliver or the region has too many.
+// That happens after an unusable one was replaced, or after a partition in which different voters admitted them.
+func (s *Selector) isExcessRelay() bool {
+	betterCount := 0
+	for _, relay := range s.listLinks(roleOtherRelay) {
+		if IsRelay(relay.NodeStatus) && relay.IsLive() && (s.isSenior(relay) || !s.local.HasInboundLink) {
+			betterCount++
+		}
+	}
+	return betterCount >= RelayCount || s.isLate() && s.health.hasCaughtUp || s.health.impairment != ""
+}
