@@ -23,6 +23,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not receiving changes. `tidemark status` gives the reason."
+      - alert: TidemarkFleetMemberSilent
+        expr: min(tidemark_fleet_silent_members) > 0 and on () tidemark_voter_is_writer == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes may be serving old policy. `tidemark fleet` names them first."
+          runbook: Silent node
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0
         for: 5m

@@ -5,15 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
+
+const registrationPollInterval = 250 * time.Millisecond
 
 const upgradeAssumption = "no replica of an earlier release, embedded or not, is running while cut off from the cluster"
 
@@ -32,7 +39,9 @@ On a terminal, the command asks for that.`,
 	flags := addClientFlags(command)
 	isAttested := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		var known []replica.FleetNode
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
+			known = fleet
 			err := checkFleetReadsLatestFormat(fleet)
 			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
 				err = askForAttestation(command, len(fleet))
@@ -50,10 +59,37 @@ On a terminal, the command asks for that.`,
 			if err != nil {
 				return err
 			}
+			if err := flags.waitForRegistrations(ctx, known); err != nil {
+				return err
+			}
 			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"format_version", response.FormatVersion}, {"assumption", upgradeAssumption}})
 		})
 	}
 	return command
+}
+
+// waitForRegistrations returns once the roster holds all of known. A confirmation misses any node that it lacks.
+func (f *clientFlags) waitForRegistrations(ctx context.Context, known []replica.FleetNode) error {
+	missing := map[string]string{}
+	for _, node := range known {
+		missing[node.Peer.Address] = node.Peer.Name
+	}
+	for len(missing) > 0 {
+		if !clock.Sleep(ctx, registrationPollInterval) {
+			return fmt.Errorf("the cluster is upgraded, but no confirmation covers these nodes until they have registered: %s",
+				roster.JoinNames(slices.Sorted(maps.Values(missing))))
+		}
+		// After an error, the next round tries again.
+		_ = f.runWithFleet(ctx, func(_ *transport.Pool, fleet []replica.FleetNode) error {
+			for _, node := range fleet {
+				if node.Member != nil {
+					delete(missing, node.Peer.Address)
+				}
+			}
+			return nil
+		})
+	}
+	return nil
 }
 
 func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {

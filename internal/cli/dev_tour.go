@@ -37,7 +37,7 @@ type regionReader struct {
 	servedAt time.Time
 }
 
-// showSamplePolicy writes one record into an empty cluster, and prints when each region served it.
+// showSamplePolicy writes one record into an empty cluster, and prints when each region served it and when the fleet had confirmed it.
 func showSamplePolicy(ctx context.Context, output io.Writer, cluster *devcluster.Cluster) error {
 	const emptyCursor = 1
 	readers := make(map[string]*regionReader)
@@ -55,6 +55,13 @@ func showSamplePolicy(ctx context.Context, output io.Writer, cluster *devcluster
 		}
 	}
 
+	regions := cluster.GetTopology()
+	publisher := readers[regions.PreferredWriterRegion].client
+	// A node's first confirmation also opens the connections that carry the reports.
+	if _, err := publisher.WaitFleet(ctx, emptyCursor); err != nil {
+		return err
+	}
+
 	group, ctx := errgroup.WithContext(ctx)
 	for _, reader := range readers {
 		group.Go(func() error {
@@ -63,16 +70,20 @@ func showSamplePolicy(ctx context.Context, output io.Writer, cluster *devcluster
 			return err
 		})
 	}
-	regions := cluster.GetTopology()
+	var confirmation client.Confirmation
+	var confirmedAfter time.Duration
 	sentAt := time.Now()
-	group.Go(func() error {
-		_, err := readers[regions.PreferredWriterRegion].client.Put(ctx, samplePolicyKey, []byte(samplePolicyValue))
+	group.Go(func() (err error) {
+		put := client.NewPut(samplePolicyKey, []byte(samplePolicyValue))
+		confirmation, err = publisher.TransactAndWaitFleet(ctx, client.Transaction{Operations: []client.Operation{put}})
+		confirmedAfter = time.Since(sentAt)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("write the sample policy: %w", err)
 	}
 	printServeTimes(output, regions, readers, sentAt)
+	fmt.Fprintf(output, "\nAfter %d ms the publisher knew that all %d nodes enforce it.\n", confirmedAfter.Milliseconds(), confirmation.ConfirmedCount)
 	return nil
 }
 
@@ -99,7 +110,10 @@ func printNextCommands(output io.Writer, regions topology.Topology) {
 	for _, arguments := range []string{
 		"get " + samplePolicyKey + " --region " + region,
 		"watch policy/ --region " + region,
-		"put policy/search/index '{\"allow\":[]}'",
+		"put policy/search/index '{\"allow\":[]}' --wait-fleet",
+		"dev fault isolate " + region,
+		"fleet wait --timeout 3s",
+		"dev fault heal",
 		"dev fault fail-sync writer",
 		"dev add-replica --region " + region,
 		"check --faults",

@@ -159,7 +159,7 @@ func (n *Node) describeNode() service.Node {
 	description.Upstream, description.Phase = replication.Upstream, string(replication.Phase)
 	description.CopiedBytes, description.TotalBytes, description.TimeLeft = replication.CopiedBytes, replication.TotalBytes, replication.TimeLeft
 	description.IsAdmitted = n.voter != nil && n.voter.GetStatus().Admitted
-	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings())
+	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings())
 	return description
 }
 

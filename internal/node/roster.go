@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -46,4 +47,11 @@ func (n *Node) getProofTime() time.Duration {
 		return n.voter.GetProofTime()
 	}
 	return n.replica.GetProofTime()
+}
+
+func (n *Node) listRosterWarnings() []string {
+	if head := n.store.GetHead(); n.roster.IsFenced(head) {
+		return []string{fmt.Sprintf("fenced: the node refuses reads, because it may be more than %v behind", n.roster.GetBound(head))}
+	}
+	return nil
 }

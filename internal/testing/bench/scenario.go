@@ -110,6 +110,8 @@ var Scenarios = append([]Scenario{
 		Name: "fleet", Summary: "latency and the relay tree every 10 s, while you add replicas to a --cluster",
 		RequiresTidemark: true, Dataset: workload.Dataset{KeyCount: 10_000, ValueSize: 1 << 10}, Rates: []int{200}, Duration: time.Minute, Measure: measureFleet,
 	},
+	newConfirmationScenario("confirm", "T13, T7: 100 writes a second wait for the whole fleet; use a --cluster for a large one", false),
+	newConfirmationScenario("confirm-churn", "the same while you add and stop replicas of a --cluster", true),
 	newInterfaceScenario("100b", 2_000_000, 100),
 	newInterfaceScenario("1kib", 1_000_000, 1<<10),
 	newInterfaceScenario("15kib", 40_000, 15<<10),
