@@ -201,9 +201,11 @@ func (n *Node) Run(ctx context.Context) error {
 		n.leaveCluster(running)
 	}
 	stopService(errShutdown)
+	var draining sync.WaitGroup
+	draining.Go(servers.stopServing)
 	servingTasks.Wait()
 	n.roster.Deregister(running) // Only now that no read can begin (I13).
-	servers.stopServing()
+	draining.Wait()
 	stopParts(errShutdown)
 	tasks.Wait()
 	return errors.Join(err, n.releaseResources())

@@ -37,11 +37,11 @@ func callMethod(ctx context.Context, connection *grpc.ClientConn, method string)
 func TestEachRoleIsRefusedTheNodeServicesOfOtherRoles(t *testing.T) {
 	c := startTestCluster(t)
 	deniedServices := map[auth.Role][]grpc.ServiceDesc{
-		auth.RoleReplica:       {peerpb.Consensus_ServiceDesc, peerpb.Admin_ServiceDesc},
+		auth.RoleReplica:       {peerpb.Consensus_ServiceDesc, peerpb.Admin_ServiceDesc, peerpb.FleetAdmin_ServiceDesc},
 		auth.RoleAdministrator: {peerpb.Consensus_ServiceDesc, peerpb.Forwarding_ServiceDesc, peerpb.Replication_ServiceDesc},
 		auth.RoleClient: {
 			peerpb.Consensus_ServiceDesc, peerpb.Forwarding_ServiceDesc, peerpb.Replication_ServiceDesc,
-			peerpb.Inspection_ServiceDesc, peerpb.Admin_ServiceDesc,
+			peerpb.Inspection_ServiceDesc, peerpb.Admin_ServiceDesc, peerpb.Fleet_ServiceDesc, peerpb.FleetAdmin_ServiceDesc,
 		},
 	}
 	for role, services := range deniedServices {
@@ -65,6 +65,15 @@ func TestEachRoleIsRefusedTheNodeServicesOfOtherRoles(t *testing.T) {
 		_, err = peerpb.NewInspectionClient(connection).Probe(testnode.NewContext(t), &peerpb.ProbeRequest{})
 		require.Equal(t, role != auth.RoleClient, err == nil, "%s probes: %v", role, err)
 	}
+}
+
+func TestOnlyClientsThatMayWriteCanWaitForTheFleet(t *testing.T) {
+	c, ctx := startTestCluster(t), testnode.NewContext(t)
+	confirmation, err := c.connectClient("billing", c.replica.Listen).WaitFleet(ctx, 1, c.replica.Region)
+	require.NoError(t, err)
+	require.Equal(t, 1, confirmation.ConfirmedCount)
+	_, err = c.connectClient("stranger", c.replica.Listen).WaitFleet(ctx, 1)
+	require.ErrorContains(t, err, "may not write any key")
 }
 
 func TestForwardedWriteNeedsTheGrantsOfClientAndReplica(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/html"
@@ -55,6 +57,21 @@ func TestReportShowsTheRelayTreeAndEachState(t *testing.T) {
 		"0 relay-a relay live: ",
 		"1 z-copying replica joining: serving; 99% copied",
 	}, rows)
+}
+
+func TestPageOfALargeFleetExpandsOnlyTheSilentMembers(t *testing.T) {
+	var fleet []replica.FleetNode
+	for index := range 2000 {
+		peer := newPeer(fmt.Sprint("replica-", index), fmt.Sprint("region-", index%6))
+		fleet = append(fleet, newMember(peer, &peerpb.NodeStatus{Head: &peerpb.JournalPosition{Index: 9, Cursor: 7}}))
+	}
+	fleet[1001].Member = &peerpb.FleetMember{ConfirmedCursor: 5, SilenceNanos: int64(time.Minute)}
+	response := httptest.NewRecorder()
+	NewHandler("observer", func(context.Context) []replica.FleetNode { return fleet }).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+
+	expanded, collapsed, _ := strings.Cut(response.Body.String(), "</details>")
+	require.Regexp(t, `(?s)<details open>.*replica-1001.*silent for 1m0s, last confirmed cursor 5`, expanded)
+	require.Equal(t, 6, strings.Count(collapsed, "<details >"))
 }
 
 func TestMarkupInNamesStaysText(t *testing.T) {
