@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -35,10 +37,10 @@ func (n *Node) newRosterAgent(entry roster.Entry) (*roster.Agent, error) {
 			Entry: entry, Clock: n.environment.Clock, GetProofTime: n.getProofTime,
 			Store: n.store, FS: n.environment.FS, DataDirectory: n.settings.DataDirectory,
 		},
-		Forwarder:  n.forwarder,
-		GetParents: n.replica.GetParents,
-		Network:    n.newNetwork(auth.RoleVoter, auth.RoleReplica),
-		Logger:     n.logger,
+		SaveRequest: n.saveRosterRequest,
+		GetParents:  n.replica.GetParents,
+		Network:     n.newNetwork(auth.RoleVoter, auth.RoleReplica),
+		Logger:      n.logger,
 	})
 }
 
@@ -54,4 +56,12 @@ func (n *Node) listRosterWarnings() []string {
 		return []string{fmt.Sprintf("fenced: the node refuses reads, because it may be more than %v behind", n.roster.GetBound(head))}
 	}
 	return nil
+}
+
+func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (reportIndex uint64, err error) {
+	result := n.forwarder.Write(ctx, forward.Request{StateUpdate: request.StateUpdate, ReportRecipient: string(request.ReportRecipient)})
+	if result.Outcome == forward.Refused {
+		return 0, fmt.Errorf("%w: %w", roster.ErrRefused, result.Err)
+	}
+	return result.ReportIndex, result.Err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func serveGet(handler http.Handler, target string) *httptest.ResponseRecorder {
@@ -63,6 +64,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		GetReplication:   func() replica.Status { return replica.Status{} },
 		Admission:        admission.NewController(admission.Limits{}, slog.Default()),
 		GetPendingWrites: func() int { return 0 },
+		ListMembers:      func() *peerpb.ListMembersResponse { return new(peerpb.ListMembersResponse) },
 		GetMissingVoters: func() []string { return []string{"a", "b"} },
 		GetSecurity:      func() Security { return Security{CertificateExpiry: time.Now()} },
 	}, func(context.Context) bool { return true }), "/metrics").Body.String()

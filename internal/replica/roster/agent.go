@@ -2,13 +2,13 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -17,10 +17,24 @@ import (
 // minRequestInterval bounds the rate of reports, however many batches request them.
 const minRequestInterval = 2 * time.Millisecond
 
+// Request is a barrier, which may also change the cluster state or request reports.
+type Request struct {
+	StateUpdate     *peerpb.StateUpdate
+	ReportRecipient Location
+}
+
+var (
+	// ErrRefused is wrapped by the error of a Request that will never be saved.
+	ErrRefused = errors.New("the change was refused")
+	// ErrInactive is the error of a cluster that has no roster yet.
+	ErrInactive = errors.New("the roster needs format version 2; run tidemark admin upgrade")
+)
+
 // Options configures an Agent.
 type Options struct {
 	MemberOptions
-	Forwarder *forward.Forwarder
+	// SaveRequest returns once the store has applied request. reportIndex is its batch, if it has a ReportRecipient.
+	SaveRequest func(ctx context.Context, request Request) (reportIndex uint64, err error)
 	// GetParents returns the nodes that feed this one, the primary first.
 	GetParents func() (parents []*peerpb.Peer, isRelay bool)
 	Network    transport.Network
@@ -206,7 +220,7 @@ func (a *Agent) requestHeartbeats(ctx context.Context) {
 
 // requestReports does not wait. Every caller repeats the request, so its result is of no interest.
 func (a *Agent) requestReports(recipient Location) {
-	a.options.Forwarder.Submit(forward.Request{ReportRecipient: string(recipient)}, func(forward.Result) {})
+	go func() { _, _ = a.options.SaveRequest(context.Background(), Request{ReportRecipient: recipient}) }()
 }
 
 func (a *Agent) listEntries(head *store.Head) []Entry {

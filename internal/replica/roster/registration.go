@@ -7,7 +7,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 )
 
 const (
@@ -38,7 +37,7 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 			a.registered.Broadcast()
 		case a.GetBound(head) != 0 && a.GetBound(head) < liveProofAge:
 			if a.IsProofOlder(head, a.GetBound(head)/2) {
-				_ = a.submitRequest(ctx, forward.Request{}) // Without a new proof the node becomes fenced.
+				_ = a.submitRequest(ctx, Request{}) // Without a new proof the node becomes fenced.
 			}
 			clock.Sleep(ctx, retryInterval)
 		default:
@@ -64,13 +63,13 @@ func (a *Agent) submitRegistration(ctx context.Context) error {
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { clock.Sleep(extended, deregistrationTimeout); cancel() })()
-	return a.submitRequest(extended, forward.Request{StateUpdate: update})
+	return a.submitRequest(extended, Request{StateUpdate: update})
 }
 
 // submitRequest also takes a saved request as a proof: the store then has every batch from before its submission.
-func (a *Agent) submitRequest(ctx context.Context, request forward.Request) error {
+func (a *Agent) submitRequest(ctx context.Context, request Request) error {
 	submitTime := a.options.Clock.GetElapsed()
-	err := a.options.Forwarder.Write(ctx, request).Err
+	_, err := a.options.SaveRequest(ctx, request)
 	if err == nil {
 		a.ObserveProof(submitTime)
 	}
@@ -89,7 +88,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 		if update == nil {
 			return
 		}
-		err := a.submitRequest(ctx, forward.Request{StateUpdate: update})
+		err := a.submitRequest(ctx, Request{StateUpdate: update})
 		if err == nil {
 			return
 		}

@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,6 +115,7 @@ func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
 	for index := range aggregators {
 		aggregators[index] = NewAggregator(j.registerMember(j.newMember(Location(fmt.Sprint(index)))).options.Entry.MemberId)
 	}
+	random := rand.New(rand.NewPCG(1, 0))
 	var now time.Duration
 	var reportCount int
 	sendReports := func(index int) {
@@ -130,7 +132,8 @@ func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
 		j.applyUpdate(peerpb.NewStateUpdate())
 		confirmation := NewConfirmation(Target{Index: j.head.Index}, j.head, ledger, now)
 		reportCount = 0
-		for index, aggregator := range aggregators[:runningCount] {
+		for _, index := range random.Perm(runningCount) {
+			aggregator := aggregators[index]
 			aggregator.ObserveRequest("0", j.head.Index, now)
 			aggregator.SetPosition(j.head.Position, now)
 			sendReports(index)
@@ -142,7 +145,13 @@ func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
 		}
 		return confirmation.GetResult(j.head, now)
 	}
-	require.NoError(t, confirmBatch(memberCount).Err, "the parents do not know their children yet")
+	// A first report introduces each child to its parent.
+	for index, aggregator := range slices.Backward(aggregators) {
+		aggregator.SetPosition(j.head.Position, now)
+		if report := aggregator.TakeReport(now); index > 0 {
+			aggregators[(index-1)/childCount].ObserveChild(report, now)
+		}
+	}
 	require.Equal(t, Result{ConfirmedCount: memberCount}, confirmBatch(memberCount))
 	require.Equal(t, memberCount, reportCount)
 	require.Zero(t, now, "a report waited for a timeout")

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -62,19 +62,19 @@ func (s adminServer) checkNode() error {
 	case !options.Entry.IsVoter:
 		return status.Errorf(codes.Unavailable, "%s is not a voter", options.Entry.Name)
 	case options.Store.GetHead().FormatVersion < batch.FormatVersion2:
-		return status.Error(codes.FailedPrecondition, forward.ErrNotUpgraded.Error())
+		return status.Error(codes.FailedPrecondition, ErrInactive.Error())
 	}
 	return nil
 }
 
 func (s adminServer) saveUpdate(ctx context.Context, update *peerpb.StateUpdate) error {
-	switch result := s.agent.options.Forwarder.Write(ctx, forward.Request{StateUpdate: update}); result.Outcome {
-	case forward.Saved:
+	switch _, err := s.agent.options.SaveRequest(ctx, Request{StateUpdate: update}); {
+	case err == nil:
 		return nil
-	case forward.Refused:
-		return status.Error(codes.FailedPrecondition, result.Err.Error())
+	case errors.Is(err, ErrRefused):
+		return status.Error(codes.FailedPrecondition, err.Error())
 	default:
-		return status.Error(codes.DeadlineExceeded, result.Err.Error())
+		return status.Error(codes.DeadlineExceeded, err.Error())
 	}
 }
 

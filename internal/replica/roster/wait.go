@@ -9,7 +9,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -54,7 +53,7 @@ func (w *waitSet) takeRepeat(now time.Duration) (isDue bool) {
 func (a *Agent) GetRecipient(regions []string) (string, error) {
 	head := a.options.Store.GetHead()
 	if head.FormatVersion < batch.FormatVersion2 {
-		return "", forward.ErrNotUpgraded
+		return "", ErrInactive
 	}
 	for _, region := range regions {
 		if !slices.ContainsFunc(a.listEntries(head), func(entry Entry) bool { return entry.Region == region }) {
@@ -79,8 +78,8 @@ func (a *Agent) ConfirmHead(ctx context.Context, target Target) Result {
 func (a *Agent) passBarrier(ctx context.Context) (index uint64, err error) {
 	for ; ; clock.Sleep(ctx, retryInterval) {
 		location, _ := a.GetLocation(a.options.Store.GetHead())
-		if result := a.options.Forwarder.Write(ctx, forward.Request{ReportRecipient: string(location)}); result.Err == nil || ctx.Err() != nil {
-			return result.ReportIndex, result.Err
+		if index, err = a.options.SaveRequest(ctx, Request{ReportRecipient: location}); err == nil || ctx.Err() != nil {
+			return index, err
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 )
 
 const (
@@ -145,7 +144,7 @@ func (s *Service) getReportRecipient(ctx context.Context, options FleetOptions) 
 	if len(options.Regions) > maxFleetRegionCount {
 		return "", fmt.Errorf("%w: it names %d regions; the limit is %d", ErrInvalid, len(options.Regions), maxFleetRegionCount)
 	}
-	recipient, err := "", forward.ErrNotUpgraded
+	recipient, err := "", roster.ErrInactive
 	if s.options.Roster != nil {
 		recipient, err = s.options.Roster.GetRecipient(options.Regions)
 	}
