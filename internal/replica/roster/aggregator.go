@@ -96,11 +96,12 @@ func (a *Aggregator) GetDeadline() (_ time.Duration, hasDeadline bool) { return 
 // TakeReport returns the merged report if one is due, or nil.
 func (a *Aggregator) TakeReport(now time.Duration) *peerpb.FleetReport {
 	a.children = slices.DeleteFunc(a.children, func(child childReport) bool { return now >= child.expiryTime })
-	answeredIndex := a.requestIndex
+	// A child can answer a request before this node has seen it.
+	answeredIndex, latestIndex := a.requestIndex, a.requestIndex
 	for _, child := range a.children {
-		answeredIndex = min(answeredIndex, child.RequestIndex)
+		answeredIndex, latestIndex = min(answeredIndex, child.RequestIndex), max(latestIndex, child.RequestIndex)
 	}
-	if !a.hasNews || answeredIndex <= a.answeredIndex && answeredIndex < a.requestIndex && now < a.deadline {
+	if !a.hasNews || answeredIndex <= a.answeredIndex && answeredIndex < latestIndex && now < a.deadline {
 		return nil
 	}
 	a.hasNews, a.answeredIndex = false, answeredIndex
