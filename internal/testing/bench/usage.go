@@ -20,6 +20,8 @@ import (
 type Usage struct {
 	SampledAt  time.Time
 	CPUSeconds float64
+	// QueuedSeconds is the time for which the process's threads have waited for a core.
+	QueuedSeconds float64
 	// AnonymousMB is resident memory that is not page cache.
 	AnonymousMB float64
 	// ReadMB and WrittenMB count transfers from and to the disk.
@@ -53,10 +55,26 @@ func SampleUsage(pid int) (Usage, error) {
 	}
 	transfers, err := process.IO()
 	return Usage{
-		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), AnonymousMB: float64(status.RssAnon) / 1e6,
+		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), QueuedSeconds: sumQueuedTime(pid).Seconds(), AnonymousMB: float64(status.RssAnon) / 1e6,
 		ReadMB: float64(transfers.ReadBytes) / 1e6, WrittenMB: float64(transfers.WriteBytes) / 1e6,
 		SentMB: float64(devices[packetnet.DeviceName].TxBytes) / 1e6, DroppedDatagrams: *protocols.Udp.RcvbufErrors,
 	}, err
+}
+
+func sumQueuedTime(pid int) (total time.Duration) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		statistics, _ := thread.Schedstat() // A thread may have exited.
+		total += time.Duration(statistics.WaitingNanoseconds)
+	}
+	return total
+}
+
+// getStealSeconds returns the time for which a hypervisor has withheld this machine's cores.
+func getStealSeconds() float64 {
+	proc, _ := procfs.NewDefaultFS() // Without /proc, the report has no processes either.
+	statistics, _ := proc.Stat()
+	return statistics.CPUTotal.Steal
 }
 
 // GetCoresSince returns the mean number of cores that the process used since an earlier sample.
@@ -87,19 +105,21 @@ func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
 			return nil
 		})
 	}
+	startedAt, stealSeconds := time.Now(), getStealSeconds()
 	err := r.trackNetwork(measure)
+	r.Report.AddFigure("stolen_cores", (getStealSeconds()-stealSeconds)/time.Since(startedAt).Seconds())
 	stopProbe()
 	if err := errors.Join(err, probe.Wait()); err != nil {
 		return err
 	}
 	r.Report.AddFigure("disk_sync_p50_ms", syncs.GetPercentile(50))
 	r.Report.AddFigure("disk_sync_p99_ms", syncs.GetPercentile(99))
-	table := r.Report.AddTable("process", "cores", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
+	table := r.Report.AddTable("process", "cores", "queued_threads", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
 	for index, node := range nodes {
 		if usage, err := SampleUsage(node.PID); err == nil {
 			first := earlier[index]
 			seconds := usage.SampledAt.Sub(first.SampledAt).Seconds()
-			table.AddRow(node.Name, usage.GetCoresSince(first), usage.AnonymousMB,
+			table.AddRow(node.Name, usage.GetCoresSince(first), (usage.QueuedSeconds-first.QueuedSeconds)/seconds, usage.AnonymousMB,
 				math.Round((usage.ReadMB-first.ReadMB)/seconds), math.Round((usage.WrittenMB-first.WrittenMB)/seconds),
 				(usage.SentMB-first.SentMB)/seconds, usage.DroppedDatagrams-first.DroppedDatagrams)
 		}
