@@ -97,17 +97,13 @@ func runOnTemporaryThread(run func() error) error {
 // GetAddress returns the host's IP address.
 func (h *Host) GetAddress() netip.Addr { return h.address }
 
-// EnterNamespace prepares the calling thread to start a program on the host, at the default priority.
-// The caller has locked that thread, and never unlocks it.
-func (h *Host) EnterNamespace() error {
-	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 0) // It fails only if the priority is already lower.
-	return netns.Set(h.namespace)
-}
+// EnterNamespace moves the calling thread to the host. The caller has locked that thread, and never unlocks it.
+func (h *Host) EnterNamespace() error { return netns.Set(h.namespace) }
 
 // RunInNamespace calls run on the host. The sockets that its goroutine opens stay there.
 func (h *Host) RunInNamespace(run func() error) error {
 	return runOnTemporaryThread(func() error {
-		if err := netns.Set(h.namespace); err != nil {
+		if err := h.EnterNamespace(); err != nil {
 			return err
 		}
 		return run()

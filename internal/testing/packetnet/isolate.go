@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -12,9 +11,6 @@ import (
 
 // isolatedVariable holds the ID of the process that IsolateProcess has moved.
 const isolatedVariable = "TIDEMARK_ISOLATED_PID"
-
-// emulatorNiceness lets this process run before the programs on its hosts.
-const emulatorNiceness = -15
 
 // IsolateProcess executes this program again, with the same process ID and arguments, in network
 // and mount namespaces of its own. It returns nil only in that second execution. The kernel then
@@ -39,8 +35,6 @@ func IsolateProcess() error {
 	if err := os.Setenv(isolatedVariable, strconv.Itoa(os.Getpid())); err != nil {
 		return err
 	}
-	runtime.LockOSThread()
-	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, emulatorNiceness) // It needs root. Statistics.Lateness shows what its absence costs.
 	return syscall.Exec(trial.Path, slices.Concat([]string{"unshare"}, flags, []string{executable}, os.Args[1:]), os.Environ())
 }
 
