@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,16 +22,23 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
+// runAdmin runs an admin command against a cluster with TLS, and returns all its output.
+func (s *scenario) runAdmin(expectedStatus int, arguments ...string) string {
+	s.t.Helper()
+	files, _ := s.cluster.GetCertificateFiles()
+	stdout, stderr := runCommand(s.t, expectedStatus, slices.Concat([]string{"admin"}, arguments, []string{
+		"--endpoint", s.cluster.GetNodes()[0].Address, "--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile,
+	})...)
+	return stdout + stderr
+}
+
 // The replica still reaches the writer, but receives no batch, so only the writer can refuse its clients.
 func TestPartitionedReplicaSavesNoWriteAfterARevocation(t *testing.T) {
 	s := startCluster(t, devcluster.Options{UsesTLS: true})
 	files, _ := s.cluster.GetCertificateFiles()
 	authority, replica, writer := testtls.NewAuthority(filepath.Dir(files.CAFile), editorGrants), s.getNode("us-west-replica-1"), s.getNode(s.findWriter())
-	runAdmin := func(arguments ...string) {
-		runCommand(t, exitSuccess, append(arguments, "--endpoint", writer.Address, "--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)...)
-	}
 	const leakedGrants = "[[grants]]\nclient = 'leaked'\nread = ['']\nwrite = ['']\n"
-	runAdmin("admin", "permissions", "apply", writeFile(t, editorGrants+leakedGrants))
+	s.runAdmin(exitSuccess, "permissions", "apply", writeFile(t, editorGrants+leakedGrants))
 	connectAPIs(t, replica.Address, replica.HTTPAddress, replica.TLS).requireAllowed(editorKey) // The replica now has the grants.
 	clientsByDenial := map[string]apiClients{
 		"permission denied": connectAPIs(t, replica.Address, replica.HTTPAddress, authority.NewClientConfig(auth.RoleClient, "policy-editor")),
@@ -40,8 +49,8 @@ func TestPartitionedReplicaSavesNoWriteAfterARevocation(t *testing.T) {
 	}
 
 	s.injectAction(devcluster.ActionBlockInbound, replica.Name)
-	runAdmin("admin", "permissions", "apply", writeFile(t, replicaGrants+leakedGrants))
-	runAdmin("admin", "revoke", authority.GetFiles(auth.RoleClient, "leaked").CertificateFile)
+	s.runAdmin(exitSuccess, "permissions", "apply", writeFile(t, replicaGrants+leakedGrants))
+	s.runAdmin(exitSuccess, "revoke", authority.GetFiles(auth.RoleClient, "leaked").CertificateFile)
 	cursor := s.getStatus(writer.Name).Cursor
 	var puts sync.WaitGroup
 	for _, clients := range clientsByDenial {
@@ -173,6 +182,54 @@ func TestRestoreKeepsGrantsAndRevocations(t *testing.T) {
 	c.startHosts(c.listHosts()...)
 	leaked.requireDenied(editorKey, "is revoked")
 	c.connectEditor(c.replica).requireDenied(editorKey, "permission denied")
+}
+
+func TestUpgradeMovesThePermissionsFileIntoTheJournal(t *testing.T) {
+	installed := filepath.Join(t.TempDir(), "tidemark")
+	require.NoError(t, os.Symlink(buildRelease(t), installed))
+	s := startCluster(t, devcluster.Options{Executable: installed, UsesTLS: true})
+	files, _ := s.cluster.GetCertificateFiles()
+	authority, replica := testtls.NewAuthority(filepath.Dir(files.CAFile), editorGrants), s.getNode("us-east-replica-1")
+	require.NoError(t, errors.Join(os.Remove(installed), os.Symlink(executable, installed)))
+	s.restartNodes(s.injectAction(devcluster.ActionKill, s.listNodes(replica.Name)...)...)
+
+	editor := connectAPIs(t, replica.Address, replica.HTTPAddress, authority.NewClientConfig(auth.RoleClient, "policy-editor"))
+	waitForEditor := func() {
+		testnode.WaitUntil(t, "the editor writes", func() bool { return editor.apis[0].putKey(t.Context(), editorKey) == nil })
+	}
+	waitForEditor() // The old replica reloads the file, and names no client to the new writer.
+	revoke := []string{"revoke", authority.GetFiles(auth.RoleClient, "policy-editor").CertificateFile}
+	require.Contains(t, s.runAdmin(exitRefused, revoke...), "run tidemark admin upgrade")
+	s.restartNodes(s.injectAction(devcluster.ActionStop, replica.Name)...)
+	waitForEditor()
+
+	s.runAdmin(exitSuccess, "upgrade")
+	require.Contains(t, s.runAdmin(exitSuccess, "permissions", "show"), "policy-editor")
+	waitForEditor()
+	requireWatchesEnded := editor.openWatches(editorKey)
+	s.runAdmin(exitSuccess, revoke...)
+	requireWatchesEnded(time.Now())
+	editor.requireDenied(editorKey, "is revoked")
+}
+
+func TestRenewedCertificatesExpireWithoutAFailover(t *testing.T) {
+	if !*isFullSize {
+		t.Skip("needs -full")
+	}
+	s := startCluster(t, devcluster.Options{UsesTLS: true})
+	s.startWorkload(getDefaultWorkload())
+	files, _ := s.cluster.GetCertificateFiles()
+	authority := testtls.NewAuthority(filepath.Dir(files.CAFile), replicaGrants)
+	const renewalInterval = 12 * time.Second
+	for _, lifetime := range []time.Duration{2 * renewalInterval, time.Hour, time.Hour} {
+		authority.IssueFiles(auth.RoleReplica, "dev", lifetime)
+		for _, name := range s.listVoters() {
+			authority.IssueFiles(auth.RoleVoter, name, lifetime)
+		}
+		time.Sleep(renewalInterval)
+	}
+	require.Positive(t, s.countInLog(s.findWriter(), "has a new certificate"))
+	require.Zero(t, s.checkPromises().Writes["refused: writer_changed"])
 }
 
 // readRunbook returns the first script after a heading of docs/security.md.

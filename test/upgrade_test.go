@@ -5,11 +5,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
@@ -71,22 +69,13 @@ func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
 
 // startFailoverClients runs a client with three endpoints on each node, until stop, which returns the first failure.
 func (s *scenario) startFailoverClients() (stop func() error) {
-	var clients errgroup.Group
-	var isOver atomic.Bool
+	load := &clientLoad{t: s.t}
 	addresses := devcluster.GetAddresses(s.cluster.GetNodes())
 	for i, name := range s.listNodes() {
 		c, err := client.New(client.Options{Endpoints: slices.Concat(addresses[i:], addresses)[:3]})
 		require.NoError(s.t, err)
 		s.t.Cleanup(func() { c.Close() })
-		clients.Go(func() (err error) {
-			for sequence := 0; err == nil && !isOver.Load(); sequence++ {
-				err = putAndGet(s.t.Context(), c, name, sequence)
-			}
-			return err
-		})
+		load.startCaller(newGoRound(s.t.Context(), c, name+"/"))
 	}
-	return func() error {
-		isOver.Store(true)
-		return clients.Wait()
-	}
+	return load.stopCallers
 }

@@ -27,7 +27,10 @@ import (
 )
 
 const (
-	// drainTimeout lets writes that are in flight get their results.
+	// resultTimeout lets the writes and barriers in flight get their results, across a handover of the writer.
+	resultTimeout      = 2 * time.Second
+	resultPollInterval = 5 * time.Millisecond
+	// drainTimeout lets calls send their responses.
 	// Streams between nodes never end by themselves, so they are cut afterwards.
 	drainTimeout      = 500 * time.Millisecond
 	httpHeaderTimeout = 10 * time.Second
@@ -155,6 +158,9 @@ func (s *servers) listTasks() []func(context.Context) error {
 }
 
 func (s *servers) stopServing() {
+	for deadline := time.Now().Add(resultTimeout); s.node.forwarder.GetPendingCount() > 0 && time.Now().Before(deadline); {
+		time.Sleep(resultPollInterval)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, s.grpc.Stop)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
@@ -15,6 +16,7 @@ const (
 	// grantsKey names the only row of clusterstate.Permissions, so that grants are replaced atomically.
 	grantsKey    = "grants"
 	wildcardName = "*"
+	minGrantSize = 4
 )
 
 // Grant is one table of a permissions file.
@@ -56,7 +58,8 @@ func NewGrants(list ...Grant) *Grants {
 
 // ParseGrants decodes the value of Grants.GetRow. With an error it returns grants that allow nothing.
 func ParseGrants(encoded string) (*Grants, error) {
-	byHolder := map[holder]prefixLists{}
+	count, _ := binary.ReadUvarint(strings.NewReader(encoded))
+	byHolder := make(map[holder]prefixLists, min(count, uint64(len(encoded)/minGrantSize)))
 	err := visitGrants(encoded, func(client, replica string, added prefixLists) {
 		key := holder{identity.RoleClient, client}
 		if replica != "" {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -29,6 +30,8 @@ type Policy struct {
 // PolicyCache keeps the decoded grants of one cluster state. It is safe for concurrent use.
 type PolicyCache struct {
 	latest atomic.Pointer[decodedGrants]
+	// decodeMutex keeps concurrent calls from each decoding the same change.
+	decodeMutex sync.Mutex
 }
 
 type decodedGrants struct {
@@ -42,13 +45,21 @@ func (c *PolicyCache) GetPolicy(state *clusterstate.State, fileGrants *Grants) P
 	if rows := state.GetRows(clusterstate.Permissions); rows.GetCount() > 0 {
 		latest := c.latest.Load()
 		if latest == nil || latest.rows != rows {
-			grants, _ := ParseGrants(rows.GetValue(grantsKey)) // A malformed row grants nothing, and an administrator can replace it.
-			latest = &decodedGrants{rows, grants}
-			c.latest.Store(latest)
+			latest = c.decodeGrants(rows)
 		}
 		policy.Grants, policy.IsInJournal = latest.grants, true
 	}
 	return policy
+}
+
+func (c *PolicyCache) decodeGrants(rows *clusterstate.Rows) *decodedGrants {
+	c.decodeMutex.Lock()
+	defer c.decodeMutex.Unlock()
+	if latest := c.latest.Load(); latest == nil || latest.rows != rows {
+		grants, _ := ParseGrants(rows.GetValue(grantsKey)) // A malformed row grants nothing, and an administrator can replace it.
+		c.latest.Store(&decodedGrants{rows, grants})
+	}
+	return c.latest.Load()
 }
 
 // CheckCertificate returns an error if the certificate of caller is revoked.

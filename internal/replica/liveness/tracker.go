@@ -41,6 +41,8 @@ type State struct {
 	// missed a stale period, however short, and must still report it.
 	StaleCount      uint64
 	LastStaleReason string
+	// LastLiveTime is the elapsed time of the last batch before the latest of those transitions.
+	LastLiveTime time.Duration
 }
 
 // Tracker derives a node's State from the batches that it applies and the
@@ -178,7 +180,7 @@ func (t *Tracker) publishState(reason string) {
 	next.Live, next.Reason = reason == "", reason
 	if previous.Live {
 		next.StaleCount++
-		next.LastStaleReason = reason
+		next.LastStaleReason, next.LastLiveTime = reason, t.silentAt-SilenceTimeout
 	}
 	t.state.Store(&next)
 	t.changed.Broadcast()

@@ -48,7 +48,7 @@ func convertReadError(err error) error {
 }
 
 // convertWriteError returns the status of a write that was not saved. It is
-// Unavailable or DeadlineExceeded exactly if the outcome is unknown.
+// Unavailable or DeadlineExceeded if the outcome is unknown, and otherwise only as errNotServing.
 func convertWriteError(result forward.Result) error {
 	if result.Outcome == forward.Unknown {
 		code := codes.Unavailable
@@ -59,6 +59,9 @@ func convertWriteError(result forward.Result) error {
 	}
 	if etcdError := findEtcdError(result.Err); etcdError != nil {
 		return etcdError
+	}
+	if errors.Is(result.Err, service.ErrUnavailable) {
+		return errNotServing
 	}
 	if errors.Is(result.Err, service.ErrInvalid) {
 		return rpctypes.ErrGRPCRequestTooLarge // The translation has ruled out everything but sizes.

@@ -80,6 +80,24 @@ func TestRequireLeaderReportsStaleness(t *testing.T) {
 	require.Len(t, (<-plainWatch).Events, 1)
 }
 
+func TestNodeThatIsNotServingFailsNoCallOfAClientWithAnotherEndpoint(t *testing.T) {
+	serving, client, ctx := startClient(t)
+	joining, stopping := testnode.Start(t, testnode.Options{StartPaused: true}), testnode.Start(t, testnode.Options{})
+	stopping.StopService()
+	<-stopping.Service.GetStopChannel()
+	client.SetEndpoints(joining.Address, stopping.Address, serving.Address)
+	ctx = clientv3.WithRequireLeader(ctx)
+	const putCount = 20
+	for range putCount {
+		for _, operation := range []clientv3.Op{clientv3.OpPut("key", ""), clientv3.OpGet("key"), clientv3.OpTxn(nil, nil, nil)} {
+			_, err := client.Do(ctx, operation)
+			require.NoError(t, err)
+		}
+	}
+	require.EqualValues(t, 1+putCount, serving.Store.GetHead().Cursor)
+	require.Len(t, (<-client.Watch(ctx, "key", clientv3.WithRev(1+putCount))).Events, 1)
+}
+
 func TestOnlySerializableReadsAreLocal(t *testing.T) {
 	node, client, ctx := startClient(t)
 	node.Writer.SetPaused(true)

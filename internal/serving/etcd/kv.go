@@ -61,9 +61,13 @@ func (a *adapter) runTxn(ctx context.Context, request *pb.TxnRequest, build appe
 		return nil, err
 	case plan.hasWrites:
 		return a.writeTxn(ctx, plan, build)
-	default:
-		return a.readResponse(ctx, plan.isSerializable(), build)
 	}
+	wasServing := a.service.CheckServing() == nil
+	response, err := a.readResponse(ctx, plan.isSerializable(), build)
+	if status.Code(err) == codes.Unavailable && (!wasServing || a.service.CheckServing() != nil) {
+		return nil, errNotServing
+	}
+	return response, err
 }
 
 // bindTo returns a function that overwrites response from a view.
@@ -123,9 +127,9 @@ func (a *adapter) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 
 // saveRequest returns a gRPC status unless one of the request's branches was saved.
 func (a *adapter) saveRequest(ctx context.Context, request service.WriteRequest) (forward.Result, error) {
-	if header := a.service.GetHeader(); header.IsStale() && isLeaderRequired(ctx) {
+	if a.lacksRequiredLeader(ctx) {
 		// etcd's "no leader" error has the code Unavailable, which would mean unknown.
-		return forward.Result{}, newRefusal(header.StaleReason)
+		return forward.Result{}, newRefusal(a.service.GetHeader().StaleReason)
 	}
 	result := a.service.Write(ctx, request)
 	if result.Err != nil && !errors.Is(result.Err, forward.ErrConditionFailed) {

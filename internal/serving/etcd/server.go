@@ -73,11 +73,6 @@ func (a *adapter) getHeaderAt(cursor uint64) service.Header {
 	return header
 }
 
-// isLeaderRequired reports whether the client used etcd's require-leader option.
-func isLeaderRequired(ctx context.Context) bool {
-	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
-}
-
 // readState runs readView with the options of the call's metadata, and returns a gRPC status on failure.
 func (a *adapter) readState(ctx context.Context, isSerializable bool, readView func(service.View) error) (service.Header, error) {
 	options := service.ReadOptions{Linearizable: !isSerializable}
@@ -88,7 +83,7 @@ func (a *adapter) readState(ctx context.Context, isSerializable bool, readView f
 		}
 		options.MinCursor = max(options.MinCursor, cursor)
 	}
-	if a.service.GetHeader().IsStale() && isLeaderRequired(ctx) {
+	if a.lacksRequiredLeader(ctx) {
 		return service.Header{}, rpctypes.ErrGRPCNoLeader
 	}
 	header, err := a.service.Read(ctx, options, readView)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -30,6 +31,7 @@ type watchStream struct {
 	*adapter
 	stream           pb.Watch_WatchServer
 	isLeaderRequired bool
+	leaderTimer      <-chan time.Time
 	watchers         map[int64]*watcher
 	nextID           int64
 	hasReady         syncutil.Wakeup
@@ -65,6 +67,8 @@ func (a *adapter) Watch(stream pb.Watch_WatchServer) error {
 			}
 		case <-s.hasReady:
 			err = s.pollReadyWatchers()
+		case <-s.leaderTimer:
+			err = s.checkLeader()
 		case <-a.service.GetStopChannel():
 			err = a.service.CheckServing()
 		case <-ctx.Done():

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -77,7 +76,9 @@ func (s *watchStream) sendWholeRevisions(w *watcher, poll func() (service.Update
 			return err
 		}
 		if update.IsStale() && s.isLeaderRequired {
-			return rpctypes.ErrGRPCNoLeader
+			if err := s.checkLeader(); err != nil {
+				return err
+			}
 		}
 		if update.IsPartial {
 			update.Cursor++ // A client takes the header of the first fragment for that of all.

@@ -3,6 +3,7 @@ package native
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,9 @@ type writeStream struct {
 	stream         api.Tidemark_StreamWritesServer
 	submittedCount uint64
 	answeredCount  uint64
-	resultsReady   syncutil.Wakeup
+	// hasDeclined is true once a write has found the node not serving.
+	hasDeclined  bool
+	resultsReady syncutil.Wakeup
 
 	mutex   sync.Mutex
 	results []sequencedResult
@@ -50,7 +53,7 @@ func (w *writeStream) serveRequests() error {
 	defer heartbeats.Stop()
 	requests, stopped := server.StartReceiving(w.stream), w.service.GetStopChannel()
 	err := w.sendResults()
-	for err == nil && (requests != nil || w.answeredCount < w.submittedCount) {
+	for err == nil && (requests != nil && !w.hasDeclined || w.answeredCount < w.submittedCount) {
 		select {
 		case request := <-requests:
 			if errors.Is(request.Err, io.EOF) {
@@ -101,6 +104,11 @@ func (w *writeStream) sendResults() error {
 	w.results = nil
 	w.mutex.Unlock()
 
+	w.answeredCount += uint64(len(results))
+	// A refusal would be final. If the stream ends without a result instead, the client tries another node.
+	isDeclined := func(result sequencedResult) bool { return errors.Is(result.Err, service.ErrUnavailable) }
+	w.hasDeclined = w.hasDeclined || slices.ContainsFunc(results, isDeclined)
+	results = slices.DeleteFunc(results, isDeclined)
 	response := &api.WriteResultBatch{
 		Header:    convertHeader(w.service.GetHeader()),
 		Sequences: make([]uint64, len(results)),
@@ -109,6 +117,5 @@ func (w *writeStream) sendResults() error {
 	for i, result := range results {
 		response.Sequences[i], response.Results[i] = result.sequence, convertResult(result.Result)
 	}
-	w.answeredCount += uint64(len(results))
 	return w.stream.Send(response)
 }

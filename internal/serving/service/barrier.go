@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,9 @@ const barrierRetryDelay = 50 * time.Millisecond
 // machines: after a barrier, the store has every write that was saved before the barrier began.
 type barrierHistory struct {
 	// latestStart is the latest instant at which a passed barrier began, or nil before the first.
-	latestStart      atomic.Pointer[instant]
+	latestStart atomic.Pointer[instant]
+	// firstPassTime is the elapsed time at which the first barrier ended.
+	firstPassTime    atomic.Int64
 	refreshRequested syncutil.Wakeup
 }
 
@@ -52,11 +55,25 @@ func (s *Service) isFresh(maxStaleness time.Duration) bool {
 	return age <= maxStaleness
 }
 
+// GetOutageDuration returns 0 on a live node, and otherwise the time since its last evidence of a working writer.
+func (s *Service) GetOutageDuration() time.Duration {
+	state, barrierStart := s.options.Liveness.GetState(), s.barriers.latestStart.Load()
+	switch {
+	case barrierStart == nil:
+		return math.MaxInt64
+	case state.Live:
+		return 0
+	default:
+		return s.options.Clock.GetElapsed() - max(state.LastLiveTime, time.Duration(s.barriers.firstPassTime.Load()))
+	}
+}
+
 func (s *Service) passBarrier(ctx context.Context) error {
 	start := s.getInstant()
 	if _, err := s.options.Forwarder.PassBarrier(ctx); err != nil {
 		return fmt.Errorf("%w: read barrier: %w", ErrUnavailable, err)
 	}
+	s.barriers.firstPassTime.CompareAndSwap(0, int64(s.options.Clock.GetElapsed()))
 	s.barriers.recordPassed(start)
 	return nil
 }
