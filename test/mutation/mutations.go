@@ -243,12 +243,12 @@ var mutations = []mutation{
 	},
 	{
 		"read a snapshot at the moving head",
-		[]edit{{"store/export.go", "&e.remainingKeys, e.cut.position.Cursor,", "&e.remainingKeys, e.reader.GetHead().Cursor,"}},
+		[]edit{{"store/export.go", "&e.remainingKeys, e.cut.position.Cursor,", "&e.remainingKeys, e.state.GetHead().Cursor,"}},
 		"store.TestSnapshotPlusTailEqualsReplayAtEveryCut",
 	},
 	{
 		"remove segments before their checkpoint is durable",
-		[]edit{{"store/checkpoint.go", "err := s.directory.Sync();", "err := error(nil);"}},
+		[]edit{{"store/checkpoint.go", "err := p.directory.Sync();", "err := error(nil);"}},
 		"store.TestPowerLossAtEveryDiskOperation",
 	},
 }
