@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -64,19 +63,19 @@ func (c *Conn) sendDatagrams() {
 	}
 }
 
-func (c *Conn) receiveTrain(train []byte, datagramSize int, source netip.AddrPort) {
+func (c *Conn) receiveDatagrams(datagrams []receivedDatagram) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := getTime()
-	for datagram := range slices.Chunk(train, datagramSize) {
-		isAccepted, err := c.session.ReceiveDatagram(datagram, now)
+	for _, datagram := range datagrams {
+		isAccepted, err := c.session.ReceiveDatagram(datagram.data, now)
 		if err != nil && c.err == nil {
 			c.err = err
 			c.stream.Close()
 		}
 		// NAT may change the dialer's address. An address that works is never replaced.
 		if isAccepted && !c.isDialer() && !c.session.UsesUDP() {
-			c.target = source
+			c.target = datagram.source
 		}
 	}
 	c.flushSession()

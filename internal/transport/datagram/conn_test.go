@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -47,7 +48,6 @@ func openConnPair(t testing.TB, address string, wrapSocket func(net.PacketConn) 
 	if server.Listen(listener.Addr()) != nil { // The port was free only for TCP.
 		return openConnPair(t, address, wrapSocket)
 	}
-	t.Cleanup(func() { assert.NoError(t, server.Close()) })
 	stream, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	dialed = NewEndpoint(wrapSocket).OpenSession(stream, "server", congestion.Journal)
@@ -58,7 +58,7 @@ func openConnPair(t testing.TB, address string, wrapSocket func(net.PacketConn) 
 	accepted = stream.(*Conn)
 	for _, c := range []*Conn{dialed, accepted} {
 		require.NoError(t, c.Authenticate([]byte("secret")))
-		t.Cleanup(func() { c.Close() })
+		t.Cleanup(func() { assert.NoError(t, errors.Join(c.Close(), c.endpoint.Close())) })
 	}
 	waitUntil(t, "both directions use UDP", func() bool { return dialed.usesUDP() && accepted.usesUDP() })
 	return dialed, accepted
@@ -127,6 +127,24 @@ func TestEndOfTheTCPConnectionEndsTheSession(t *testing.T) {
 			return len(e.paths)+len(e.registrations) == 0
 		})
 	}
+}
+
+func TestStalledReaderLosesNothingOfFourSocketBuffers(t *testing.T) {
+	const size = 4 * socketBufferSize
+	dialed, accepted := openConnPair(t, "127.0.0.1:0", nil)
+	// The test takes the place of the sender's timer and clock, and withholds all acks, so nothing is sent twice.
+	dialed.mutex.Lock()
+	defer dialed.mutex.Unlock()
+	accepted.mutex.Lock()
+	now := getTime()
+	for rest, endTime := make([]byte, size), now+50*time.Millisecond; now < endTime; now += 10 * time.Microsecond {
+		rest = rest[dialed.session.WriteBytes(rest):]
+		dialed.socket.sendTrain(dialed.session.AppendDatagram(nil, now), maxPacketSize, dialed.localIP, dialed.target)
+	}
+	accepted.mutex.Unlock()
+	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(20*time.Second)))
+	_, err := io.ReadFull(accepted, make([]byte, size))
+	require.NoError(t, err)
 }
 
 func BenchmarkLoopbackThroughput(b *testing.B) {

@@ -20,9 +20,6 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/datagram/session"
 )
 
-// listenerCount sockets share the node's port, because one socket's buffer holds only 184 datagrams on most hosts.
-const listenerCount = 16
-
 // endpointID distinguishes the nodes behind one IP address.
 type endpointID [8]byte
 
@@ -31,12 +28,12 @@ type Endpoint struct {
 	id         endpointID
 	wrapSocket func(net.PacketConn) net.PacketConn
 	counters   session.Counters
-	// acceptedConns maps a session.ID to its *Conn.
-	acceptedConns sync.Map
 
 	// mutex is locked after that of a Conn.
-	mutex         sync.Mutex
-	listeners     []*socket
+	mutex sync.Mutex
+	// ports holds an ephemeral port for each local address that has dialed, and the node's port under the zero address.
+	ports         map[netip.Addr]*port
+	isClosed      bool
 	paths         map[pathKey]*sharedPath
 	registrations map[*Conn]registration
 	// plainCounts holds the number of open connections to each address that does not support sessions.
@@ -58,42 +55,40 @@ type sharedPath struct {
 type registration struct {
 	id   session.ID
 	path *sharedPath
+	port *port // nil if the endpoint has none
 }
 
 // NewEndpoint returns an endpoint that can dial. wrapSocket, unless nil, wraps each UDP socket, to inject faults.
 func NewEndpoint(wrapSocket func(net.PacketConn) net.PacketConn) *Endpoint {
-	e := &Endpoint{wrapSocket: wrapSocket, paths: map[pathKey]*sharedPath{}, registrations: map[*Conn]registration{}, plainCounts: map[string]int{}}
+	e := &Endpoint{
+		wrapSocket: wrapSocket, ports: map[netip.Addr]*port{}, paths: map[pathKey]*sharedPath{},
+		registrations: map[*Conn]registration{}, plainCounts: map[string]int{},
+	}
 	rand.Read(e.id[:])
 	return e
 }
 
 // Listen receives datagrams at the address of the node's TCP listener. Without it, accepted sessions stay on TCP.
 func (e *Endpoint) Listen(address net.Addr) error {
+	opened, err := e.openPort(getAddrPort(address))
+	if err != nil {
+		return err
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for range listenerCount {
-		listener, err := e.openSocket(getAddrPort(address))
-		if err != nil {
-			return err
-		}
-		e.listeners = append(e.listeners, listener)
-		go listener.receiveTrains(func(train []byte, datagramSize int, source netip.AddrPort) {
-			if c, exists := e.acceptedConns.Load(session.ParseID(train)); exists {
-				c.(*Conn).receiveTrain(train, datagramSize, source)
-			}
-		})
-	}
+	e.ports[netip.Addr{}] = opened
 	return nil
 }
 
-// Close stops listening. It does not close the connections.
+// Close closes the UDP sockets. Connections that are still open continue over TCP.
 func (e *Endpoint) Close() (err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, listener := range e.listeners {
-		err = errors.Join(err, listener.Close())
+	for _, opened := range e.ports {
+		err = errors.Join(err, opened.closeSockets())
 	}
-	e.listeners = nil
+	clear(e.ports)
+	e.isClosed = true
 	return err
 }
 
@@ -128,18 +123,31 @@ func (e *Endpoint) registerConn(c *Conn, secret []byte) error {
 	if err != nil {
 		return err
 	}
-	if c.isDialer() {
-		if c.socket, err = e.openSocket(netip.AddrPortFrom(c.localIP, 0)); err != nil {
-			return err
-		}
-		go c.socket.receiveTrains(c.receiveTrain)
-	} else if len(e.listeners) > 0 {
-		c.socket = e.listeners[int(id[0])%len(e.listeners)]
-		e.acceptedConns.Store(id, c)
+	shared, err := e.getPort(c)
+	if err != nil {
+		return err
+	}
+	if shared != nil {
+		c.socket = shared.addConn(id, c)
 	}
 	path.connCount++
-	e.paths[key], e.registrations[c] = path, registration{id, path}
+	e.paths[key], e.registrations[c] = path, registration{id, path, shared}
 	return nil
+}
+
+// getPort returns the port for c, or nil if there is none. It requires mutex.
+func (e *Endpoint) getPort(c *Conn) (*port, error) {
+	if !c.isDialer() {
+		return e.ports[netip.Addr{}], nil
+	}
+	if e.ports[c.localIP] == nil && !e.isClosed {
+		opened, err := e.openPort(netip.AddrPortFrom(c.localIP, 0))
+		if err != nil {
+			return nil, err
+		}
+		e.ports[c.localIP] = opened
+	}
+	return e.ports[c.localIP], nil
 }
 
 // unregisterConn releases what registerConn has given to c, whose session has ended.
@@ -154,9 +162,7 @@ func (e *Endpoint) unregisterConn(c *Conn) {
 	if held.path.connCount--; held.path.connCount == 0 {
 		delete(e.paths, held.path.key)
 	}
-	if c.isDialer() {
-		c.socket.Close()
-	} else {
-		e.acceptedConns.Delete(held.id)
+	if held.port != nil {
+		held.port.conns.Delete(held.id)
 	}
 }

@@ -3,7 +3,6 @@ package datagram
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -19,46 +18,49 @@ const (
 	// socketBufferSize is the most that an untuned host grants, so all hosts behave alike.
 	socketBufferSize = 208 << 10
 	// A train is consecutive datagrams of one size, of which the last may be shorter.
-	// Segmentation offload passes it through the kernel as one packet of less than 64 KiB.
+	// Segmentation offload passes it through the kernel as one packet of less than maxPacketSize.
 	maxTrainLength = 44
 	maxTrainSize   = maxTrainLength * session.MaxDatagramSize
+	maxPacketSize  = 64 << 10
 )
 
 // socket sends and receives trains of datagrams. It ignores errors, which to a session are packet loss.
 type socket struct {
 	net.PacketConn
-	// udp is nil if the PacketConn is a wrapper, which takes one datagram at a time.
+	// udp and raw are nil if the PacketConn is a wrapper, which takes one datagram at a time.
 	udp *net.UDPConn
+	raw syscall.RawConn
 }
 
-// openSocket binds a UDP socket. Sockets that are bound to the same port, other than 0, share its traffic by flow.
-func (e *Endpoint) openSocket(address netip.AddrPort) (*socket, error) {
+func openSocket(address string, sharesPort bool) (*socket, error) {
+	opened := &socket{}
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(descriptor uintptr) {
-			for _, option := range [...][3]int{
-				{unix.SOL_SOCKET, unix.SO_REUSEPORT, min(int(address.Port()), 1)},
-				{unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize},
-				{unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize},
-				// Never fragment, and ignore ICMP, which anyone can forge: sessions probe the path's MTU.
-				{unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE},
-				{unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE},
-			} {
-				_ = unix.SetsockoptInt(int(descriptor), option[0], option[1], option[2]) // The socket works without each.
-			}
-			if e.wrapSocket == nil {
-				_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1)
-			}
-		})
+		if opened.raw = raw; sharesPort {
+			opened.setOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		}
+		return nil
 	}}
-	opened, err := config.ListenPacket(context.Background(), "udp", address.String())
+	bound, err := config.ListenPacket(context.Background(), "udp", address)
 	if err != nil {
 		return nil, err
 	}
-	if e.wrapSocket != nil {
-		opened = e.wrapSocket(opened)
-	}
-	udp, _ := opened.(*net.UDPConn)
-	return &socket{opened, udp}, nil
+	opened.PacketConn, opened.udp = bound, bound.(*net.UDPConn)
+	opened.setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize)
+	opened.setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferSize)
+	// Never fragment, and ignore ICMP, which anyone can forge: sessions probe the path's MTU.
+	opened.setOption(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	opened.setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	return opened, nil
+}
+
+// useDescriptor does nothing if the socket is closed.
+func (s *socket) useDescriptor(use func(descriptor int)) {
+	_ = s.raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
+}
+
+// setOption ignores an option that the kernel or the address family lacks.
+func (s *socket) setOption(level, option, value int) {
+	s.useDescriptor(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, level, option, value) })
 }
 
 // sendTrain sends train in datagrams of datagramSize. The source matters on a socket that is bound to all addresses of its host.
@@ -95,30 +97,47 @@ func encodeSegmentSize(size int) []byte {
 	return message
 }
 
-// receiveTrains calls handle for each train, until the socket is closed. handle must not retain the train.
-func (s *socket) receiveTrains(handle func(train []byte, datagramSize int, source netip.AddrPort)) {
-	buffer, control := make([]byte, 64<<10), make([]byte, unix.CmsgSpace(4))
-	for {
-		size, datagramSize, source, err := s.receiveTrain(buffer, control)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err == nil && size > 0 {
-			handle(buffer[:size], datagramSize, source)
-		}
-	}
+// inbox holds datagrams that were received together.
+type inbox struct {
+	buffer    []byte
+	datagrams []receivedDatagram
+	control   [32]byte
 }
 
-func (s *socket) receiveTrain(buffer, control []byte) (size, datagramSize int, source netip.AddrPort, err error) {
-	if s.udp == nil {
-		size, address, err := s.ReadFrom(buffer)
-		return size, size, getAddrPort(address), err
+type receivedDatagram struct {
+	data   []byte
+	source netip.AddrPort
+}
+
+// receiveTrain adds a train from a socket, and reports whether one was waiting.
+func (i *inbox) receiveTrain(descriptor int) bool {
+	if cap(i.buffer)-len(i.buffer) < maxPacketSize {
+		i.buffer = make([]byte, 0, min(2*cap(i.buffer)+maxPacketSize, 8*maxPacketSize))
 	}
-	size, controlSize, _, source, err := s.udp.ReadMsgUDPAddrPort(buffer, control)
-	if datagramSize = size; controlSize > 0 { // UDP_GRO is the only control message that is enabled.
-		datagramSize = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
+	free := i.buffer[len(i.buffer):cap(i.buffer)]
+	size, controlSize, _, address, err := unix.Recvmsg(descriptor, free, i.control[:], 0)
+	if err != nil {
+		return false
 	}
-	return size, datagramSize, source, err
+	datagramSize := max(size, 1)
+	if controlSize > 0 { // UDP_GRO is the only control message that is enabled.
+		datagramSize = int(binary.NativeEndian.Uint32(i.control[unix.CmsgLen(0):]))
+	}
+	i.buffer = i.buffer[:len(i.buffer)+size]
+	for data := range slices.Chunk(free[:size], datagramSize) {
+		i.datagrams = append(i.datagrams, receivedDatagram{data, convertSocketAddress(address)})
+	}
+	return true
+}
+
+func convertSocketAddress(address unix.Sockaddr) netip.AddrPort {
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
+	}
+	return netip.AddrPort{}
 }
 
 // getAddrPort converts a TCP or UDP address.

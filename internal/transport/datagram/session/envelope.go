@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -34,6 +36,14 @@ type ID [idSize]byte
 func ParseID(datagram []byte) (id ID) {
 	copy(id[:], datagram)
 	return id
+}
+
+// CompareDatagrams orders datagrams by the session and then by the number that they claim.
+func CompareDatagrams(a, b []byte) int {
+	if len(a) < prefixSize || len(b) < prefixSize {
+		return cmp.Compare(len(a), len(b))
+	}
+	return cmp.Or(bytes.Compare(a[:idSize], b[:idSize]), cmp.Compare(binary.LittleEndian.Uint64(a[idSize:]), binary.LittleEndian.Uint64(b[idSize:])))
 }
 
 // authenticator seals and verifies the datagrams of one end of a session.
