@@ -60,6 +60,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} still lacks values after 30 minutes."
+      - alert: TidemarkDiskFailing
+        expr: tidemark_store_disk_failing == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk, which may be full."
+          runbook: Failed disk
       - alert: TidemarkCorruptValues
         expr: increase(tidemark_store_corrupt_values_total[1h]) > 0
         labels: {severity: ticket}

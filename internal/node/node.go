@@ -160,6 +160,9 @@ func (n *Node) describeNode() service.Node {
 	description.CopiedBytes, description.TotalBytes, description.TimeLeft = replication.CopiedBytes, replication.TotalBytes, replication.TimeLeft
 	description.IsAdmitted = n.voter != nil && n.voter.GetStatus().Admitted
 	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings())
+	if description.DiskError = replication.DiskError; replication.AddressError != nil {
+		description.Warnings = append(description.Warnings, "the advertised address accepts no connection: "+replication.AddressError.Error())
+	}
 	return description
 }
 

@@ -72,9 +72,14 @@ func (n *Node) selectCluster(ctx context.Context) {
 	answers := make([]*peerpb.NodeStatus, len(n.options.Seeds))
 	var loggedMessage string
 	for ; n.getClusterID() == nil && ctx.Err() == nil; clock.Sleep(ctx, clock.AddJitter(retryInterval)) {
-		latest, probeErr := n.probeAddresses(ctx, n.options.Seeds)
-		for index, status := range latest {
-			answers[index] = cmp.Or(status, answers[index])
+		var probeErr error
+		for result := range n.probeAddresses(ctx, n.options.Seeds) {
+			if answers[result.index] = cmp.Or(result.status, answers[result.index]); result.index == 0 {
+				probeErr = result.err
+			}
+			if n.isConclusive(result.status) {
+				break
+			}
 		}
 		selected, err := selectSeed(answers, n.options.ClusterName)
 		if selected != nil {
@@ -87,6 +92,19 @@ func (n *Node) selectCluster(ctx context.Context) {
 			n.options.Liveness.SetFault(clusterFault, "no upstream: "+loggedMessage)
 		}
 	}
+}
+
+// isConclusive reports whether the other seeds need not be awaited: the seed's
+// cluster is running, and it has the configured name or counts every seed among its nodes.
+func (n *Node) isConclusive(seed *peerpb.NodeStatus) bool {
+	if seed == nil || !seed.IsLive() {
+		return false
+	}
+	if n.options.ClusterName != "" {
+		return seed.ClusterName == n.options.ClusterName
+	}
+	nodes := append(seed.GetNeighbors(), seed.Peer)
+	return !slices.ContainsFunc(n.options.Seeds, func(address string) bool { return !peerpb.ContainsAddress(nodes, address) })
 }
 
 // selectSeed returns a seed whose cluster no other contradicts. Unless clusterName is empty, only seeds that
@@ -138,17 +156,17 @@ func (n *Node) checkClusterExists(ctx context.Context) error {
 	for _, voter := range peerpb.ListVoters(head.Membership) {
 		addresses = append(addresses, voter.Address)
 	}
-	answers, _ := n.probeAddresses(ctx, addresses) // A node that does not answer proves nothing.
 	var foreign *peerpb.NodeStatus
 	var seedCount, voterCount int
-	for index, status := range answers {
+	for result := range n.probeAddresses(ctx, addresses) {
+		status := result.status // A node that does not answer proves nothing.
 		switch isOwn := bytes.Equal(status.GetClusterId(), head.ClusterID[:]); {
 		case isOwn && areDifferentNames(n.options.ClusterName, status.ClusterName):
 			return fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName)
 		case isOwn && status.IsLive():
 			return nil
 		case !n.hasOtherClusterID(status):
-		case index >= len(n.options.Seeds):
+		case result.index >= len(n.options.Seeds):
 			foreign, voterCount = status, voterCount+1
 		case !areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName):
 			foreign, seedCount = status, seedCount+1

@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"sync"
+	"iter"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,17 +50,29 @@ func (n *Node) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *
 	return status, nil
 }
 
-// probeAddresses returns the status of the node at each address, of any cluster, or nil. It also returns the first error.
-func (n *Node) probeAddresses(ctx context.Context, addresses []string) ([]*peerpb.NodeStatus, error) {
-	answers, failures := make([]*peerpb.NodeStatus, len(addresses)), make([]error, len(addresses))
-	var group sync.WaitGroup
-	for index, address := range addresses {
-		group.Go(func() {
-			answers[index], failures[index] = n.probeAnyCluster(ctx, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
-		})
+type probeResult struct {
+	// index is that of the address.
+	index  int
+	status *peerpb.NodeStatus
+	err    error
+}
+
+// probeAddresses probes all addresses at once, and yields the results as they arrive. The nodes may be of any cluster.
+func (n *Node) probeAddresses(ctx context.Context, addresses []string) iter.Seq[probeResult] {
+	return func(yield func(probeResult) bool) {
+		results := make(chan probeResult, len(addresses))
+		for index, address := range addresses {
+			go func() {
+				status, err := n.probeAnyCluster(ctx, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
+				results <- probeResult{index, status, err}
+			}()
+		}
+		for range addresses {
+			if !yield(<-results) {
+				return
+			}
+		}
 	}
-	group.Wait()
-	return answers, cmp.Or(failures...)
 }
 
 func (n *Node) isRemote(peer *peerpb.Peer) bool { return peer.Region != n.self.Region }

@@ -88,6 +88,8 @@ func (m metricSink) addStore(stats store.Stats) {
 
 func (m metricSink) addReplication(status replica.Status) {
 	m.addGauge("replication_lag_seconds", "Time by which the node is behind the voter at the root of its path.", status.Lag.Seconds())
+	m.addGauge("replication_sources", "Nodes that this replica subscribes to. With fewer than 2, one failure delays it.", float64(status.SourceCount))
+	m.addFlag("store_disk_failing", "1 if the store cannot write to its disk, as when that is full.", status.DiskError != nil)
 	m.addGauge("replication_children", "Replicas that this node feeds.", float64(status.ChildCount))
 	m.addGauge("join_remaining_bytes", "Bytes of values that the node has yet to copy.", float64(status.TotalBytes-status.CopiedBytes))
 }

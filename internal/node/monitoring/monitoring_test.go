@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ func TestReadiness(t *testing.T) {
 		"copying":      {status: service.Status{IsServing: true}, serving: true},
 		"stale":        {service.Status{IsServing: true, IsComplete: true, Header: service.Header{StaleReason: "no quorum"}}, true, true, false},
 		"not admitted": {service.Status{IsServing: true, IsComplete: true, Node: service.Node{IsVoter: true}}, true, true, false},
+		"full disk":    {status: service.Status{IsServing: true, IsComplete: true, Node: service.Node{DiskError: syscall.ENOSPC}}},
 		"recovered":    {service.Status{IsServing: true, IsComplete: true}, true, true, true},
 	} {
 		isReady := func(mustBeComplete bool, target string) bool {

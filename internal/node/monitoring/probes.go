@@ -33,6 +33,8 @@ func checkReadiness(status service.Status, mustBeComplete, isStrict bool) error 
 	switch {
 	case !status.IsServing:
 		return fmt.Errorf("not serving: %s", cmp.Or(status.StaleReason, "the node is stopping"))
+	case status.DiskError != nil:
+		return errors.New("the store cannot write to its disk")
 	case !status.IsComplete && (mustBeComplete || isStrict):
 		return errors.New("still copying values")
 	case isStrict && status.IsStale():

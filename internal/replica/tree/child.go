@@ -28,7 +28,7 @@ func (s *Selector) reconcileChild() {
 	s.reconcileBackup()
 	// Two incomplete relays would both copy values across regions.
 	mayBeRelay := s.local.IsComplete || parent.IsComplete() && s.local.Now-parent.openedAt > incompleteRelayDelay
-	if IsRelay(parent.NodeStatus) && mayBeRelay && !s.isLate() && s.local.Now >= s.discovery.nextPromotionAt {
+	if IsRelay(parent.NodeStatus) && mayBeRelay && s.isFit() && s.local.Now >= s.discovery.nextPromotionAt {
 		s.requestPromotion(parent.Relays, RelayCount, func(relay *peerpb.Peer) bool { return s.refreshContact(relay).isUnusable() })
 	}
 }
@@ -40,11 +40,12 @@ func (s *Selector) reconcileBackup() {
 		if !backup.isEstablished() {
 			return
 		}
-		if s.isIndependent(backup.NodeStatus) && s.local.Now-max(backup.liveAt, s.health.staleAt) <= staleLinkTimeout {
+		// Moves can leave many replicas with one backup parent. A relay's children have no other, so the rest make room.
+		isCrowded := backup.GetBackupChildCount() > maxBackupChildren-MaxChildren && len(s.primary.Path) > 1
+		if !isCrowded && s.isIndependent(backup.NodeStatus) && s.local.Now-max(backup.liveAt, s.health.staleAt) <= staleLinkTimeout {
 			s.setMode(backup, ModeAnnounce)
 			return
 		}
-		s.getContact(backup.peer).reattachAt = s.local.Now + maxStatusAge
 		s.closeLink(backup)
 	}
 	if peer := s.selectBackup(); peer != nil {

@@ -81,7 +81,7 @@ func (s *Selector) getMoveReason() moveReason {
 		return reasonNoParent
 	case now-parent.currentAt > lateParentTimeout || !parent.IsLive() && now-parent.liveAt > staleLinkTimeout:
 		return reasonSlowParent
-	case len(parent.Path) > 1 && now >= s.discovery.nextRebalanceAt:
+	case len(parent.Path) > 1 && now >= s.discovery.nextRebalanceAt && s.isFit():
 		return reasonRebalance
 	}
 	return reasonNone
@@ -118,7 +118,7 @@ func (s *Selector) advanceDiscovery() {
 }
 
 func (s *Selector) getCriteria() parentCriteria {
-	criteria := parentCriteria{self: s.self, appliedIndex: s.local.AppliedIndex}
+	criteria := parentCriteria{self: s.self, appliedIndex: s.local.AppliedIndex, prefersLeaf: !s.isFit()}
 	if s.discovery.reason != reasonNoParent {
 		criteria.requiresLive, criteria.minIndex = true, s.applied.recentIndex
 	}

@@ -18,8 +18,10 @@ const (
 	overloadTickCount = 15
 	// catchUpTickCount replaces it after a start or a snapshot.
 	catchUpTickCount = 80
-	// lateNodeTimeout is how long a replica may be behind a neighbor that streams to it, before it counts as late.
-	lateNodeTimeout = time.Second
+	// A tick at which a replica is behind a neighbor adds lateTickScore to its score, and any other tick subtracts 1.
+	// From maxLateScore on the replica counts as late.
+	lateTickScore = 3
+	maxLateScore  = 30
 )
 
 // healthState is a replica's judgment of itself.
@@ -32,9 +34,9 @@ type healthState struct {
 	// staleAt is when the replica was last stale.
 	staleAt       time.Duration
 	busyTickCount int
-	// neighborHeads follows the newest head that the parent or another relay has reported. keptUpAt is when the replica last had a recent one.
+	// neighborHeads follows the newest head that the parent or another relay has reported.
 	neighborHeads tickHistory
-	keptUpAt      time.Duration
+	lateScore     int
 	impairment    string
 	published     View
 }
@@ -83,7 +85,9 @@ func (s *Selector) sampleHealth() {
 		}
 	}
 	if h.neighborHeads.addSample(neighborIndex); s.local.AppliedIndex >= h.neighborHeads.recentIndex {
-		h.keptUpAt = s.local.Now
+		h.lateScore = max(h.lateScore-1, 0)
+	} else if h.hasCaughtUp {
+		h.lateScore = min(h.lateScore+lateTickScore, 2*maxLateScore)
 	}
 	switch {
 	case s.local.IsLive:
@@ -95,7 +99,10 @@ func (s *Selector) sampleHealth() {
 	}
 }
 
-func (s *Selector) isLate() bool { return s.local.Now-s.health.keptUpAt > lateNodeTimeout }
+// isFit reports whether the replica can feed others in time.
+func (s *Selector) isFit() bool {
+	return s.health.impairment == "" && s.health.lateScore < maxLateScore
+}
 
 // isOverloaded is false for a replica that waits for a slow network. More relays would only slow that further.
 func (s *Selector) isOverloaded() bool {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxBackupChildren admits all grandchildren, although the children's siblings usually share them.
+	// maxBackupChildren bounds the announcements that a node sends. The usual number is MaxChildren.
 	maxBackupChildren = MaxChildren * MaxChildren
 	// maxRelayCount counts unusable relays too. It protects the voters from a region whose replicas cannot reach each other.
 	maxRelayCount = 8

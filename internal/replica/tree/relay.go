@@ -180,5 +180,5 @@ func (s *Selector) isExcessRelay() bool {
 			betterCount++
 		}
 	}
-	return betterCount >= RelayCount || s.isLate() && s.health.hasCaughtUp || s.health.impairment != ""
+	return betterCount >= RelayCount || !s.isFit()
 }

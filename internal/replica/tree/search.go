@@ -19,6 +19,8 @@ type parentCriteria struct {
 	// requiresLive and minIndex are set by a replica whose current upstream is no worse than a stale or late one.
 	requiresLive bool
 	minIndex     uint64
+	// prefersLeaf is set by a replica that cannot feed others, and so should not take a position near the root.
+	prefersLeaf bool
 	// excludedRoot, if set, is the address of a node whose subtree is of no use.
 	excludedRoot string
 	// maxDepth, unless it is 0, excludes parents whose path is longer. A relay's has length 1.
@@ -131,7 +133,7 @@ func (s *search) isEligible(status *peerpb.NodeStatus) bool {
 
 // getPenalty is 0 for a parent without a drawback.
 func (s *search) getPenalty(status *peerpb.NodeStatus) int {
-	return encodeDrawbacks(!status.IsLive(), s.appliedIndex > 0 && NeedsSnapshot(s.appliedIndex, status))
+	return encodeDrawbacks(!status.IsLive(), s.appliedIndex > 0 && NeedsSnapshot(s.appliedIndex, status), s.prefersLeaf && len(status.Children) > 0)
 }
 
 func (s *search) compareCandidates(a, b *peerpb.NodeStatus) int {

@@ -47,6 +47,8 @@ type Node struct {
 	IsVoter bool
 	// IsAdmitted is true if this start of a voter counts toward the quorum.
 	IsAdmitted bool
+	// DiskError is nil while the node's store can write.
+	DiskError error
 	// Upstream is the name of the node that feeds this one, if any.
 	Upstream string
 	// Warnings names what an operator should correct.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/replica/tree"
@@ -87,12 +88,20 @@ func (s *treeSimulation) checkRedundancy() {
 		s.requireTrue(status.IsLive() && tree.IsRooted(status) && len(status.Path) <= maxTreeDepth, n, "is stale, unrooted or too deep")
 		s.requireTrue(len(feeds[region]) >= 2, n, "is in a region that %d voters feed", len(feeds[region]))
 		s.requireTrue(relayCounts[region] <= tree.RelayCount, n, "is in a region with %d working relays", relayCounts[region])
-		if tree.IsRelay(status) || reachableCounts[region] < 2 {
-			continue
-		}
-		s.requireTrue(n.view.Backup != nil, n, "has no backup parent")
-		backup := s.nodes[n.view.Backup.Address]
-		isIndependent := !peerpb.ContainsAddress(append(backup.view.GetPath(), backup.peer), n.view.Upstream.Peer.Address)
-		s.requireTrue(isIndependent && backup.liveness.GetState().Live, n, "has a backup parent that is stale or depends on its parent")
 	}
+	// A replica that has just moved up is without a backup parent for a moment.
+	exposed := slices.DeleteFunc(healthy, func(n *treeNode) bool { return reachableCounts[n.peer.Region] < 2 || s.hasSecondPath(n) })
+	s.runFor(time.Second)
+	for _, n := range exposed {
+		s.requireTrue(s.hasSecondPath(n), n, "has no live backup parent outside its parent's subtree")
+	}
+}
+
+func (s *treeSimulation) hasSecondPath(n *treeNode) bool {
+	if n.view.Upstream.GetIsVoter() {
+		return true
+	}
+	backup := s.nodes[n.view.Backup.GetAddress()]
+	return backup != nil && backup.liveness.GetState().Live &&
+		!peerpb.ContainsAddress(append(backup.view.GetPath(), backup.peer), n.view.Upstream.GetPeer().GetAddress())
 }
