@@ -25,8 +25,9 @@ const (
 	probeInterval   = 100 * time.Millisecond
 	// passInterval separates passes, and is how soon an idle copier notices a missing value.
 	passInterval = 500 * time.Millisecond
-	// yieldDelay precedes each request while the node is behind its upstream.
-	yieldDelay       = 100 * time.Millisecond
+	// While the node is behind its upstream, a request waits in steps of yieldInterval.
+	yieldInterval    = 5 * time.Millisecond
+	maxYieldDuration = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
 )
 
@@ -79,6 +80,8 @@ type Copier struct {
 	schedule    *Schedule
 	startedAt   time.Duration
 	copiedBytes int64
+	// yieldDuration is the mean time for which the workers have yielded.
+	yieldDuration time.Duration
 }
 
 // NewCopier returns a copier, which does nothing in the background until Run.
@@ -138,7 +141,7 @@ func (c *Copier) runPass(ctx context.Context) {
 	startedAt := c.options.Clock.GetElapsed()
 	missing, missingBytes := c.options.Store.ListMissingValues(), c.options.Store.GetHead().MissingBytes
 	schedule := NewSchedule(c.options.Self, missing, missingBytes, rand.New(rand.NewPCG(rand.Uint64(), 0)))
-	c.updateState(func() { c.schedule, c.startedAt, c.copiedBytes = schedule, startedAt, 0 })
+	c.updateState(func() { c.schedule, c.startedAt, c.copiedBytes, c.yieldDuration = schedule, startedAt, 0, 0 })
 	c.options.Logger.Info("copying values", "count", missing.GetLength(), "bytes", missingBytes)
 
 	passContext, cancel := context.WithCancel(ctx)
@@ -161,7 +164,7 @@ func (c *Copier) runPass(ctx context.Context) {
 	group.Wait()
 	cancel()
 	c.options.Logger.Info("copied values", "bytes", c.copiedBytes, "missing_count", c.options.Store.GetHead().MissingCount,
-		"duration", (c.options.Clock.GetElapsed() - startedAt).Round(time.Millisecond))
+		"duration", (c.options.Clock.GetElapsed() - startedAt).Round(time.Millisecond), "yielded_to_journal", c.yieldDuration.Round(time.Millisecond))
 	c.updateState(func() { c.schedule = nil })
 }
 
@@ -221,10 +224,9 @@ func (c *Copier) copyValues(ctx context.Context, assignment Assignment, remainin
 	absentCount := 0
 	err := c.useValueStream(ctx, assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
 		for len(remaining) > 0 {
-			if c.options.Topology.IsLagging() {
-				clock.Sleep(ctx, yieldDelay)
-			}
+			yielded := c.yieldToTail(ctx)
 			c.mutex.Lock()
+			c.yieldDuration += yielded / copyWorkerCount
 			references := c.schedule.LimitRequest(assignment, remaining)
 			c.mutex.Unlock()
 			remaining = remaining[len(references):]
@@ -255,6 +257,14 @@ func (c *Copier) copyValues(ctx context.Context, assignment Assignment, remainin
 		return errSourceLacks
 	}
 	return err
+}
+
+// yieldToTail waits while the node is behind its upstream, and returns for how long.
+func (c *Copier) yieldToTail(ctx context.Context) (duration time.Duration) {
+	for duration < maxYieldDuration && c.options.Topology.IsLagging() && clock.Sleep(ctx, yieldInterval) {
+		duration += yieldInterval
+	}
+	return duration
 }
 
 // updateState calls update under the mutex, and wakes the workers.

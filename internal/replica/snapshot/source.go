@@ -11,6 +11,8 @@ import (
 const (
 	minRequestSize = 128 << 10
 	maxRequestSize = 4 << 20
+	// maxRequestRate, in bytes per second, limits a request to what its round trip needs, and so saves memory.
+	maxRequestRate = 64 << 20
 	// queueingTarget is the delay that a copy may add to a link.
 	// The live tail shares it, and would see the same delay.
 	queueingTarget = 10 * time.Millisecond
@@ -81,6 +83,6 @@ func (s *source) adaptRequestSize(duration time.Duration) {
 	if duration > 2*s.minDuration+queueingTarget {
 		s.requestSize = max(minRequestSize, s.requestSize*3/4)
 	} else {
-		s.requestSize = min(maxRequestSize, s.requestSize*5/4)
+		s.requestSize = min(maxRequestSize, s.requestSize*5/4, int64(maxRequestRate*(s.minDuration+queueingTarget).Seconds()))
 	}
 }
