@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // dialEndpoint returns a connection that opens on first use. The node limits the size of a response.
 func (c *Client) dialEndpoint(endpoint string) (*grpc.ClientConn, error) {
-	return transport.Network{Dialer: &net.Dialer{}, TLS: c.options.TLS}.Connect(endpoint, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	return rpc.NewClient(endpoint, new(net.Dialer).DialContext, math.MaxInt32, grpc.WithTransportCredentials(rpc.NewCredentials(c.options.TLS)))
 }

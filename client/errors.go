@@ -9,7 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // Errors to test for with errors.Is. Every failed write matches exactly one of
@@ -80,7 +80,7 @@ func convertStatus(err error) error {
 	return statusError{status.Convert(err)}
 }
 
-func (e statusError) Error() string              { return transport.DescribeError(e.status.Err()) }
+func (e statusError) Error() string              { return rpc.DescribeError(e.status.Err()) }
 func (e statusError) GRPCStatus() *status.Status { return e.status }
 
 func (e statusError) Is(target error) bool {

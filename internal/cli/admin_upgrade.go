@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const registrationPollInterval = 250 * time.Millisecond
@@ -96,7 +97,7 @@ func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {
 	var errs []error
 	for _, node := range fleet {
 		if node.Err != nil {
-			errs = append(errs, fmt.Errorf("node %q at %s does not answer: %s", node.Peer.Name, node.Peer.Address, transport.DescribeError(node.Err)))
+			errs = append(errs, fmt.Errorf("node %q at %s does not answer: %s", node.Peer.Name, node.Peer.Address, rpc.DescribeError(node.Err)))
 		} else if node.Status.MaxFormatVersion < batch.LatestFormatVersion {
 			errs = append(errs, fmt.Errorf("node %q runs release %q, which cannot read format version %d", node.Peer.Name, node.Status.Version, batch.LatestFormatVersion))
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // statusTimeout bounds the call that ranks an endpoint as the source of a backup.
@@ -59,9 +60,9 @@ write that was saved before the command began. FILE is replaced only once the ba
 		progress.eraseText()
 		switch {
 		case isUnavailable(err) && !*allowsStale:
-			return fmt.Errorf("no endpoint supplied a current backup; --allow-stale accepts an older one: %s", transport.DescribeError(err))
+			return fmt.Errorf("no endpoint supplied a current backup; --allow-stale accepts an older one: %s", rpc.DescribeError(err))
 		case err != nil:
-			return errors.New(transport.DescribeError(err))
+			return errors.New(rpc.DescribeError(err))
 		}
 		return printFields(command.OutOrStdout(), flags.isJSON(), listBackupFields(summary))
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 func newFleetCommand() *cobra.Command {
@@ -98,7 +99,7 @@ func (f *clientFlags) runWithEndpoints(ctx context.Context, run func(pool *trans
 		}
 	}
 	if start == nil {
-		return fmt.Errorf("endpoint %s: %s", endpoints[0].Peer.Address, transport.DescribeError(endpoints[0].Err))
+		return fmt.Errorf("endpoint %s: %s", endpoints[0].Peer.Address, rpc.DescribeError(endpoints[0].Err))
 	}
 	return run(pool, start, endpoints)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // treeHost implements tree.Host with goroutines and sockets.
@@ -141,7 +142,7 @@ func newTarget(peer *peerpb.Peer, class transport.Class) transport.Target {
 // convertError returns the error of a stream as tree.Host reports it.
 func convertError(err error) error {
 	if grpcstatus.Code(err) == codes.ResourceExhausted {
-		return fmt.Errorf("%w%s", tree.ErrNoCapacity, strings.TrimPrefix(transport.DescribeError(err), tree.ErrNoCapacity.Error()))
+		return fmt.Errorf("%w%s", tree.ErrNoCapacity, strings.TrimPrefix(rpc.DescribeError(err), tree.ErrNoCapacity.Error()))
 	}
-	return errors.New(transport.DescribeError(err))
+	return errors.New(rpc.DescribeError(err))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -45,7 +46,7 @@ func (n *Node) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *
 	defer cancel()
 	status, err := ProbeAddress(ctx, n.pool, peer.Address, request)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %s", peer.Address, transport.DescribeError(err))
+		return nil, fmt.Errorf("%s: %s", peer.Address, rpc.DescribeError(err))
 	}
 	return status, nil
 }

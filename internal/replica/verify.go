@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -86,7 +87,7 @@ func verifyNode(ctx context.Context, pool *transport.Pool, node FleetNode, voter
 		})
 	}
 	if err != nil {
-		finding.Verdict, finding.Detail = VerdictUnreachable, transport.DescribeError(err)
+		finding.Verdict, finding.Detail = VerdictUnreachable, rpc.DescribeError(err)
 		return finding
 	}
 	position := response.Position

@@ -5,41 +5,17 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-const (
-	// windowSize covers the bandwidth-delay product of 80 MB/s at 200 ms. It is
-	// static because gRPC's estimator starts at 64 KiB and needs many round trips to grow.
-	windowSize   = 16 << 20
-	ioBufferSize = 256 << 10
-	// maxResponseSize admits the largest batch.
-	maxResponseSize = batch.MaxSize + 16<<20
-	// MaxRequestSize admits the largest transaction. gRPC has one limit for all services of a server.
-	MaxRequestSize = kv.MaxTransactionSize + 2<<20
-	// maxMetadataSize bounds the headers of a call, which MaxRequestSize does not cover. gRPC's default is 16 MiB.
-	maxMetadataSize = 16 << 10
-
-	// keepaliveInterval is the least that grpc-go allows a client. Keepalives
-	// only release resources; the protocols have their own, shorter timeouts.
-	keepaliveInterval = 10 * time.Second
-	keepaliveTimeout  = 10 * time.Second
-	// unacknowledgedTimeout becomes a client's TCP_USER_TIMEOUT. TCP doubles its
-	// retransmission interval during a partition, so a connection that outlives
-	// one stays silent for about as long again. A new connection does not.
-	unacknowledgedTimeout = 2 * time.Second
-)
+// maxResponseSize admits the largest batch.
+const maxResponseSize = batch.MaxSize + 16<<20
 
 // Dialer opens TCP connections. *net.Dialer implements it, and the fault layer wraps it.
 type Dialer interface {
@@ -61,24 +37,7 @@ type Network struct {
 // Connect returns a client with a TCP connection of its own, which it opens on
 // first use and reopens after a failure. The caller closes it.
 func (n Network) Connect(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	// The passthrough scheme leaves name resolution to the Dialer.
-	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return n.Dialer.DialContext(ctx, "tcp", address)
-		}),
-		grpc.WithTransportCredentials(n.newCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(sharedCodec), grpc.MaxCallRecvMsgSize(maxResponseSize)),
-		grpc.WithStaticStreamWindowSize(windowSize),
-		grpc.WithStaticConnWindowSize(windowSize),
-		grpc.WithWriteBufferSize(ioBufferSize),
-		experimental.WithBufferPool(&buffers),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: unacknowledgedTimeout}),
-		// gRPC's default backoff reaches 2 minutes, which would keep a restarted node out for that long.
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
-		}),
-	}, options...)...)
+	return rpc.NewClient(address, n.Dialer.DialContext, maxResponseSize, append([]grpc.DialOption{grpc.WithTransportCredentials(n.newCredentials())}, options...)...)
 }
 
 func (n Network) newCredentials() credentials.TransportCredentials {
@@ -90,24 +49,10 @@ func (n Network) newCredentials() credentials.TransportCredentials {
 
 // NewServer returns a gRPC server with the settings that match Connect. tlsConfig is nil for plaintext.
 func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(NewCredentials(tlsConfig)),
-		grpc.ForceServerCodecV2(sharedCodec),
-		grpc.MaxRecvMsgSize(MaxRequestSize),
-		grpc.MaxHeaderListSize(maxMetadataSize),
-		grpc.StaticStreamWindowSize(windowSize),
-		grpc.StaticConnWindowSize(windowSize),
-		grpc.WriteBufferSize(ioBufferSize),
-		experimental.BufferPool(&buffers),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-	}, options...)...)
+	return rpc.NewServer(append([]grpc.ServerOption{grpc.Creds(NewCredentials(tlsConfig))}, options...)...)
 }
 
 // NewCredentials returns plaintext credentials if tlsConfig is nil.
 func NewCredentials(tlsConfig *tls.Config) credentials.TransportCredentials {
-	if tlsConfig == nil {
-		return acceptingCredentials{insecure.NewCredentials()}
-	}
-	return acceptingCredentials{credentials.NewTLS(tlsConfig)}
+	return acceptingCredentials{rpc.NewCredentials(tlsConfig)}
 }

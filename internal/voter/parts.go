@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-// A batch can exceed transport.MaxRequestSize, which clients share with voters.
+// A batch can exceed rpc.MaxRequestSize, which clients share with voters.
 // It then travels as consecutive messages of one stream.
-const maxPartSize = transport.MaxRequestSize - 1<<10
+const maxPartSize = rpc.MaxRequestSize - 1<<10
 
 func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, packed []byte) error {
 	for part := range slices.Chunk(packed, maxPartSize) {

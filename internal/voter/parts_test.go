@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 type appendCollector struct {
@@ -45,7 +46,7 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	require.NoError(t, err)
 
 	var writes []batchtest.Write
-	for i := range 2 * transport.MaxRequestSize / kv.MaxValueSize {
+	for i := range 2 * rpc.MaxRequestSize / kv.MaxValueSize {
 		writes = append(writes, batchtest.Write{Key: fmt.Sprint(i), Value: bytes.Repeat([]byte{byte(i)}, kv.MaxValueSize)})
 	}
 	journal := batchtest.NewJournal()

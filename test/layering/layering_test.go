@@ -84,6 +84,10 @@ func TestLibrariesLinkNoFaultOrTestPackage(t *testing.T) {
 	assertNoDependency(t, "client", "testing")
 }
 
+func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {
+	assertNoDependency(t, "client", "model/compression", "transport/datagram")
+}
+
 func TestProgramHoldsNoTestSupport(t *testing.T) {
 	assertNoDependency(t, "cmd/tidemark", "testing/sim", "testing/testnode", "testing/bench", "model/batch/batchtest")
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/replica"
-	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // The values of Row.State.
@@ -114,7 +114,7 @@ func describeNode(member replica.FleetNode, newest *peerpb.NodeStatus) Row {
 	}
 	if member.Err != nil {
 		// The innermost cause is enough beside the address.
-		causes := strings.Split(transport.DescribeError(member.Err), ": ")
+		causes := strings.Split(rpc.DescribeError(member.Err), ": ")
 		node.State, node.Detail = stateUnreachable, causes[len(causes)-1]
 		return node
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -199,7 +200,7 @@ func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 		err := c.copyValues(ctx, assignment, missing.GetRefs(assignment.Partition.Start, assignment.Partition.End))
 		outcome := classifyOutcome(err)
 		if outcome == OutcomeSourceFailed && ctx.Err() == nil {
-			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", transport.DescribeError(err))
+			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", rpc.DescribeError(err))
 		}
 		c.updateState(func() { c.schedule.FinishPartition(assignment, outcome, c.options.Clock.GetElapsed()) })
 	}

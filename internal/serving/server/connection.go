@@ -14,7 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -149,10 +149,10 @@ func (c *meteredConnection) startUnaryCall(call *meteredCall, requestSize int) {
 func (c *meteredConnection) peekMessageSize(frame http2.FrameHeader) int {
 	if frame.Length >= messagePrefixSize && !frame.Flags.Has(http2.FlagDataPadded) {
 		if start, err := c.reader.Peek(frameHeaderSize + messagePrefixSize); err == nil {
-			return int(min(binary.BigEndian.Uint32(start[frameHeaderSize+1:]), transport.MaxRequestSize))
+			return int(min(binary.BigEndian.Uint32(start[frameHeaderSize+1:]), rpc.MaxRequestSize))
 		}
 	}
-	return transport.MaxRequestSize
+	return rpc.MaxRequestSize
 }
 
 // Write accounts for data first, so that a client that has seen the end of a call finds its resources free.

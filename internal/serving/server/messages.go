@@ -11,7 +11,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/service"
-	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // limitedStream counts a stream's messages as transit memory. A handler may read one
@@ -59,14 +59,14 @@ type limitedRequest struct {
 	limitError error
 }
 
-// UnmarshalVT implements transport.Unmarshaler.
+// UnmarshalVT implements rpc.Unmarshaler.
 func (r *limitedRequest) UnmarshalVT(data []byte) error {
 	r.size = len(data)
 	if err := wire.CheckFields(data, r.message); err != nil {
 		r.limitError = status.Error(codes.ResourceExhausted, err.Error())
 		return nil
 	}
-	if generated, ok := r.message.(transport.Unmarshaler); ok {
+	if generated, ok := r.message.(rpc.Unmarshaler); ok {
 		return generated.UnmarshalVT(data)
 	}
 	return proto.Unmarshal(data, r.message)
@@ -75,7 +75,7 @@ func (r *limitedRequest) UnmarshalVT(data []byte) error {
 // encodedResponse takes the place of a message in the codec.
 type encodedResponse mem.BufferSlice
 
-// MarshalBuffers implements transport.BufferMarshaler.
+// MarshalBuffers implements rpc.BufferMarshaler.
 func (r encodedResponse) MarshalBuffers() mem.BufferSlice { return mem.BufferSlice(r) }
 
 // encodeForCall also returns the memory that the encoding holds apart from its segments.
@@ -84,7 +84,7 @@ func encodeForCall(call *meteredCall, message any) (buffers mem.BufferSlice, pri
 		buffers, privateSize = response.bindToCall(call)
 		return buffers, privateSize, nil
 	}
-	buffers, err = transport.EncodeMessage(message)
+	buffers, err = rpc.EncodeMessage(message)
 	return buffers, buffers.Len(), err
 }
 

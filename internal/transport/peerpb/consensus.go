@@ -10,13 +10,13 @@ import (
 // appendEpochField is the number of VoterAppend.epoch. The batch is in payloadField.
 const appendEpochField = 2
 
-// MarshalBuffers implements transport.BufferMarshaler. All followers share the bytes of a batch.
+// MarshalBuffers implements rpc.BufferMarshaler. All followers share the bytes of a batch.
 func (m *VoterAppend) MarshalBuffers() mem.BufferSlice {
 	epoch := protowire.AppendVarint(protowire.AppendTag(nil, appendEpochField, protowire.VarintType), m.Epoch)
 	return marshalPayloads([][]byte{m.Batch}, epoch)
 }
 
-// UnmarshalOwned implements transport.OwningUnmarshaler.
+// UnmarshalOwned implements rpc.OwningUnmarshaler.
 func (m *VoterAppend) UnmarshalOwned(data []byte) error {
 	payloads, err := unmarshalPayloads(data, m.UnmarshalVT)
 	if err != nil {

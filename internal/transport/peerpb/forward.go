@@ -9,7 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
-// UnmarshalOwned implements transport.OwningUnmarshaler. The generated decoder
+// UnmarshalOwned implements rpc.OwningUnmarshaler. The generated decoder
 // alone would let a deeply nested transaction overflow the writer's stack.
 func (r *ForwardRequest) UnmarshalOwned(data []byte) error {
 	data, err := unpackForwardRequest(data)

@@ -11,25 +11,25 @@ import (
 // nearly all bytes between nodes. Their decoding refers to the received buffer.
 const payloadField = 1
 
-// MarshalBuffers implements transport.BufferMarshaler. All subscribers share the bytes of a batch.
+// MarshalBuffers implements rpc.BufferMarshaler. All subscribers share the bytes of a batch.
 func (m *BatchGroup) MarshalBuffers() mem.BufferSlice {
 	const afterIndexField = 2
 	return marshalPayloads(m.Batches, protowire.AppendVarint(protowire.AppendTag(nil, afterIndexField, protowire.VarintType), m.AfterIndex))
 }
 
-// UnmarshalOwned implements transport.OwningUnmarshaler.
+// UnmarshalOwned implements rpc.OwningUnmarshaler.
 func (m *BatchGroup) UnmarshalOwned(data []byte) (err error) {
 	m.Batches, err = unmarshalPayloads(data, m.UnmarshalVT)
 	return err
 }
 
-// UnmarshalOwned implements transport.OwningUnmarshaler.
+// UnmarshalOwned implements rpc.OwningUnmarshaler.
 func (m *ReadValuesRequest) UnmarshalOwned(data []byte) (err error) {
 	m.Keys, err = unmarshalPayloads(data, m.UnmarshalVT)
 	return err
 }
 
-// UnmarshalOwned implements transport.OwningUnmarshaler.
+// UnmarshalOwned implements rpc.OwningUnmarshaler.
 func (m *ReadValuesResponse) UnmarshalOwned(data []byte) (err error) {
 	m.Values, err = unmarshalPayloads(data, m.UnmarshalVT)
 	return err

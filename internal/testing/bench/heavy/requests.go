@@ -26,7 +26,7 @@ type fieldCounter struct {
 	count int
 }
 
-// UnmarshalVT implements transport.Unmarshaler.
+// UnmarshalVT implements rpc.Unmarshaler.
 func (c *fieldCounter) UnmarshalVT(data []byte) error {
 	for len(data) > 0 {
 		number, _, size := protowire.ConsumeField(data)
