@@ -41,7 +41,7 @@ func (e *Endpoint) ListPaths() []PathStatus {
 	e.mutex.Unlock()
 	for c, held := range registrations {
 		if c.isDialer() && statuses[c.dialedAddress].FallbackReason == "" {
-			statuses[c.dialedAddress] = PathStatus{c.dialedAddress, c.getFallbackReason(), held.path.GetStatus()}
+			statuses[c.dialedAddress] = PathStatus{c.dialedAddress, c.getFallbackReason(), held.path.GetStatus(getTime())}
 		}
 	}
 	return slices.SortedFunc(maps.Values(statuses), func(a, b PathStatus) int { return cmp.Compare(a.Address, b.Address) })

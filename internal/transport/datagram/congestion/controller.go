@@ -36,7 +36,9 @@ var (
 type controller struct {
 	previousSample, sample sample
 	roundTrip              time.Duration
+	sendRate               float64
 	lossySampleCount       int
+	outageMemoryEndTime    time.Duration
 
 	// standingDelays and lossRate are the queue delay and the loss that this path does not cause.
 	standingDelays [budgetCount]time.Duration
@@ -53,6 +55,9 @@ func (p *Path) RecordFeedback(feedback Feedback, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.roundTrip = feedback.RoundTrip
+	if feedback.showsOutage() {
+		p.outageMemoryEndTime = now + outageMemory
+	}
 	if feedback.SendTime < p.drainEndTime {
 		p.previousSample, p.sample = sample{startTime: now, minQueueDelay: feedback.QueueDelay}, sample{startTime: now}
 		return
@@ -71,6 +76,7 @@ func (p *Path) evaluateSample(now time.Duration) {
 	}
 	p.isDrained = [budgetCount]bool{}
 	r := measureRates(&p.previousSample, &p.sample, now)
+	p.sendRate = r.sent[reserved] + r.sent[elastic]
 	deliveryRate := r.delivered[reserved] + r.delivered[elastic]
 	switch {
 	case (isLossy[reserved] || isDelayed[reserved]) && r.sent[reserved] > backoffFactor*deliveryRate:

@@ -106,13 +106,19 @@ func (p *Path) ReserveBytes(class Class, size int, now time.Duration) (budget Bu
 func (p *Path) GetParityRatio(class Class) float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if class == Bulk || p.isJournalLimited() || p.previousSample.minQueueDelay > delayTolerances[elastic] {
+	if class == Bulk || p.isCongested() {
 		return minParityRatio
 	}
 	return min(minParityRatio+parityPerLoss*p.lossRate, maxParityRatio)
 }
 
 func (p *Path) isJournalLimited() bool { return p.budgets[reserved].rate < maxReservedRate }
+
+func (p *Path) isCongested() bool {
+	return p.isJournalLimited() || p.previousSample.minQueueDelay > delayTolerances[elastic]
+}
+
+func (p *Path) getRate() float64 { return p.budgets[reserved].rate + p.budgets[elastic].rate }
 
 // Status describes a path.
 type Status struct {
@@ -121,11 +127,14 @@ type Status struct {
 	// LossRate is the fraction of datagrams that are lost without congestion.
 	LossRate  float64
 	RoundTrip time.Duration
+	// IsFlapping is true if the path has recently lost more consecutive packets
+	// than parity restores. Only then are copies of whole messages worth their bytes.
+	IsFlapping bool
 }
 
 // GetStatus returns the path's current estimates.
-func (p *Path) GetStatus() Status {
+func (p *Path) GetStatus(now time.Duration) Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Status{Rate: p.budgets[reserved].rate + p.budgets[elastic].rate, LossRate: p.lossRate, RoundTrip: p.roundTrip}
+	return Status{Rate: p.getRate(), LossRate: p.lossRate, RoundTrip: p.roundTrip, IsFlapping: p.isFlapping(now)}
 }

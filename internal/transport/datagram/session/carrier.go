@@ -1,13 +1,22 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
+)
 
 const (
 	// silenceTimeout, plus a round trip, is how long a datagram may stay unanswered before the
-	// stream moves to TCP. It is the only retransmission timeout, and shorter than any election's.
+	// stream moves to TCP. It is shorter than any election timeout.
 	silenceTimeout = 120 * time.Millisecond
 	// stallFactor times that ends a stall despite acks, as when the path's MTU has shrunk.
 	stallFactor = 4
+
+	// On a flapping path, a session resends all segments in flight when an ack is overdueTimeout
+	// late, and each resendInterval from then on. The ack after an outage comes a round trip later.
+	overdueTimeout = 10 * time.Millisecond
+	resendInterval = 40 * time.Millisecond
 
 	// Probes are sent at a quarter of the time spent on TCP, within these bounds.
 	minProbeInterval = 10 * time.Millisecond
@@ -31,6 +40,8 @@ type carrier struct {
 	probeTime  time.Duration
 	// Segments have been in flight without a break since flightTime. The oldest was last acknowledged at progressTime.
 	flightTime, progressTime time.Duration
+	// resendTime is the earliest time to resend all segments. It is Never unless the path is flapping.
+	resendTime time.Duration
 }
 
 // UsesUDP reports whether the outbound stream travels in datagrams.
@@ -46,12 +57,27 @@ func (s *Session) getFallbackDeadline() time.Duration {
 	if !s.UsesUDP() || !s.sender.hasUnacknowledged() {
 		return Never
 	}
-	timeout := s.flight.roundTrip + silenceTimeout
-	deadline := s.progressTime + stallFactor*timeout
-	if unanswered := s.flight.datagrams; len(unanswered) > 0 {
-		deadline = min(deadline, max(unanswered[0].sendTime, s.flightTime)+timeout)
+	return min(s.progressTime+stallFactor*(s.flight.roundTrip+silenceTimeout), s.getSilenceDeadline(silenceTimeout))
+}
+
+func (s *Session) getResendDeadline() time.Duration {
+	return max(s.resendTime, s.getSilenceDeadline(ackInterval+overdueTimeout))
+}
+
+// getSilenceDeadline returns when segments in flight will have had no answer for a round trip and timeout.
+func (s *Session) getSilenceDeadline(timeout time.Duration) time.Duration {
+	if !s.UsesUDP() || !s.sender.hasUnacknowledged() || len(s.flight.datagrams) == 0 {
+		return Never
 	}
-	return deadline
+	return max(s.flight.datagrams[0].sendTime, s.flightTime) + s.flight.roundTrip + timeout
+}
+
+func (s *Session) updateResendTime(now time.Duration) {
+	if s.options.Class == congestion.Bulk || !s.path.GetStatus(now).IsFlapping {
+		s.resendTime = Never
+	} else {
+		s.resendTime = min(s.resendTime, now)
+	}
 }
 
 func (s *Session) switchToTCP(now time.Duration) {

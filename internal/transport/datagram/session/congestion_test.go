@@ -118,26 +118,14 @@ func TestBulkTransferFillsTheLinkAndYieldsToTheJournal(t *testing.T) {
 func TestRandomLossDoesNotReduceTheRate(t *testing.T) {
 	for _, lossRate := range []float64{0.01, 0.1} {
 		s := newSimulation(t, 1, link{delay: oneWayDelay, lossRate: lossRate})
-		end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus().Rate
+		end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus(s.now).Rate
 		s.runWithLoad(end, journalRate, 6*time.Second)
 		end.delays = nil
 		s.runWithLoad(end, journalRate, time.Second)
-		assert.Equal(t, initialRate, end.node.path.GetStatus().Rate)
-		assert.InEpsilon(t, lossRate, end.node.path.GetStatus().LossRate, 0.5)
+		assert.Equal(t, initialRate, end.node.path.GetStatus(s.now).Rate)
+		assert.InEpsilon(t, lossRate, end.node.path.GetStatus(s.now).LossRate, 0.5)
 		assert.Less(t, end.getDelay(0.99), 10*time.Millisecond)
 	}
-}
-
-func TestOutageCostsOneRoundTrip(t *testing.T) {
-	s := newSimulation(t, 1, link{delay: oneWayDelay})
-	end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus().Rate
-	s.runWithLoad(end, journalRate, time.Second)
-	end.node.lossRate = 1
-	s.runWithLoad(end, journalRate, 50*time.Millisecond)
-	end.node.lossRate = 0
-	s.runWithLoad(end, journalRate, 300*time.Millisecond)
-	assert.Less(t, end.getDelay(1), 50*time.Millisecond+2*oneWayDelay+2*ackInterval)
-	assert.Equal(t, initialRate, end.node.path.GetStatus().Rate)
 }
 
 func TestJournalBacklogNeitherDelaysControlNorStarvesBulk(t *testing.T) {
@@ -150,4 +138,22 @@ func TestJournalBacklogNeitherDelaysControlNorStarvesBulk(t *testing.T) {
 	bulkRate := s.measureGoodput(bulk, func() { s.runWithLoad(control, 1e5, 3*time.Second) })
 	assert.InDelta(t, 0.06, bulkRate/bulk.node.rate, 0.04)
 	assert.Less(t, control.getDelay(0.5), 10*time.Millisecond)
+}
+
+func TestFirstOutageCostsARoundTripAndLaterOnesLess(t *testing.T) {
+	for _, outage := range []time.Duration{30 * time.Millisecond, 50 * time.Millisecond, 80 * time.Millisecond} {
+		s := newSimulation(t, 1, link{delay: oneWayDelay})
+		end, initialRate := s.openSession(congestion.Journal), s.nodes[0].path.GetStatus(s.now).Rate
+		s.runWithLoad(end, journalRate, 500*time.Millisecond)
+		for _, maxCost := range []time.Duration{2*oneWayDelay + 2*ackInterval, resendInterval} {
+			end.delays, s.nodes[0].lossRate, s.nodes[1].lossRate = nil, 1, 1
+			s.runWithLoad(end, journalRate, outage)
+			s.nodes[0].lossRate, s.nodes[1].lossRate = 0, 0
+			s.runWithLoad(end, journalRate, 500*time.Millisecond)
+			t.Logf("an outage of %v delays the stream by %v", outage, end.getDelay(1))
+			assert.Less(t, end.getDelay(1), outage+maxCost)
+		}
+		assert.Equal(t, initialRate, end.node.path.GetStatus(s.now).Rate)
+		assert.False(t, end.node.path.GetStatus(s.now+time.Minute).IsFlapping)
+	}
 }

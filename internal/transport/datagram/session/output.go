@@ -25,7 +25,7 @@ func (s *Session) GetDeadline() time.Duration {
 	if s.authenticator == nil {
 		return Never
 	}
-	return min(s.getFallbackDeadline(), s.arrivals.getDeadline(), s.getProbeDeadline(), s.getStreamDeadline())
+	return min(s.getFallbackDeadline(), s.getResendDeadline(), s.arrivals.getDeadline(), s.getProbeDeadline(), s.getStreamDeadline())
 }
 
 // AppendDatagram appends the next datagram that is due to buffer. It appends nothing if none is.
@@ -36,6 +36,9 @@ func (s *Session) AppendDatagram(buffer []byte, now time.Duration) []byte {
 	if now >= s.getFallbackDeadline() {
 		s.options.Counters.Timeouts.Add(1)
 		s.switchToTCP(now)
+	} else if now >= s.getResendDeadline() {
+		s.resendTime = now + resendInterval
+		s.sender.markAllLost()
 	}
 	datagram, number := s.authenticator.appendPrefix(buffer)
 	switch {

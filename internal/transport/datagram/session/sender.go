@@ -132,6 +132,14 @@ func (s *sender) markLost(a ack, horizon time.Duration) {
 	}
 }
 
+// markAllLost queues every segment in flight.
+func (s *sender) markAllLost() {
+	s.lost = s.lost[:0]
+	for sequence := s.base; sequence < s.next; sequence++ {
+		s.lost, s.getSegment(sequence).isLost = append(s.lost, sequence), true
+	}
+}
+
 // getMaxDatagramSize returns the size of the largest datagram among segments, which is that of their repair.
 func getMaxDatagramSize(segments []sentSegment) (size int) {
 	for _, s := range segments {

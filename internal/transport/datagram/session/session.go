@@ -67,6 +67,7 @@ func New(options Options) *Session {
 	return &Session{
 		options:  options,
 		sender:   sender{limit: handshakeWindowLength},
+		carrier:  carrier{resendTime: Never},
 		flight:   flightLog{minRoundTrips: [2]time.Duration{Never, Never}},
 		receiver: receiver{limit: handshakeWindowLength, counters: options.Counters},
 	}
@@ -173,6 +174,7 @@ func (s *Session) receiveAck(a ack, now time.Duration) error {
 	}
 	if feedback, isNew := s.flight.recordAck(a, now); isNew {
 		s.path.RecordFeedback(feedback, now)
+		s.updateResendTime(now)
 	}
 	if s.confirmDatagramSize(a.largestSize, now); s.UsesUDP() {
 		s.sender.markLost(a, now-s.flight.roundTrip)
