@@ -82,7 +82,7 @@ func (l *clientLoad) startCaller(runRound clientRound) {
 			switch {
 			case err == nil:
 				l.roundCount.Add(1)
-			case strings.Contains(err.Error(), forward.ErrWriterChanged.Error()):
+			case isElectionRefusal(err):
 				l.electionRefusalCount.Add(1)
 			default:
 				l.isOver.Store(true)
@@ -91,6 +91,10 @@ func (l *clientLoad) startCaller(runRound clientRound) {
 		}
 		return nil
 	})
+}
+
+func isElectionRefusal(err error) bool {
+	return err != nil && strings.Contains(err.Error(), forward.ErrWriterChanged.Error())
 }
 
 // waitForRounds also returns after a failure.

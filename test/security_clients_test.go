@@ -144,8 +144,13 @@ func newHTTPAPI(client *http.Client, address string) apiClient {
 func (c apiClients) requireAllowed(key string) {
 	c.t.Helper()
 	for _, client := range c.apis {
-		require.NoError(c.t, client.putKey(testnode.NewContext(c.t), key), client.name)
-		require.NoError(c.t, client.getKey(testnode.NewContext(c.t), key), client.name)
+		ctx := testnode.NewContext(c.t)
+		err := client.putKey(ctx, key)
+		for isElectionRefusal(err) { // A starved machine can cause an election at any time.
+			err = client.putKey(ctx, key)
+		}
+		require.NoError(c.t, err, client.name)
+		require.NoError(c.t, client.getKey(ctx, key), client.name)
 	}
 }
 

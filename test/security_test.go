@@ -81,6 +81,7 @@ func TestOnlyTheCommandChangesPermissions(t *testing.T) {
 	require.Contains(t, c.runScript(exitSuccess, "tidemark status"), "has no effect")
 	require.Contains(t, c.readLog(c.voters[0]), "has no effect")
 	require.Contains(t, c.runScript(exitFailure, "tidemark admin permissions apply "+c.replica.settings.PermissionsFile), "permissions.toml:4: unknown setting")
+	require.Contains(t, c.runScript(exitFailure, "tidemark admin permissions apply "+writeFile(t, "")), "is empty")
 	editor.requireAllowed(editorKey)
 
 	apply := "tidemark admin permissions apply " + c.voters[0].settings.PermissionsFile
@@ -167,7 +168,7 @@ func TestRevocationLocksOutNeitherTheAdministratorNorTheQuorum(t *testing.T) {
 func TestRestoreKeepsGrantsAndRevocations(t *testing.T) {
 	c := startSecuredCluster(t)
 	leaked := c.connectAPIs(c.replica, c.authority.GetFiles(auth.RoleAdministrator, "leaked"))
-	c.runScript(exitSuccess, "tidemark admin revoke tls/administrator-leaked.pem; tidemark admin permissions apply "+writeFile(t, replicaGrants)+"; tidemark backup backup")
+	c.runScript(exitSuccess, "tidemark admin revoke tls/administrator-leaked.pem; tidemark admin permissions apply "+writeFile(t, "grants = []")+"; tidemark backup backup")
 	var stops sync.WaitGroup
 	for _, host := range c.listHosts() {
 		stops.Go(host.stopNode)

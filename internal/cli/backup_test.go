@@ -15,8 +15,10 @@ import (
 
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
 func runRestore(t *testing.T, backupPath string, settings *config.Voter, flags ...string) (status int, stderr string) {
@@ -75,6 +77,7 @@ func TestEveryRestoreKeepsVersionsAndRefusesOldCursors(t *testing.T) {
 // startReplica returns once the replica serves. stop shuts it down gracefully.
 func startReplica(t *testing.T, cluster *testcluster.Cluster, settings config.Replica) (shell testShell, stop func()) {
 	settings.Region, settings.Join = "edge", cluster.Endpoints
+	settings.TLS = testtls.Current.GetFiles(auth.RoleReplica, "edge")
 	replica, err := node.OpenReplica(&settings, node.Environment{Logger: cluster.Logger})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

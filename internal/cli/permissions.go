@@ -30,10 +30,7 @@ func newApplyPermissionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "apply FILE", Short: "Replace all grants with those in FILE", Args: cobra.ExactArgs(1)}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if arguments[0] == "" {
-			return newUsageError("FILE is empty, expected a path")
-		}
-		grants, err := auth.LoadGrants(arguments[0])
+		grants, err := loadReplacementGrants(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -46,6 +43,19 @@ func newApplyPermissionsCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// loadReplacementGrants refuses an empty file, which a failed command leaves, since it would lock out every client.
+func loadReplacementGrants(path string) (*access.Grants, error) {
+	grants, err := auth.LoadGrants(path)
+	if err != nil || len(grants.ListGrants()) > 0 {
+		return grants, err
+	}
+	var settings map[string]any
+	if err := config.DecodeFile(path, &settings); err != nil || len(settings) > 0 {
+		return grants, err
+	}
+	return nil, fmt.Errorf("%s is empty; to remove every grant, write grants = []", path)
 }
 
 func newShowPermissionsCommand() *cobra.Command {

@@ -43,7 +43,7 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		socket:     socket,
 		limiter:    m.limiter,
 		client:     client,
-		isClient:   auth.GetConnectionIdentity(&secure.State).Role == auth.RoleClient,
+		role:       auth.GetConnectionIdentity(&secure.State).Role,
 		account:    m.limiter.controller.Transit.OpenAccount(client, func() { socket.Close() }),
 		reader:     bufio.NewReaderSize(secured, readBufferSize),
 		unreadSize: len(http2.ClientPreface),
@@ -60,8 +60,8 @@ type meteredConnection struct {
 	limiter *Limiter
 	client  admission.Client
 	account *admission.TransitAccount
-	// isClient is true if a certificate shows that the other end is a client.
-	isClient bool
+	// role is that of the certificate of the other end, if it has one.
+	role auth.Role
 	// isPeer is true once the connection has carried a call between nodes.
 	isPeer atomic.Bool
 
@@ -117,7 +117,11 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 // Without a free one, a connection that may be a node's keeps its rank in the eviction order.
 func (c *meteredConnection) finishHandshake() {
 	c.hasPreface = true
-	if c.isClient || c.limiter.grpcSlots.hasFreeSlot() {
+	switch {
+	case c.role == auth.RoleVoter || c.role == auth.RoleReplica:
+		c.isAdmitted = true
+		c.limiter.grpcSlots.removeSocket(c.socket)
+	case c.role == auth.RoleClient || c.limiter.grpcSlots.hasFreeSlot():
 		c.isAdmitted = c.limiter.grpcSlots.acquireSlot(c.socket, c.client) == nil
 	}
 }

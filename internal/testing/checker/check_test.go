@@ -67,8 +67,8 @@ func newValidHistory() *History {
 			},
 		}},
 		Confirmations: []Confirmation{{Call: newCall("east", 5), Cursor: 2, IsCursorOnly: true}},
-		Outages:    []Outage{{Time: 5 * time.Second, Endpoints: []string{"south"}}},
-		FinalSteps: []FinalStep{{Description: "save a write"}},
+		Outages:       []Outage{{Time: 5 * time.Second, Endpoints: []string{"south"}}},
+		FinalSteps:    []FinalStep{{Description: "save a write"}},
 	}
 }
 

@@ -117,8 +117,8 @@ func (a *analysis) checkRealTime() {
 		}
 		requireCursor(PromiseMonotonicity, byEndpoint[read.Endpoint].getNewestBefore(read.Start))
 		if known := confirmed.getNewestBefore(read.Start); known.cursor != 0 {
-requireCursor(PromiseConfirmations, known)
-}
+			requireCursor(PromiseConfirmations, known)
+		}
 		if read.Linearizable {
 			requireCursor(PromiseRealTime, global.getNewestBefore(read.Start))
 		}

@@ -153,10 +153,10 @@ type History struct {
 	Writes      []*Write
 	Reads       []Read
 	// FailedReads counts the reads that ended with an error, by gRPC status code.
-	FailedReads map[string]int
-	Watches     []*Watch
+	FailedReads   map[string]int
+	Watches       []*Watch
 	Confirmations []Confirmation
-	Outages     []Outage
+	Outages       []Outage
 	// FinalSteps holds the steps that must succeed once all faults have ended.
 	FinalSteps []FinalStep
 }

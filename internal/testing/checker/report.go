@@ -33,7 +33,7 @@ const (
 	PromiseWatches         Promise = "I8 a watch delivers each change once, in order"
 	PromiseLiveReads       Promise = "I9 a read that lags is marked stale"
 	PromiseStaleNotices    Promise = "I9 subscribers hear of an outage within 2 s"
-	PromiseConfirmations Promise = "I13 no node answers from before a confirmed cursor"
+	PromiseConfirmations   Promise = "I13 no node answers from before a confirmed cursor"
 	PromiseRecovery        Promise = "I6 the cluster recovers once faults end"
 )
 

@@ -1,0 +1,36 @@
+# Clients and nodes that join, stop or are cut off
+
+## A load balancer in front of the replicas
+A Go client has one connection for writes and up to eight for reads. Only the first was probed, and behind a load balancer each
+reaches another node. So a client read stale data for good while its probe said live, even with a second, healthy endpoint.
+It also never dialed its own endpoint again.
+
+| Option | Result |
+|---|---|
+| One connection for everything | Gives up the read throughput of several |
+| Dial until all reach the same node | About 200 dials each, with 200 replicas |
+| Replace the session until all are live | With half of the nodes cut off, one session of nine connections in 512 is |
+| **Probe each; in the next session, dial each until it is live** | Chosen. A read connection that is in use costs one more idle stream |
+
+Read connections are dialed only once the write connection is live, so in a full outage a client makes one handshake for each endpoint and round.
+
+## etcd clients and a node that is not serving
+etcd accepts no client connection until it is ready. A node cannot do that: other nodes and `status` use the same port, and
+without TLS nothing shows who connects. `clientv3` spreads calls over every open connection, and repeats a transaction on almost no error.
+
+| Option | Result |
+|---|---|
+| Hold the call until the node serves | A join takes seconds to minutes |
+| gRPC health checking | `clientv3` does not enable it |
+| HTTP/2 `REFUSED_STREAM` | gRPC repeats the call only once, possibly on the same node |
+| **`Unavailable`, "there is no connection available"** | Chosen: `isSafeRetryMutableRPC` in `clientv3` 3.7.5 repeats on this text |
+
+The price is a vague message for a client with one endpoint. Only the last option was built. The Go client's write stream
+ends without a result instead of refusing, and a stopping node waits up to 2 s for the writes in flight.
+
+## Require-leader
+Every stale notice, however short, used to end these watches. They now end 1.75 s after the last batch that the node applied while live.
+Counting from the stale notice instead would not work: a crash is noticed at once and a partition after 1 s, so no single
+delay both outlasts a failover and keeps the 2 s bound on notices.
+
+With 2,200 callers that never retry, a rolling restart of 11 nodes failed none of 447,673 rounds of a put, a read and a watch event.
