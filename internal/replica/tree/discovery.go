@@ -242,7 +242,7 @@ func (s *Selector) adoptCandidate() {
 	d.candidate, d.reason, d.referral, d.usesSeeds, d.publishedError = nil, reasonNone, nil, false, nil
 	d.arbiterIndex, d.nextRebalanceAt = 0, s.getDeadline(rebalanceInterval)
 	if adopted.role == roleVoter {
-		s.relay = relayState{sinceIndex: adopted.GetHead().GetIndex(), promotedAt: s.local.Now}
+		s.relay = relayState{sinceIndex: adopted.GetHead().GetIndex(), promotedAt: s.local.Now, arbiter: adopted}
 	}
 	s.setPrimary(adopted)
 }

@@ -10,11 +10,11 @@ import (
 
 // The biases decide between voters that deliver at about the same time.
 const (
-	writerBias = 2 * time.Millisecond
-	remoteBias = 7 * time.Millisecond
+	writerBias = 4 * time.Millisecond
+	remoteBias = 8 * time.Millisecond
 	// sharedBias applies to a voter that already feeds the region. Both relays still follow one that is clearly
 	// the earliest, or the loss of one relay would leave the region with the later voter.
-	sharedBias = 12 * time.Millisecond
+	sharedBias = 13 * time.Millisecond
 )
 
 const (
@@ -30,6 +30,8 @@ type relayState struct {
 	sinceIndex uint64
 	promotedAt time.Duration
 	ranking    voterRanking
+	// arbiter is the voter that admitted the relay, until the relay first moves. It is the primary one by default, not by merit.
+	arbiter *link
 	// secondFeed stands in for the other relay's feed, while there is no other relay.
 	// standbyFeed comes from a second voter region, if neither of the region's first two feeds does.
 	secondFeed, standbyFeed *link
@@ -48,7 +50,9 @@ func (s *Selector) reconcileRelay() {
 	if partner != nil && s.isSenior(partner) {
 		seniorVoter = partner.Path[0]
 	}
-	s.setPrimary(s.selectVoter(voters, s.primary, seniorVoter))
+	if s.setPrimary(s.selectVoter(voters, s.primary, seniorVoter)); s.primary != s.relay.arbiter {
+		s.relay.arbiter = nil
+	}
 	if !s.isAwaitingSnapshotSource() {
 		s.followPrimary()
 	}
@@ -121,7 +125,7 @@ func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.P
 			continue
 		}
 		order, bias := cmp.Compare(s.getVoterPenalty(voter), s.getVoterPenalty(best)), s.getBias(voter, shared)-s.getBias(best, shared)
-		if order < 0 || order == 0 && s.relay.ranking.isEarlier(voter.peer, best.peer, bias, best == incumbent) {
+		if order < 0 || order == 0 && s.relay.ranking.isEarlier(voter.peer, best.peer, bias, best == incumbent && best != s.relay.arbiter) {
 			best = voter
 		}
 	}
