@@ -237,6 +237,16 @@ var mutations = []mutation{
 		"replica/liveness.TestSchedule10GrowingLagMakesReplicaStale",
 	},
 	{
+		"compare with a voter only when it has reached the replica's head",
+		[]edit{{"replica/audit.go", "saved = voter.Head", "saved = nil"}},
+		"replica.TestEveryHolderOfAnUnsavedBatchStops",
+	},
+	{
+		"accept a backup parent below the parent",
+		[]edit{{"replica/tree/child.go", " && !isInSubtree(status, s.primary.peer.Address)", ""}},
+		"testing/sim.TestTree",
+	},
+	{
 		"keep following after a mismatch",
 		[]edit{{"replica/node.go", "if store.IsMismatch(err) {", "if store.IsMismatch(err) && err == nil {"}},
 		"replica.TestReplicaStopsOnMismatch",
