@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // A message that crosses regions is compressed with Zstandard, each client's part by itself.
@@ -37,24 +37,55 @@ func AppendSpan(spans []Span, client string, size int) []Span {
 	return spans
 }
 
+// maxRetainedSize bounds the scratch buffers that a pooled encoder or decoder keeps.
+const maxRetainedSize = 1 << 20
+
+// frameEncoder and frameDecoder have scratch buffers, so that a message allocates only its result.
+type (
+	frameEncoder struct {
+		*zstd.Encoder
+		group, frame, body []byte
+	}
+	frameDecoder struct {
+		*zstd.Decoder
+		groups []byte
+	}
+)
+
 // The constructors fail only for invalid options.
 var (
-	frameEncoders = sync.Pool{New: func() any {
+	frameEncoders = syncutil.NewFreeList(func() *frameEncoder {
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-		return encoder
-	}}
-	frameDecoders = sync.Pool{New: func() any {
+		return &frameEncoder{Encoder: encoder}
+	})
+	frameDecoders = syncutil.NewFreeList(func() *frameDecoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
-		return decoder
-	}}
+		return &frameDecoder{Decoder: decoder}
+	})
 )
+
+func (e *frameEncoder) returnToPool() {
+	if max(cap(e.group), cap(e.body)) > maxRetainedSize {
+		*e = frameEncoder{Encoder: e.Encoder}
+	}
+	frameEncoders.Put(e)
+}
+
+func (d *frameDecoder) returnToPool() {
+	if cap(d.groups) > maxRetainedSize {
+		d.groups = nil
+	}
+	frameDecoders.Put(d)
+}
 
 // AppendCompressedMessage appends the compressed form of message, which consists of spans, to output.
 func AppendCompressedMessage(output, message []byte, spans []Span) []byte {
 	var groups [][][]byte
 	groupNumbers := map[string]int{}
-	output = binary.AppendUvarint(slices.Grow(output, len(message)), uint64(len(spans)))
+	encoder := frameEncoders.Get()
+	defer encoder.returnToPool()
+	encoder.body = binary.AppendUvarint(encoder.body[:0], uint64(len(spans)))
 	for _, span := range spans {
 		number, exists := groupNumbers[span.Client]
 		if !exists {
@@ -62,23 +93,29 @@ func AppendCompressedMessage(output, message []byte, spans []Span) []byte {
 			groupNumbers[span.Client] = number
 		}
 		groups[number], message = append(groups[number], message[:span.Size]), message[span.Size:]
-		output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(number)), uint64(span.Size))
+		encoder.body = binary.AppendUvarint(binary.AppendUvarint(encoder.body, uint64(number)), uint64(span.Size))
 	}
 	if len(message) > 0 {
 		panic(fmt.Sprintf("%d bytes of the message are in no span", len(message)))
 	}
-	encoder := frameEncoders.Get().(*zstd.Encoder)
-	defer frameEncoders.Put(encoder)
 	for _, group := range groups {
-		data := slices.Concat(group...)
-		if len(data) >= minGroupSize {
-			if frame := encoder.EncodeAll(data, nil); len(frame) < len(data) {
-				data = frame
-			}
-		}
-		output = wire.AppendSized(output, data)
+		encoder.appendGroup(group)
 	}
-	return output
+	return append(output, encoder.body...)
+}
+
+func (e *frameEncoder) appendGroup(spans [][]byte) {
+	e.group = e.group[:0]
+	for _, span := range spans {
+		e.group = append(e.group, span...)
+	}
+	data := e.group
+	if len(data) >= minGroupSize {
+		if e.frame = e.EncodeAll(data, e.frame[:0]); len(e.frame) < len(data) {
+			data = e.frame
+		}
+	}
+	e.body = wire.AppendSized(e.body, data)
 }
 
 // DecompressMessage reverses AppendCompressedMessage. data is untrusted, and the message may have maxSize bytes.
@@ -98,18 +135,25 @@ func DecompressMessage(data []byte, maxSize int) ([]byte, error) {
 		}
 		groupSizes[number], messageSize = groupSizes[number]+size, messageSize+size
 	}
+	decoder := frameDecoders.Get()
+	defer decoder.returnToPool()
+	message := make([]byte, 0, messageSize)
+	buffer := message // A single group is the message.
+	if len(groupSizes) > 1 {
+		decoder.groups = slices.Grow(decoder.groups, int(messageSize))
+		buffer = decoder.groups
+	}
 	var groups [][]byte
 	for number, size := range groupSizes {
-		group, err := decompressGroup(input.ReadSized(), int(size))
+		group, err := decoder.decompressGroup(input.ReadSized(), buffer[:0:size])
 		if err != nil {
 			return nil, fmt.Errorf("group %d of a compressed message: %w", number, err)
 		}
-		groups = append(groups, group)
+		groups, buffer = append(groups, group), buffer[size:size]
 	}
 	if len(groups) == 1 {
 		return groups[0], nil
 	}
-	message := make([]byte, 0, messageSize)
 	for range spanCount {
 		number, size := spans.ReadUvarint(), spans.ReadUvarint()
 		message, groups[number] = append(message, groups[number][:size]...), groups[number][size:]
@@ -117,13 +161,13 @@ func DecompressMessage(data []byte, maxSize int) ([]byte, error) {
 	return message, input.GetError()
 }
 
-func decompressGroup(data []byte, size int) ([]byte, error) {
+// decompressGroup returns data or buffer, whose capacity is the group's size.
+func (d *frameDecoder) decompressGroup(data, buffer []byte) ([]byte, error) {
+	size := cap(buffer)
 	if len(data) == size {
 		return data, nil
 	}
-	decoder := frameDecoders.Get().(*zstd.Decoder)
-	defer frameDecoders.Put(decoder)
-	group, err := decoder.DecodeAll(data, make([]byte, 0, size))
+	group, err := d.DecodeAll(data, buffer)
 	if err != nil || len(group) != size {
 		return nil, errors.Join(fmt.Errorf("it does not decode to %d bytes", size), err)
 	}
