@@ -9,9 +9,9 @@ import (
 const (
 	// readPinInterval is the least time for which RetainCursor holds.
 	readPinInterval = 30 * time.Second
-	// readPinChangesFactor is how far a read may stretch Retention.MaxChanges. With the
+	// readPinFactor is how far a read may stretch MaxChanges and MaxAge. With the
 	// defaults it gives a list 200 s at 20,000 writes/s, as pinRetentionFactor does for MaxBytes.
-	readPinChangesFactor = 4
+	readPinFactor = 4
 )
 
 // readPin holds the oldest cursor that a long read has used in each of the last two intervals.

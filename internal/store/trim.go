@@ -64,7 +64,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 	case age < retention.MinAge:
 		return false
 	case oldest.position.Cursor > t.readPin.getCursor(now):
-		return exceedsLimits(pinRetentionFactor, readPinChangesFactor)
+		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)
 	case oldest.position.Index > pinnedIndex:
 		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)
 	default:
