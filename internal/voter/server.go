@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
@@ -78,10 +79,12 @@ type forwardStream struct {
 	session atomic.Uint64
 	// refusal needs room for one, because a storage failure ends the epoch.
 	refusal chan *peerpb.ForwardRefusal
+	// delay is guarded by the Voter's lock.
+	delay loopDelay
 }
 
 func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error {
-	v, self := s.voter, &forwardStream{refusal: make(chan *peerpb.ForwardRefusal, 1)}
+	v, self := s.voter, &forwardStream{refusal: make(chan *peerpb.ForwardRefusal, 1), delay: newLoopDelay()}
 	if !v.runCycle(func(*Core) { v.forwardStreams[self] = struct{}{} }) {
 		return ErrNotRunning
 	}
@@ -106,7 +109,10 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 }
 
 func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, self *forwardStream) error {
-	sender := v.newSender(stream.Context())
+	sender, order := v.newSender(stream.Context()), v.orderLiveRequest
+	if peerpb.IsBulkStream(stream.Context()) {
+		order = v.orderBulkRequest
+	}
 	for {
 		request, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -115,29 +121,35 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 			return err
 		}
 		self.session.Store(request.Session)
-		if err := v.orderRequest(stream.Context(), sender, request); err != nil {
+		if err := order(stream.Context(), self, v.prepareRequest(sender, request)); err != nil {
 			return err
 		}
 	}
 }
 
-// orderRequest waits while the writer is busy. The stream is not read
-// meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
-func (v *Voter) orderRequest(ctx context.Context, sender *sequencer.Sender, forwarded *peerpb.ForwardRequest) error {
+// prepareRequest does the work that needs no order, and so no lock.
+func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.ForwardRequest) sequencer.Request {
 	request := sequencer.Request{ForwardRequest: forwarded}
 	if !v.options.Config.DisableCompression {
 		request = sequencer.CompressRequest(forwarded)
 	}
 	request.Sender = sender
 	request.LookUpSaved(v.options.Store.Reader)
+	return request
+}
+
+// orderRequest waits while the writer is busy, or admit, which runs under the lock, returns a signal to wait for.
+// The stream is not read meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
+func (v *Voter) orderRequest(ctx context.Context, request sequencer.Request, admit func() *syncutil.Signal) error {
 	for {
 		var err error
 		var retry <-chan struct{}
 		isRunning := v.runCycle(func(core *Core) {
-			if err = ErrBusy; !v.isBacklogged() {
-				err = core.Forward(request)
-			}
-			if errors.Is(err, ErrBusy) {
+			if !core.IsWriterOf(request.Epoch) {
+				err = consensus.ErrNotWriter
+			} else if signal := admit(); signal != nil {
+				retry = signal.GetChannel()
+			} else if err = core.Forward(request); errors.Is(err, ErrBusy) {
 				retry = v.forwardRetry.GetChannel()
 			}
 		})

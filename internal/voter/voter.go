@@ -66,6 +66,7 @@ type Voter struct {
 	// inboundCounts is the number of open Consensus streams from each peer.
 	inboundCounts  map[string]int
 	forwardStreams map[*forwardStream]struct{}
+	bulkGate       bulkGate
 	// problem is what the liveness tracker was last told.
 	problem string
 
@@ -230,6 +231,7 @@ func (v *Voter) dispatchOutput(output Output) {
 		v.unsyncedSize.Add(int64(b.GetSize()))
 	}
 	v.sendRefusals(output.Refusals)
+	v.updateBulkGate()
 	if !v.core.IsWriter() || v.core.CanPropose() && !v.isBacklogged() {
 		v.forwardRetry.Broadcast()
 	}

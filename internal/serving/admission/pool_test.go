@@ -116,6 +116,25 @@ func TestQueueSharesCostEquallyAndKeepsEachClientsOrder(t *testing.T) {
 	require.Empty(t, queue.flows)
 }
 
+func TestMutexPassesToTheLightestClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex Mutex[string]
+		var order []string
+		mutex.Lock("heavy", 10)
+		for _, client := range []string{"heavy", "heavy", "heavy", "other"} {
+			go func() {
+				mutex.Lock(client, 10)
+				order = append(order, client)
+				mutex.Unlock()
+			}()
+			synctest.Wait()
+		}
+		mutex.Unlock()
+		synctest.Wait()
+		require.Equal(t, []string{"heavy", "other", "heavy", "heavy"}, order)
+	})
+}
+
 func TestBlockedBulkStepFreesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := &Controller{bulkSlots: NewPool("slots", 1)}

@@ -22,7 +22,6 @@ var etcdErrors = []struct{ cause, status error }{
 	{auth.ErrPermissionDenied, rpctypes.ErrGRPCPermissionDenied},
 	{forward.ErrForbidden, rpctypes.ErrGRPCPermissionDenied},
 	{service.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
-	{forward.ErrOverloaded, rpctypes.ErrGRPCRequestTooManyRequests},
 	{store.ErrTrimmed, rpctypes.ErrGRPCCompacted},
 	{store.ErrFutureCursor, rpctypes.ErrGRPCFutureRev},
 	{forward.ErrFutureCursor, rpctypes.ErrGRPCFutureRev},

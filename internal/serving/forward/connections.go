@@ -44,7 +44,7 @@ func (c *connectionSet) connectToWriter(ctx context.Context) {
 	f := c.forwarder
 	head := f.options.Store.GetHead()
 	f.mutex.Lock()
-	sessionEpoch, needsBulkLane := f.session.GetApplied().Epoch, len(f.session.sendQueues[bulkLane]) > 0
+	sessionEpoch, needsBulkLane := f.session.GetApplied().Epoch, f.session.sendQueues[bulkLane].GetLength() > 0
 	f.mutex.Unlock()
 	// If the epochs differ, the store has changed and Run is about to call again.
 	if head.Membership == nil || head.Epoch != sessionEpoch {

@@ -108,7 +108,7 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
 	update(f.session)
-	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), len(f.session.sendQueues[bulkLane]) > 0
+	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), f.session.sendQueues[bulkLane].GetLength() > 0
 	f.mutex.Unlock()
 	if isSendDue {
 		f.sendable[liveLane].Notify()
@@ -123,7 +123,7 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 
 // scheduleSend reports whether the live lane should send now, and otherwise sets a timer for what is queued. It requires mutex.
 func (f *Forwarder) scheduleSend() (isDue bool) {
-	queuedCount := len(f.session.sendQueues[liveLane])
+	queuedCount := f.session.sendQueues[liveLane].GetLength()
 	if queuedCount == 0 || queuedCount >= gatherCount || f.session.GetPendingCount() < busyPendingCount {
 		return queuedCount > 0
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// lane is a send queue with its own connection to the writer, so that large writes do not delay small ones.
+// lane is a send queue with its own connection to the writer, so that heavy clients do not delay the others (I12).
 type lane int
 
 const (
@@ -22,12 +22,17 @@ const (
 )
 
 const (
-	maxLiveWriteSize = 64 << 10
-	reopenBackoff    = 50 * time.Millisecond
+	maxSmallWriteSize = 64 << 10
+	// A client's write is bulk if its pending bytes exceed these, for a small and a large
+	// write. The first is the peak load for the commit latency of the farthest region.
+	maxLivePendingSize, maxLiveLargePendingSize = 8 << 20, 256 << 10
+
+	reopenBackoff = 50 * time.Millisecond
 )
 
-func (p *pendingRequest) getLane() lane {
-	if p.size > maxLiveWriteSize {
+// selectLane returns the lane of a write of size bytes. clientPendingSize includes them.
+func selectLane(size, clientPendingSize int) lane {
+	if clientPendingSize > maxLivePendingSize || size > maxSmallWriteSize && clientPendingSize > maxLiveLargePendingSize {
 		return bulkLane
 	}
 	return liveLane
@@ -35,6 +40,9 @@ func (p *pendingRequest) getLane() lane {
 
 // runLane keeps one stream open to the writer of epoch, until ctx ends.
 func (f *Forwarder) runLane(ctx context.Context, connection *grpc.ClientConn, l lane, epoch uint64) {
+	if l == bulkLane {
+		ctx = peerpb.MarkBulkStream(ctx)
+	}
 	for ctx.Err() == nil {
 		err := f.runStream(ctx, peerpb.NewForwardingClient(connection), l, epoch)
 		f.options.Logger.Debug("stream to the writer ended", "target", connection.Target(), "epoch", epoch, "error", err)

@@ -94,7 +94,6 @@ var (
 
 // Causes that the forwarding node determines.
 var (
-	ErrOverloaded    = errors.New("too many writes are waiting on this node")
 	ErrUnavailable   = errors.New("no writer is reachable")
 	ErrStorageFailed = errors.New("the writer's storage failed")
 	ErrWriterChanged = errors.New("the writer changed before the write was saved")

@@ -6,14 +6,11 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
-	// MaxPendingCount bounds the requests that wait on one node (I10).
-	MaxPendingCount = 1 << 17
-	// MaxPendingSize bounds their size in bytes.
-	MaxPendingSize = 128 << 20
 	// maxMessageSize keeps one message from delaying others on its connection.
 	maxMessageSize = 256 << 10
 	// minWriteSize keeps a message of barriers or empty transactions within wire.CheckFields.
@@ -23,9 +20,10 @@ const (
 	SendTimeout = 3 * time.Second
 	// ResultTimeout is how long a request waits for its result.
 	ResultTimeout = 15 * time.Second
-	// resendInterval is far above the commit latency, because a broken stream triggers a resend by itself.
-	resendInterval = 2 * time.Second
 )
+
+// resendIntervals is far above each lane's commit latency, because a broken stream triggers a resend by itself.
+var resendIntervals = [laneCount]time.Duration{liveLane: 2 * time.Second, bulkLane: 10 * time.Second}
 
 // Session is the forwarding protocol as a state machine without I/O. Callbacks
 // do not run inside its methods: the caller collects them with TakeCompletions.
@@ -39,10 +37,12 @@ type Session struct {
 	window        []*pendingRequest
 	firstSequence uint64
 	pendingCount  int
-	pendingSize   int
-	pendingLimit  int
+	// pendingSizes holds the bytes of each client's pending requests. Admission bounds them (I10).
+	pendingSizes map[identity.Client]int
 	// sendQueues holds, by lane, the sequence numbers of the requests with isQueued, and of some completed ones.
-	sendQueues  [laneCount][]uint64
+	sendQueues [laneCount]admission.Queue[identity.Client, uint64]
+	// sendTimes holds when each lane last took a message. A queue that moves is no lack of a connection.
+	sendTimes   [laneCount]time.Duration
 	completions []Completion
 }
 
@@ -51,6 +51,7 @@ type pendingRequest struct {
 	write     *peerpb.ForwardedWrite
 	callback  func(Result)
 	size      int
+	lane      lane
 	startTime time.Duration
 	sendTime  time.Duration
 	isQueued  bool
@@ -66,7 +67,7 @@ type Completion struct {
 
 // NewSession returns a session whose id, which must be random, tags its requests in the journal.
 func NewSession(id uint64) *Session {
-	return &Session{id: id, firstSequence: 1, pendingLimit: MaxPendingCount}
+	return &Session{id: id, firstSequence: 1, pendingSizes: map[identity.Client]int{}}
 }
 
 // GetApplied returns the position of the last batch that the session has read.
@@ -75,25 +76,18 @@ func (s *Session) GetApplied() batch.Position { return s.applied }
 // GetPendingCount returns the number of requests without a result.
 func (s *Session) GetPendingCount() int { return s.pendingCount }
 
-// GetPendingSize returns their size in bytes.
-func (s *Session) GetPendingSize() int { return s.pendingSize }
-
-// Submit queues request and returns its sequence number, or 0 if it has already completed.
+// Submit queues request and returns its sequence number.
 func (s *Session) Submit(request Request, callback func(Result), now time.Duration) uint64 {
 	return s.submitPending(newPendingRequest(request, callback), now)
 }
 
 func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint64 {
-	// Barriers are exempt: the Forwarder shares them, and reads must not fail because writes are overloaded.
-	if !pending.write.IsBarrier() && (s.pendingCount >= s.pendingLimit || s.pendingSize+pending.size > MaxPendingSize) {
-		s.completions = append(s.completions, Completion{pending.callback, NewUnorderedResult(&pending.Request, ErrOverloaded)})
-		return 0
-	}
 	pending.startTime = now
 	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
 	s.window = append(s.window, pending)
 	s.pendingCount++
-	s.pendingSize += pending.size
+	s.pendingSizes[pending.Client] += pending.size
+	pending.lane = selectLane(pending.size, s.pendingSizes[pending.Client])
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
 }
@@ -121,8 +115,8 @@ func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
 func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequest {
 	var writes []*peerpb.ForwardedWrite
 	var clients []identity.Client
-	for size := 0; len(s.sendQueues[l]) > 0 && size < maxMessageSize; s.sendQueues[l] = s.sendQueues[l][1:] {
-		if pending := s.findRequest(s.sendQueues[l][0]); pending != nil {
+	for size := 0; s.sendQueues[l].GetLength() > 0 && size < maxMessageSize; {
+		if pending := s.findRequest(s.sendQueues[l].PopItem()); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minWriteSize)
@@ -131,6 +125,7 @@ func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequ
 	if len(writes) == 0 {
 		return nil
 	}
+	s.sendTimes[l] = now
 	message := &peerpb.ForwardRequest{
 		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
 		LowestPendingSequence: s.firstSequence, Writes: writes,
@@ -216,18 +211,13 @@ func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
 // ResendAll queues every request again, after a stream to the writer broke.
 func (s *Session) ResendAll() { s.visitRequests(s.enqueueRequest) }
 
-// Tick applies the timeouts, resends overdue requests, and adapts the limit on pending ones.
+// Tick applies the timeouts, and resends overdue requests.
 func (s *Session) Tick(now time.Duration) {
-	var oldestAge time.Duration
-	if len(s.window) > 0 {
-		oldestAge = now - s.window[0].startTime
-	}
-	s.pendingLimit = adaptPendingLimit(s.pendingLimit, oldestAge)
 	s.visitRequests(func(pending *pendingRequest) {
 		switch age := now - pending.startTime; {
-		case age >= ResultTimeout, age >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
+		case age >= ResultTimeout, min(age, now-s.sendTimes[pending.lane]) >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
 			s.abandonRequest(pending, ErrUnavailable)
-		case now-pending.sendTime >= resendInterval:
+		case now-pending.sendTime >= resendIntervals[pending.lane]:
 			s.enqueueRequest(pending)
 		}
 	})
@@ -252,8 +242,7 @@ func (s *Session) visitRequests(visit func(*pendingRequest)) {
 func (s *Session) enqueueRequest(pending *pendingRequest) {
 	if !pending.isQueued {
 		pending.isQueued = true
-		queue := &s.sendQueues[pending.getLane()]
-		*queue = append(*queue, pending.write.Sequence)
+		s.sendQueues[pending.lane].PushItem(pending.Client, pending.write.Sequence, pending.size)
 	}
 }
 
@@ -268,13 +257,15 @@ func (s *Session) abandonRequest(pending *pendingRequest, cause error) {
 func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 	s.completions = append(s.completions, Completion{pending.callback, result})
 	s.pendingCount--
-	s.pendingSize -= pending.size
+	if s.pendingSizes[pending.Client] -= pending.size; s.pendingSizes[pending.Client] == 0 {
+		delete(s.pendingSizes, pending.Client)
+	}
 	s.window[pending.write.Sequence-s.firstSequence] = nil
 	for len(s.window) > 0 && s.window[0] == nil {
 		s.window = s.window[1:]
 		s.firstSequence++
 	}
-	for queue := &s.sendQueues[pending.getLane()]; len(*queue) > 0 && s.findRequest((*queue)[0]) == nil; {
-		*queue = (*queue)[1:]
+	for queue := &s.sendQueues[pending.lane]; queue.GetLength() > 0 && s.findRequest(queue.PeekItem()) == nil; {
+		queue.PopItem()
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
-	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
@@ -91,10 +91,10 @@ var put = txn.New(txn.NewPut([]byte("k"), []byte("v")))
 func TestLostForwardIsResentAndAppliedOnce(t *testing.T) {
 	cluster := newTestCluster(t)
 	session, delayed := cluster.startSession(1, Request{Transaction: put})
-	session.Tick(resendInterval)
-	cluster.saveMessage(session.TakeMessage(resendInterval))
+	session.Tick(resendIntervals[liveLane])
+	cluster.saveMessage(session.TakeMessage(resendIntervals[liveLane]))
 	session.ResendAll()
-	cluster.saveMessage(session.TakeMessage(resendInterval))
+	cluster.saveMessage(session.TakeMessage(resendIntervals[liveLane]))
 	cluster.saveMessage(delayed)
 	require.Equal(t, Result{Outcome: Saved, Cursor: 2, HasMutations: true}, cluster.requireResult(session, Saved, nil))
 	require.Equal(t, uint64(2), cluster.getCursor())
@@ -188,14 +188,21 @@ func TestAbandonedRequestIsRefusedOnlyIfNoAttemptCanBeOrdered(t *testing.T) {
 	require.Nil(t, session.TakeMessage(time.Minute))
 }
 
-func TestOverloadRefusesWritesButNotBarriers(t *testing.T) {
-	cluster, session := newTestCluster(t), NewSession(1)
-	session.SkipTo(cluster.store.GetHead().Position)
-	large := Request{Transaction: txn.New(txn.NewPut([]byte("k"), make([]byte, kv.MaxValueSize)))}
-	for range MaxPendingSize / kv.MaxValueSize {
-		session.Submit(large, nil, 0)
+func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
+	session := NewSession(1)
+	submitPut := func(clientName string, valueSize int) uint64 {
+		return session.Submit(Request{Transaction: txn.New(txn.NewPut([]byte("k"), make([]byte, valueSize))), Client: identity.Client{Name: clientName}}, nil, 0)
 	}
-	cluster.requireResult(session, Refused, ErrOverloaded)
-	require.LessOrEqual(t, session.GetPendingSize(), MaxPendingSize)
-	require.NotZero(t, session.Submit(Request{}, nil, 0))
+	for range 2 * maxLivePendingSize / 10_000 {
+		submitPut("heavy", 10_000)
+	}
+	barrier, small := session.Submit(Request{}, nil, 0), submitPut("light", 100)
+	live := session.takeLaneMessage(liveLane, 1).Writes
+	require.Equal(t, []uint64{barrier, small}, []uint64{live[0].Sequence, live[1].Sequence})
+	require.LessOrEqual(t, session.sendQueues[liveLane].GetLength(), session.sendQueues[bulkLane].GetLength())
+	require.Equal(t, liveLane, session.findRequest(submitPut("light", 200_000)).lane)
+	require.Equal(t, bulkLane, session.findRequest(submitPut("light", 200_000)).lane)
+
+	session.CancelAll(context.Canceled)
+	require.Empty(t, session.pendingSizes)
 }

@@ -120,7 +120,6 @@ var writeCodes = []struct {
 	code  api.WriteCode
 }{
 	{forward.ErrConditionFailed, api.WriteCode_WRITE_CODE_CONDITION_FAILED},
-	{forward.ErrOverloaded, api.WriteCode_WRITE_CODE_OVERLOADED},
 	{service.ErrOverloaded, api.WriteCode_WRITE_CODE_OVERLOADED},
 	{service.ErrInvalid, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrInvalid, api.WriteCode_WRITE_CODE_INVALID},

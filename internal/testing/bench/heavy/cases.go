@@ -41,6 +41,7 @@ var Cases = []Case{
 	{Name: "multi-get", prepare: prepareKeys(100, kv.MaxValueSize), run: getLargeValues},
 	{Name: "import", run: func(s *session) { s.putKeys(s.prefix, s.scaleCount(500_000), 1000, 64) }},
 	{Name: "large-values", run: func(s *session) { s.putKeys(s.prefix, s.scaleCount(500), kv.MaxValueSize, 100) }},
+	{Name: "small-values", run: floodSmallValues},
 	{Name: "slow-export", prepare: prepareKeys(200_000, smallValueSize), run: exportSlowly},
 }
 
@@ -261,6 +262,16 @@ func getLargeValues(s *session) {
 			page, groupError := goClient.MultiGet(s.ctx, group)
 			err = cmp.Or(err, checkCount("records", len(page.Records), len(group), groupError))
 		}
+		return err
+	})
+}
+
+// floodSmallValues makes 300,000 puts through the Go client, 50,000 at a time.
+func floodSmallValues(s *session) {
+	goClient := s.openGoClient()
+	s.runCalls(s.scaleCount(300_000), 50_000, func(index int) error {
+		put := newPut(formatKey(s.prefix, index), 1000).GetRequestPut()
+		_, err := goClient.Put(s.ctx, string(put.Key), put.Value)
 		return err
 	})
 }
