@@ -1,0 +1,63 @@
+# Admission: dividing a node among its clients
+
+## Problem
+Every limit of [overload.md](overload.md) was a counter shared by all clients, and refused at once. One client could use
+up any of them, and ordinary bursts failed: 37 of 50 lists of 10 MB, and over half the calls of 5,000 clients on one core.
+1,000 watchers of a 4 MB transaction took 7.8 GB and 66 s, because each built its own copy and parsed the transaction again for each part.
+
+## Sharing what cannot be taken back
+| Option | Verdict |
+|---|---|
+| A fixed quota for each client | Needs configuration, or wastes the node when one client is alone. Not built |
+| Equal shares among active clients | A newcomer finds the pool full, since memory and calls cannot be preempted. Not built |
+| A client leaves free an eighth of what it holds (the dynamic threshold of shared-buffer switches) | One comparison, no scan for the heaviest client. Chosen |
+
+Waiters are served by what they would hold, least first, and in rotation among equals. A unary gRPC request cannot wait for memory,
+because gRPC goes on buffering it. That pool still refuses.
+
+The rule that refused calls during congestion is gone. Its purpose was a short run queue. A connection's reader now waits before it
+hands gRPC the next request while 32 calls for each CPU have not started, so a burst waits in its sockets.
+
+## Large responses
+grpc-go wants a whole message before it sends any of it, and an etcd range or revision is one message.
+
+| Option | Verdict |
+|---|---|
+| Queue for the whole size | Bounded, but a slow reader of 100 MB holds most of the pool, and etcd's 2 GiB is out of reach. Kept for HTTP and for pages |
+| An HTTP/2 server of our own | Exact accounting and cheaper calls, but it would replace a well-kept library on the port that peers share. Not built |
+| Buffers that know their size and load on first use | Chosen |
+
+The index has every size, so one scan gives the length of the message, and gRPC's writer asks for each segment when flow control lets it send.
+That laziness is not documented, so `TestStreamedRangeFailsIfItsStateIsTrimmed` checks it. The price: an error after the first byte can only close
+the connection. A read therefore pins its cursor, and a joining node fetches the values first.
+
+The first pin ignored the retention's age, and a replica with 1 s of retention stopped trimming under a reader. A fault test found it.
+
+## Events
+A batch is parsed once into chunks of 64 KiB with their lowest and highest key. A watch holds a position in a chunk, and a run of consecutive
+changes is encoded once for each format. Watches keep no cache entry alive, so two capacities bound the memory.
+
+| Change | Effect |
+|---|---|
+| Mark and wake watches on several CPUs | 40,000 watchers of one prefix, clients in the same process, 14 cores: 63 to 31 ms for each write. The dispatcher alone had taken 50 ms |
+| etcd's `pkg/adt` interval tree for ranges that are no prefixes | Failed the comparison with a linear search under inserts and deletes; the cause was not traced. A treap of 80 lines passes |
+
+## The cost of an etcd get
+One replica on four cores of a busy machine, 4,096 callers, CPU time for each call. etcd took 81 to 83 µs.
+
+| Change | µs |
+|---|---|
+| None | 62 |
+| gRPC stream workers, since 23% of the time went to growing stacks. [etcd-responses.md](etcd-responses.md) had seen no gain | 48 |
+| A special path with one lookup for a single key | 46 to 48. Removed |
+| Yield before each socket write, to batch responses | 46 to 49. Removed |
+
+The handler is under a quarter of the rest. The remainder is grpc-go's cost for each unary call.
+
+## Bulk writes
+The first gate held bulk writes back only while batches queued toward the quorum. With 150 MB of 1 MiB values, the others' p99 was 290 ms over the floor
+in the writer's region and 1,340 ms in the farthest: paths to replicas are slower than the quorum's, and the writer does not know the replicas.
+
+It does hear from them. Each forwarded request names the last batch that its node has applied. The age of that batch, less its minimum, is the queue
+delay of the whole loop: disks, CPUs, the quorum and the tree. `Pacer` follows the upper quartile of that delay over the nodes, as LEDBAT follows one path's.
+With a growth of 8% in each 100 ms, the first overshoot in simulation was 163 ms, so the growth is 5%.
