@@ -191,7 +191,12 @@ func (n *Node) Run(ctx context.Context) error {
 		critical = append(critical, n.voter.Run)
 	}
 	for _, run := range critical {
-		tasks.Go(func() { stopParts(run(running)) })
+		tasks.Go(func() {
+			// The servers also end in a shutdown, while the deregistration still needs the other parts.
+			if err := run(running); serving.Err() == nil {
+				stopParts(err)
+			}
+		})
 	}
 	n.logger.Info("node started", "address", n.identity.Address, "http_address", n.settings.HTTPListen,
 		"region", n.identity.Region, "version", n.identity.Version, "cursor", n.store.GetHead().Cursor)
