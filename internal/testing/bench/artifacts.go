@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 )
 
 // LogDirectoryName is the subdirectory of ClusterOptions.Directory that holds the nodes' logs.
@@ -38,11 +39,11 @@ func (n Node) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-// saveResponses stores the response of each initial Tidemark node to path, if the run keeps artifacts.
-func (r *Run) saveResponses(ctx context.Context, path, extension string) {
+// saveResponses stores the response of each Tidemark node to path, if the run keeps artifacts.
+func (r *Run) saveResponses(ctx context.Context, nodes []Node, path, extension string) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for _, node := range r.Cluster.GetNodes() {
+	for _, node := range nodes {
 		if r.ArtifactDirectory == "" || node.HTTPAddress == "" {
 			continue
 		}
@@ -58,11 +59,13 @@ func (r *Run) saveResponses(ctx context.Context, path, extension string) {
 	}
 }
 
-// saveProfiles profiles the CPU for the first half of the run's duration, then records an execution trace and the allocations.
-func (r *Run) saveProfiles(ctx context.Context) {
-	r.saveResponses(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(r.Duration.Seconds()/2, 1)), ".cpu.pprof")
-	r.saveResponses(ctx, "/debug/pprof/trace?seconds=3", ".trace")
-	r.saveResponses(ctx, "/debug/pprof/allocs", ".allocs.pprof")
+// saveProfiles profiles the CPU for cpuDuration, then records an execution trace and the allocations.
+func (r *Run) saveProfiles(ctx context.Context, nodes []Node, cpuDuration time.Duration) {
+	if r.SavesProfiles {
+		r.saveResponses(ctx, nodes, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(cpuDuration.Seconds(), 1)), ".cpu.pprof")
+		r.saveResponses(ctx, nodes, "/debug/pprof/trace?seconds=3", ".trace")
+		r.saveResponses(ctx, nodes, "/debug/pprof/allocs", ".allocs.pprof")
+	}
 }
 
 func saveLogs(runDirectory, artifactDirectory string) {

@@ -177,7 +177,7 @@ func (r *Run) measureAndVerify(ctx context.Context, scenario Scenario) error {
 	if err := scenario.Measure(ctx, r); err != nil {
 		return err
 	}
-	r.saveResponses(ctx, "/metrics", ".metrics")
+	r.saveResponses(ctx, r.Cluster.GetNodes(), "/metrics", ".metrics")
 	r.Report.AddFigure("settle_s", r.settleTime.Seconds())
 	if err := r.ReadBack(ctx, r.Gateways); err != nil {
 		return err

@@ -145,6 +145,7 @@ func (a *autoscaler) replaceReplica(ctx context.Context) error {
 		return err
 	}
 	a.joiners = append(a.joiners, joiner)
+	go a.run.saveProfiles(ctx, []Node{joiner.Node}, time.Second)
 	observer, err := a.run.StartObserver(ctx, joiner.Gateway, 0)
 	if err != nil {
 		return err

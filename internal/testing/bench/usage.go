@@ -99,12 +99,10 @@ func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
 			return true
 		})
 	})
-	if r.SavesProfiles {
-		probe.Go(func() error {
-			r.saveProfiles(ctx)
-			return nil
-		})
-	}
+	probe.Go(func() error {
+		r.saveProfiles(ctx, nodes, r.Duration/2)
+		return nil
+	})
 	startedAt, stealSeconds := time.Now(), getStealSeconds()
 	err := r.trackNetwork(measure)
 	r.Report.AddFigure("stolen_cores", (getStealSeconds()-stealSeconds)/time.Since(startedAt).Seconds())
