@@ -17,14 +17,21 @@ const maxRunGap = 64 << 10
 type valueRead struct {
 	key    []byte
 	source valueSource
+	// space is empty, and has the capacity for the result.
+	space  []byte
 	result *[]byte
 }
 
 // ReadValues returns a stored form of each of refs for a peer, or nil where the store
 // does not hold it. It ignores ValueRef.Size.
 func (r *valueReader) ReadValues(refs []ValueRef) [][]byte {
+	return r.ReadValuesInto(new([]byte), refs)
+}
+
+// ReadValuesInto is ReadValues into a buffer that it grows. The values are valid until the buffer is used again.
+func (r *valueReader) ReadValuesInto(buffer *[]byte, refs []ValueRef) [][]byte {
 	head, values := r.GetHead(), make([][]byte, len(refs))
-	for i, value := range r.readStoredValues(refs) {
+	for i, value := range r.readStoredValues(buffer, refs) {
 		if value.Data != nil {
 			values[i] = head.convertValue(value)
 		}
@@ -33,7 +40,7 @@ func (r *valueReader) ReadValues(refs []ValueRef) [][]byte {
 }
 
 // readStoredValues leaves Data nil where the store does not hold the value. Values that are close on disk share a read.
-func (r *valueReader) readStoredValues(refs []ValueRef) []compression.StoredValue {
+func (r *valueReader) readStoredValues(buffer *[]byte, refs []ValueRef) []compression.StoredValue {
 	values, reads := make([]compression.StoredValue, len(refs)), make([]valueRead, 0, len(refs))
 	runGroups(r.mutex.GetReader(), refs, func(start int, group []ValueRef) {
 		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
@@ -48,12 +55,25 @@ func (r *valueReader) readStoredValues(refs []ValueRef) []compression.StoredValu
 		}
 	})
 	slices.SortFunc(reads, func(a, b valueRead) int { return compareLocations(a.source.Location, b.source.Location) })
+	allocateResults(buffer, reads)
 	for len(reads) > 0 {
 		length, size := measureRun(reads)
 		r.readRun(reads[:length], size)
 		reads = reads[length:]
 	}
 	return values
+}
+
+func allocateResults(buffer *[]byte, reads []valueRead) {
+	totalSize := 0
+	for i := range reads {
+		totalSize += int(reads[i].source.GetStoredSize())
+	}
+	*buffer = slices.Grow((*buffer)[:0], totalSize)
+	for i, remaining := 0, *buffer; i < len(reads); i++ {
+		size := reads[i].source.GetStoredSize()
+		reads[i].space, remaining = remaining[:0:size], remaining[size:size]
+	}
 }
 
 func compareLocations(a, b index.Location) int {
@@ -77,23 +97,18 @@ func measureRun(reads []valueRead) (length int, size uint32) {
 // readRun leaves to the single-value path whatever it cannot read itself:
 // values that are still in memory, have moved, or are or were unreadable.
 func (r *valueReader) readRun(run []valueRead, size uint32) {
-	first, valuesSize := &run[0].source, uint32(0)
-	for i := range run {
-		valuesSize += run[i].source.GetStoredSize()
-	}
+	first := &run[0].source
 	first.segment.VisitRange(first.Location.Offset, size, func(data []byte) {
-		values := make([]byte, 0, valuesSize)
 		for _, read := range run {
 			value := data[read.source.Location.Offset-first.Location.Offset:][:read.source.GetStoredSize()]
 			if !read.source.IsUnreadable && r.verifyStored(value, &read.source.Revision) == nil {
-				values = append(values, value...)
-				*read.result = slices.Clip(values[len(values)-len(value):])
+				*read.result = append(read.space, value...)
 			}
 		}
 	})
 	for _, read := range run {
 		if *read.result == nil {
-			*read.result, _ = r.appendValue(nil, read.key, read.source, formStored)
+			*read.result, _ = r.appendValue(read.space, read.key, read.source, formStored)
 		}
 	}
 }

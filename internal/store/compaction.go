@@ -136,7 +136,7 @@ func (c *compaction) copyValues(victim uint32) error {
 	ids, refs := f.resolveValueIDs(f.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
 	var copiedBytes int64
 	moves := make([]valueMove, 0, len(ids))
-	for i, value := range f.values.readStoredValues(refs) {
+	for i, value := range f.values.readStoredValues(new([]byte), refs) {
 		if value.Data != nil {
 			moves = append(moves, valueMove{key: refs[i].Key, id: ids[i], value: value})
 			copiedBytes += int64(len(value.Data))

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -66,7 +67,7 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 	return errors.Join(fmt.Errorf("%w at version %d", ErrValueUnavailable, references[0].Version), ctx.Err(), errors.Join(failures...))
 }
 
-// readValuesFunc sends one request and waits for its response.
+// readValuesFunc sends one request and waits for its response, which is valid until the next call.
 type readValuesFunc func(*peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error)
 
 // useValueStream calls use with a ReadValues stream to peer. timeout applies to each request.
@@ -81,11 +82,13 @@ func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class tr
 		if err != nil {
 			return err
 		}
+		var receiver rpc.ReusingReceiver
 		useErr = use(func(request *peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error) {
 			stall.Reset(timeout)
 			defer stall.Stop()
 			_ = stream.Send(request) // Recv returns the cause of a failure.
-			response, err := stream.Recv()
+			response := new(peerpb.ReadValuesResponse)
+			err := receiver.ReceiveMessage(stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())
 			return response, err
 		})

@@ -17,8 +17,8 @@ func BuildValuesRequest(references []store.ValueRef) *peerpb.ReadValuesRequest {
 	return request
 }
 
-// AnswerValuesRequest reads the requested values.
-func AnswerValuesRequest(reader *store.Reader, request *peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error) {
+// AnswerValuesRequest reads the requested values into buffer.
+func AnswerValuesRequest(reader *store.Reader, request *peerpb.ReadValuesRequest, buffer *[]byte) (*peerpb.ReadValuesResponse, error) {
 	if len(request.Keys) != len(request.Versions) {
 		return nil, fmt.Errorf("request has %d keys but %d versions", len(request.Keys), len(request.Versions))
 	}
@@ -26,7 +26,7 @@ func AnswerValuesRequest(reader *store.Reader, request *peerpb.ReadValuesRequest
 	for index, key := range request.Keys {
 		references[index] = store.ValueRef{Key: key, Version: request.Versions[index]}
 	}
-	return &peerpb.ReadValuesResponse{Values: reader.ReadValues(references)}, nil
+	return &peerpb.ReadValuesResponse{Values: reader.ReadValuesInto(buffer, references)}, nil
 }
 
 // StoreValues fills target with the response to a request for references, and

@@ -122,12 +122,13 @@ func (s EventSource) getEncodedRun() (*encodedRun, error) {
 }
 
 func (s EventSource) encodeChanges(changes []change) (encoded *encodedRun, err error) {
-	data, previousValue := valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte)
+	data, value, previousValue := valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte)
 	defer valueBuffers.Put(data)
+	defer valueBuffers.Put(value)
 	defer valueBuffers.Put(previousValue)
 	var event Event
 	for encoded, *data = new(encodedRun), (*data)[:0]; encoded.changeCount < len(changes) && len(*data) < maxUpdateSize; encoded.changeCount++ {
-		if event, err = s.watch.service.decodeChange(&changes[encoded.changeCount]); err != nil {
+		if event, err = s.watch.service.decodeChange(&changes[encoded.changeCount], value); err != nil {
 			return encoded, err
 		}
 		if s.run.format.WithPrevious && event.PutCount != 1 && event.Cursor > s.run.trimCursor {
@@ -153,7 +154,12 @@ func (s EventSource) readPrevious(event *Event, buffer []byte) (kv.Record, error
 	return record, err
 }
 
-func (s *Service) decodeChange(c *change) (Event, error) {
-	value, err := s.options.Store.GetHead().Dictionaries.DecodeValue(c.Value)
+// decodeChange returns an event that is valid until buffer is used again.
+func (s *Service) decodeChange(c *change, buffer *[]byte) (_ Event, err error) {
+	value := c.Value.Data
+	if c.Value.IsCompressed() {
+		*buffer, err = s.options.Store.GetHead().Dictionaries.AppendDecoded((*buffer)[:0], c.Value)
+		value = *buffer
+	}
 	return Event{Record: kv.Record{Key: c.Key, Value: value, Metadata: c.Metadata}, Cursor: c.cursor}, err
 }

@@ -65,7 +65,7 @@ func (w *Watch) appendRun(update *Update, block *changeBlock, start, end int) (c
 	changes := block.chunks[w.position.chunkIndex].changes[start:end]
 	if w.format == nil || len(changes) == 0 {
 		for i := range changes {
-			event, err := w.service.decodeChange(&changes[i])
+			event, err := w.service.decodeChange(&changes[i], new([]byte))
 			if err != nil {
 				return 0, 0, err
 			}

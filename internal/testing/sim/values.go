@@ -84,7 +84,7 @@ func (p *process) fetchValues(references []store.ValueRef, onResponse func(found
 
 func (p *process) requestValues(source *machine, references []store.ValueRef, onResponse func(foundCount int), onTimeout func()) {
 	p.callPeer(source, func(server *process) func() {
-		response, err := snapshot.AnswerValuesRequest(server.store.Reader, snapshot.BuildValuesRequest(references))
+		response, err := snapshot.AnswerValuesRequest(server.store.Reader, snapshot.BuildValuesRequest(references), new([]byte))
 		p.sim.requireNoError(err, "read values on "+server.name)
 		return func() {
 			absent, err := snapshot.StoreValues(p.store, references, response)

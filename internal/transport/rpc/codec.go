@@ -1,6 +1,9 @@
 package rpc
 
 import (
+	"slices"
+
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -33,6 +36,18 @@ type OwningUnmarshaler interface {
 	UnmarshalOwned(data []byte) error
 }
 
+// ReusingReceiver receives large messages without garbage. The zero value is ready to use.
+type ReusingReceiver struct {
+	message OwningUnmarshaler
+	buffer  []byte
+}
+
+// ReceiveMessage decodes the stream's next message, which is valid until the next call.
+func (r *ReusingReceiver) ReceiveMessage(stream grpc.ClientStream, message OwningUnmarshaler) error {
+	r.message = message
+	return stream.RecvMsg(r)
+}
+
 var sharedCodec = codec{encoding.GetCodecV2(proto.Name)}
 
 // EncodeMessage returns what a stream would send for message.
@@ -58,6 +73,11 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if receiver, ok := value.(*ReusingReceiver); ok {
+		receiver.buffer = slices.Grow(receiver.buffer[:0], data.Len())[:data.Len()]
+		data.CopyTo(receiver.buffer)
+		return receiver.message.UnmarshalOwned(receiver.buffer)
+	}
 	if message, ok := value.(OwningUnmarshaler); ok {
 		return message.UnmarshalOwned(data.Materialize())
 	}
