@@ -61,6 +61,33 @@ A writer that waits for a descheduled reader lets other readers in meanwhile; se
 
 Lock-free reads with a sequence lock were not built: a torn slice header is not memory-safe in Go, and the race detector could no longer check the store.
 
+## Against libraries
+`go run .` in `experiments/structures`, 14 cores of a shared host, lowest to highest of three runs. All three structures stay.
+
+| Hash table, 2M keys | Memory, MB | Insert, ns | One lookup, ns | Lookup in a group of 64, ns |
+|---|---|---|---|---|
+| **`hashtable`** | 34 | 115-173 | 254-336 | 50-61 |
+| `map[uint64]uint32`, which ignores equal hashes | 75 | 253-322 | 379-486 | 162-206 |
+
+| Deque, 1.05M entries of 64 bytes | Memory, MB | Append and remove, ns | Longest pause under the lock, ms |
+|---|---|---|---|
+| **`deque`** | 67 | 26-30 | 0.5-6 |
+| `gammazero/deque` | 134 | 57-64 | 94-109 |
+| A slice | 84 | 196-375 | 185-618 |
+
+| Lock, beside a batch each millisecond | Gets/s with 7 readers | With 28 | Apply p50, µs, with 7 and 28 | Apply p99, ms, with 7 and 28 |
+|---|---|---|---|---|
+| **`rwlock`** | 3.8-4.3M | 10.0-10.4M | 53-58 and 34-46 | 2.8-4.8 and 0.5-9.1 |
+| `sync.RWMutex` | 2.3-3.0M | 2.8-3.9M | 127-142 and 264-396 | 0.7-1.5 and 1.1-2.0 |
+| `xsync.RBMutex` | 2.7-3.4M | 5.1-6.6M | 354-421 and 876-1,055 | 2.7-4.3 and 5.7-8.3 |
+
+The standard lock stops at about 3M gets/s, with no other work, and that is the target for a whole replica. Its apply p99 was lower than ours here; we did not trace why.
+
+## Reusing memory
+Free lists by size kept 1.5 GB without a live key, after churn with growing key lengths. Releasing only empty chunks would fail as soon as one key in 600 survives, and moving
+keys would touch the hash table, the leaves and the history. A bit for each word now marks where an item (a slot, above) begins, for 1.6% more memory. New items fill the gaps by next fit,
+in chunks of which an eighth has been freed. The same bit tells whether an old `ValueID` still points at an item.
+
 ## Garbage collection
 The index has no pointers, so marking is cheap, but `GOGC=100` lets garbage grow as large as the index: a replica used 770-990 MB.
 `internal/platform/gcpacer` sets the percentage after each cycle for a fixed headroom. With 64 MiB, a replica of a three-region cluster at 20,000 writes/s

@@ -1,5 +1,7 @@
 # Values are compressed once, by the writer, with a trained dictionary
 
+The dictionaries were later removed, because they leaked: see [erasing-deleted-data.md](erasing-deleted-data.md). LZ4 for each value remains.
+
 ## Problem
 The main job's p99 was 100 ms and more, with no process short of CPU. Twelve nodes and a joiner wrote about 690 MB/s to one disk
 that sustains 900-1,100, and each sync of a log waits for those bytes ([disk-queue.md](disk-queue.md)). Every copy of the journal
