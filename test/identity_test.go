@@ -15,9 +15,10 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/voter"
 )
 
-const exitRetired = 6
+const exitRetired = 7
 
 // unsupervisedVoter is a voter's process that the cluster does not know of.
 type unsupervisedVoter struct {
@@ -43,7 +44,10 @@ func (s *scenario) startUnsupervisedVoter(settings *config.Voter) unsupervisedVo
 		_ = v.command.Wait() // Callers check ProcessState.
 		close(v.exited)
 	}()
-	s.t.Cleanup(func() { <-v.exited })
+	s.t.Cleanup(func() {
+		<-v.exited
+		require.NoError(s.t, os.RemoveAll(voter.GetResumePath(voter.DefaultResumeDirectory, settings.Name, settings.DataDirectory)))
+	})
 	return v
 }
 
@@ -58,11 +62,11 @@ func (s *scenario) moveVoter(settings config.Voter, slots []config.Slot) unsuper
 	return moved
 }
 
-func (s *scenario) waitForAdmission(voter devcluster.Node) {
+func (s *scenario) waitForAdmission(node devcluster.Node) {
 	require.Eventually(s.t, func() bool {
-		status, _ := voter.GetStatus(s.t.Context())
+		status, _ := node.GetStatus(s.t.Context())
 		return status.GetAdmitted()
-	}, progressTimeout, 50*time.Millisecond, "%s was not admitted", voter.Name)
+	}, progressTimeout, 50*time.Millisecond, "%s was not admitted", node.Name)
 }
 
 func TestReplacedMachinesThatBootAgainLoseNoWrite(t *testing.T) {

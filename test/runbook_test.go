@@ -2,11 +2,13 @@ package test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
@@ -23,12 +25,26 @@ func TestRollingRestartNeedsNoFailover(t *testing.T) {
 	require.Zero(t, s.checkPromises().Writes["refused: writer_changed"])
 }
 
-// The documented price of I6, and the way out of it.
-func TestRestartWithTwoVotersDownStopsWritesUntilTheQuorumIsForced(t *testing.T) {
+func TestRestartAndSyncErrorWithRegionDownNeedNoOperator(t *testing.T) {
+	s := startScenario(t)
+	missing := s.injectAction(devcluster.ActionKill, "us-west-voter-1", "us-west-voter-2")
+	for _, target := range []string{"eu-west-voter-1", devcluster.TargetWriter} {
+		s.restartNodes(s.injectAction(devcluster.ActionKill, target)...)
+		s.waitForWrites()
+	}
+	failed := s.injectAction(devcluster.ActionFailSync, "eu-west-voter-1")[0]
+	require.Eventually(t, func() bool { return s.countInLog(failed, "resumed=true") >= 2 }, progressTimeout, 50*time.Millisecond)
+	s.waitForWrites()
+	s.restartNodes(missing...)
+	s.checkPromises()
+}
+
+// The documented price of I6, and the way out of it, also after a disk is lost as well.
+func TestRebootWithTwoVotersDownStopsWritesUntilTheQuorumIsForced(t *testing.T) {
 	s := startScenario(t)
 	missing := s.injectAction(devcluster.ActionKill, "us-west-voter-1", "us-west-voter-2")
 	s.waitForWrites()
-	restarted := s.injectAction(devcluster.ActionKill, "eu-west-voter-1")
+	restarted := s.injectAction(devcluster.ActionPowerLoss, "eu-west-voter-1")
 	s.expectStaleNotice(s.listNodes())
 	s.injectAction(devcluster.ActionStart, restarted...)
 	time.Sleep(outageDuration)
@@ -41,6 +57,13 @@ func TestRestartWithTwoVotersDownStopsWritesUntilTheQuorumIsForced(t *testing.T)
 	time.Sleep(time.Second)
 	require.Equal(t, stopped.Cursor, s.getStatus(survivor.Name).Cursor)
 
+	runCommand(t, exitSuccess, "admin", "force-quorum", "--endpoint", survivor.Address)
+	s.waitForWrites()
+
+	s.injectAction(devcluster.ActionStart, s.injectAction(devcluster.ActionWipe, restarted...)...)
+	s.waitForStatus(s.listVoters(missing...), func(status *api.NodeStatus) bool {
+		return strings.HasSuffix(status.Reason, "missing voters "+strings.Join(missing, ", "))
+	})
 	runCommand(t, exitSuccess, "admin", "force-quorum", "--endpoint", survivor.Address)
 	s.waitForWrites()
 	s.restartNodes(missing...)

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/testing/faults"
+	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
@@ -47,7 +48,7 @@ func (f *processFlags) newEnvironment(command *cobra.Command, self faults.Peer, 
 	if f.logsJSON {
 		handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 	}
-	environment := node.Environment{Logger: slog.New(handler)}
+	environment := node.Environment{Logger: slog.New(handler), ResumeDirectory: voter.DefaultResumeDirectory}
 	if f.faultPlanPath == "" {
 		return environment, nil
 	}
@@ -109,11 +110,11 @@ func newVoterCommand() *cobra.Command {
 			return err
 		}
 		gcpacer.Start(voterGarbageBytes)
-		voter, err := node.OpenVoter(settings, environment)
+		opened, err := node.OpenVoter(settings, environment)
 		if err != nil {
 			return err
 		}
-		if err = voter.Run(command.Context()); errors.Is(err, consensus.ErrRetired) {
+		if err = opened.Run(command.Context()); errors.Is(err, consensus.ErrRetired) {
 			return exitError{status: exitRetired, err: err}
 		}
 		return err

@@ -21,7 +21,7 @@ const (
 	exitUnknown     = 4
 	exitNotFound    = 5
 	exitUnconfirmed = 6
-	exitRetired     = 6
+	exitRetired     = 7
 )
 
 // exitError ends the program with a particular status. If err is nil the command has already reported it.

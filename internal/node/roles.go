@@ -46,12 +46,27 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			Permissions: n.permissions,
 			CatchUp:     n.replica.CatchUp,
 			Logger:      n.logger,
+			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
 		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}
 	return n, nil
+}
+
+// openResumeFile returns nil if there can be none, which costs only availability.
+func (n *Node) openResumeFile(directory string) *voter.ResumeFile {
+	if directory == "" {
+		return nil
+	}
+	file, err := voter.OpenResumeFile(voter.GetResumePath(directory, n.settings.Name, n.settings.DataDirectory))
+	if err != nil {
+		n.logger.Warn("every restart of this voter will need an admission by the others", "error", err)
+		return nil
+	}
+	n.closers = append(n.closers, file)
+	return file
 }
 
 // OpenReplica recovers a replica from its data directory, which may be empty. The caller must call Run.

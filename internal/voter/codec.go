@@ -76,7 +76,7 @@ func decodeAppend(m *peerpb.VoterAppend) (consensus.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.GetEpoch() > m.Epoch {
+	if b.GetEpoch() > m.Epoch && m.Epoch != consensus.NoWriterEpoch {
 		return nil, fmt.Errorf("the writer of epoch %d sent a batch of epoch %d", m.Epoch, b.GetEpoch())
 	}
 	return &consensus.Append{Epoch: m.Epoch, Batch: b}, nil

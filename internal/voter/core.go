@@ -31,7 +31,8 @@ type CoreOptions struct {
 	Store  *store.Store
 	// Recovered is what OpenDisk returned.
 	Recovered consensus.Recovered
-	// Incarnation and NewClusterID must be random.
+	// ResumeRecord, Incarnation and NewClusterID are as in consensus.Options.
+	ResumeRecord consensus.ResumeRecord
 	Incarnation  batch.Incarnation
 	NewClusterID batch.ClusterID
 	// Limits defaults to consensus.DefaultLimits.
@@ -42,13 +43,32 @@ type CoreOptions struct {
 	GetWallTime func() time.Time
 }
 
-// Core is one incarnation of a voter: it joins the protocol to the sequencer
-// and the store. It is deterministic, and not safe for concurrent use.
+// Protocol is the part of consensus.StateMachine that involves neither the sequencer nor the store.
+type Protocol interface {
+	Receive(message consensus.Message)
+	Disconnect(name string)
+	CompleteDiskTask(err error)
+	AllowTrim(index uint64)
+	Fail(err error)
+	ListCatchUpSources() []string
+	GetStatus() consensus.Status
+	GetStaleReason() string
+
+	HandOver(name string) (successorName string, epoch uint64, err error)
+	ReplaceVoter(oldName string, replacement config.Slot) error
+	ForceQuorum() (absentNames []string, epoch uint64, err error)
+	Stop()
+	IsHandoverPending() bool
+}
+
+// Core joins the protocol to the sequencer and the store, until the disk is
+// reopened. It is deterministic, and not safe for concurrent use.
 //
 // The caller repeats a cycle of Tick, any inputs, and Flush. The inputs are
-// Forward, CompleteApplyTask, CompleteCatchUp and those of the embedded Node.
+// Forward, CompleteApplyTask, CompleteCatchUp and those of Protocol.
 type Core struct {
-	*consensus.Node
+	Protocol
+	machine     *consensus.StateMachine
 	store       *store.Store
 	now         time.Duration
 	getWallTime func() time.Time
@@ -74,20 +94,23 @@ type Output struct {
 	ScanTasks []*sequencer.ScanTask
 }
 
-// NewCore returns a Core that is not yet admitted.
+// NewCore returns a Core that is not the writer.
 func NewCore(options CoreOptions) *Core {
+	machine := consensus.New(consensus.Options{
+		Name:            options.Config.Name,
+		Slots:           options.Config.Voters,
+		PreferredRegion: options.Config.PreferredWriterRegion,
+		ResumeRecord:    options.ResumeRecord,
+		Incarnation:     options.Incarnation,
+		NewClusterID:    options.NewClusterID,
+		Limits:          cmp.Or(options.Limits, consensus.DefaultLimits),
+		Recovered:       options.Recovered,
+		Head:            getHead(options.Store),
+		Now:             options.Now,
+	})
 	return &Core{
-		Node: consensus.New(consensus.Options{
-			Name:            options.Config.Name,
-			Slots:           options.Config.Voters,
-			PreferredRegion: options.Config.PreferredWriterRegion,
-			Incarnation:     options.Incarnation,
-			NewClusterID:    options.NewClusterID,
-			Limits:          cmp.Or(options.Limits, consensus.DefaultLimits),
-			Recovered:       options.Recovered,
-			Head:            getHead(options.Store),
-			Now:             options.Now,
-		}),
+		Protocol:    machine,
+		machine:     machine,
 		store:       options.Store,
 		now:         options.Now,
 		getWallTime: options.GetWallTime,
@@ -105,7 +128,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.sequencer.AdvanceTime(now-c.now, c.getWallTime())
 	}
 	c.now = now
-	c.Node.Tick(now)
+	c.machine.Tick(now)
 }
 
 // GetDeadline returns the time by which the caller must begin the next cycle.
@@ -114,9 +137,9 @@ func (c *Core) GetDeadline() time.Duration {
 		return c.now
 	}
 	if c.canSeal() {
-		return min(c.Node.GetDeadline(), c.getNextSealTime())
+		return min(c.machine.GetDeadline(), c.getNextSealTime())
 	}
-	return c.Node.GetDeadline()
+	return c.machine.GetDeadline()
 }
 
 // Forward orders the writes of request. It returns consensus.ErrNotWriter if
@@ -133,7 +156,7 @@ func (c *Core) Forward(request sequencer.Request) error {
 }
 
 // CompleteCatchUp resumes replication once the store has been fed from peers.
-func (c *Core) CompleteCatchUp() { c.Node.CompleteCatchUp(getHead(c.store)) }
+func (c *Core) CompleteCatchUp() { c.machine.CompleteCatchUp(getHead(c.store)) }
 
 // CompleteApplyTask reports the result of ApplyBatches.
 func (c *Core) CompleteApplyTask(applied []batch.Batch, err error) {
@@ -141,14 +164,15 @@ func (c *Core) CompleteApplyTask(applied []batch.Batch, err error) {
 		c.mismatch = err
 	}
 	c.applied = applied
-	c.Node.CompleteApplyTask(len(applied), err)
+	c.machine.CompleteApplyTask(len(applied), err)
 }
 
 // Flush seals a batch if one is due, and returns the work to do.
 func (c *Core) Flush() Output {
-	c.Step()
-	if epoch := c.GetWritingEpoch(); epoch != 0 && epoch != c.sequencerEpoch {
-		head := c.store.GetHead()
+	c.machine.Step()
+	writer := c.machine.GetWriter()
+	if writer.IsWriting() && writer.GetEpoch() != c.sequencerEpoch {
+		head, epoch := c.store.GetHead(), writer.GetEpoch()
 		c.sequencer, c.sequencerEpoch = sequencer.New(c.store.Reader, head.ClusterID, epoch, head.Position), epoch
 	}
 	var scanTasks []*sequencer.ScanTask
@@ -157,15 +181,15 @@ func (c *Core) Flush() Output {
 		scanTasks = c.sequencer.TakeScanTasks()
 	}
 	if c.canSeal() {
-		if change := c.GetMembershipChange(); change != nil || c.now >= c.getNextSealTime() {
+		if change := writer.GetMembershipChange(); change != nil || c.now >= c.getNextSealTime() {
 			c.proposeBatch(c.sequencer.Seal(change))
 		}
 	}
-	output := Output{Output: c.Node.Flush(), Applied: c.applied, ScanTasks: scanTasks}
+	output := Output{Output: c.machine.Flush(), Applied: c.applied, ScanTasks: scanTasks}
 	c.applied = nil
 	if c.sequencer != nil && !c.IsWriterOf(c.sequencerEpoch) {
-		if failure := c.GetFailure(); failure != nil {
-			output.Refusals = sequencer.BuildRefusals(append(output.Aborted, c.sequencer.Seal(nil)), failure.Error())
+		if status := c.GetStatus(); status.Failed {
+			output.Refusals = sequencer.BuildRefusals(append(output.Aborted, c.sequencer.Seal(nil)), status.StaleReason)
 		}
 		c.sequencer = nil
 	}
@@ -173,8 +197,19 @@ func (c *Core) Flush() Output {
 	return output
 }
 
+// IsWriter reports whether this voter can order writes in its current epoch, now or later.
+func (c *Core) IsWriter() bool { return c.machine.GetWriter() != nil }
+
+// IsWriterOf is IsWriter for a given epoch.
+func (c *Core) IsWriterOf(epoch uint64) bool {
+	return c.IsWriter() && c.machine.GetWriter().GetEpoch() == epoch
+}
+
+// CanPropose reports whether this voter is the writer and takes another batch now.
+func (c *Core) CanPropose() bool { return c.machine.GetWriter().CanPropose() }
+
 // canSeal waits for an idle disk, so that a batch collects writes until its sync can begin.
-func (c *Core) canSeal() bool { return c.CanPropose() && c.IsDiskIdle() }
+func (c *Core) canSeal() bool { return c.CanPropose() && c.machine.IsDiskIdle() }
 
 func (c *Core) getNextSealTime() time.Duration {
 	if c.sequencer.HasEntries() {
@@ -185,7 +220,7 @@ func (c *Core) getNextSealTime() time.Duration {
 
 func (c *Core) proposeBatch(b batch.Batch) {
 	c.sealTime = c.now
-	c.Propose(b)
+	c.machine.GetWriter().Propose(b)
 }
 
 // ApplyBatches carries out an apply task, and returns the batches that the

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -38,7 +38,7 @@ func (o DiskOptions) getLogOptions() wal.Options {
 	}
 }
 
-// Disk executes one incarnation's disk tasks. It has one caller at a time.
+// Disk executes one Core's disk tasks. It has one caller at a time.
 type Disk struct {
 	log   *wal.Log
 	store *store.Store
@@ -56,7 +56,7 @@ func FormatDisk(options DiskOptions) error {
 	if err != nil {
 		return err
 	}
-	if recovered.State == (consensus.State{LostData: true}) && recovered.Base.Index == 0 && len(recovered.Batches) == 0 {
+	if recovered.State == (consensus.State{LostData: true, Incarnation: recovered.State.Incarnation}) && recovered.Base.Index == 0 && len(recovered.Batches) == 0 {
 		formatErr = log.SaveState(encodeState(consensus.State{}))
 	}
 	return errors.Join(formatErr, log.Close())
@@ -83,9 +83,22 @@ func openLog(options DiskOptions) (*wal.Log, consensus.Recovered, error) {
 	if err != nil {
 		return nil, consensus.Recovered{}, err
 	}
+	return log, decodeRecovered(recovered), nil
+}
+
+// InspectDisk is OpenDisk for a disk that cannot be written. If it cannot be read either, the result has no disk ID.
+func InspectDisk(options DiskOptions) consensus.Recovered {
+	recovered, err := wal.Inspect(options.getLogOptions())
+	if err != nil {
+		return consensus.Recovered{State: consensus.State{LostData: true}, Base: options.Store.GetHead().Position}
+	}
+	return decodeRecovered(recovered)
+}
+
+func decodeRecovered(recovered wal.Recovered) consensus.Recovered {
 	state, isValid := decodeState(recovered.State)
 	state.LostData = state.LostData || !isValid || recovered.Blank || recovered.Damaged
-	return log, consensus.Recovered{Disk: log.GetDiskID(), State: state, Base: recovered.Base, Batches: recovered.Batches}, nil
+	return consensus.Recovered{Disk: recovered.Disk, State: state, Base: recovered.Base, Batches: recovered.Batches}
 }
 
 // Execute carries out task. After an error the Disk must be closed.
@@ -128,7 +141,8 @@ const (
 	flagRetired
 )
 
-// encodeState returns the epoch (8 bytes), the vote (16) and the flags (1).
+// encodeState returns the epoch (8 bytes), the vote (16), the flags (1) and the
+// incarnation (16), which release 0.1.0 neither writes nor reads.
 func encodeState(state consensus.State) []byte {
 	var flags byte
 	if state.LostData {
@@ -137,14 +151,16 @@ func encodeState(state consensus.State) []byte {
 	if state.Retired {
 		flags |= flagRetired
 	}
-	return append(append(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:]...), flags)
+	return slices.Concat(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:], []byte{flags}, state.Incarnation[:])
 }
 
 func decodeState(data []byte) (state consensus.State, isValid bool) {
 	decoder := wire.NewDecoder(data, 0)
 	state.Epoch = decoder.ReadUint64()
-	copy(state.Vote[:], decoder.ReadBytes(uint64(len(batch.Incarnation{}))))
+	copy(state.Vote[:], decoder.ReadBytes(uint64(idSize)))
 	flags := decoder.ReadUint8()
 	state.LostData, state.Retired = flags&flagLostData != 0, flags&flagRetired != 0
-	return state, decoder.GetError() == nil
+	isValid = decoder.GetError() == nil
+	copy(state.Incarnation[:], decoder.ReadBytes(uint64(idSize)))
+	return state, isValid
 }

@@ -76,7 +76,7 @@ func (v *Voter) runStoreWriter(ctx context.Context) error {
 				return err
 			}
 		case <-v.restartRequests:
-			v.restartIncarnation()
+			v.reopenDisk()
 		}
 	}
 }
@@ -105,16 +105,16 @@ func (v *Voter) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// restartIncarnation makes one attempt to rejoin as a new incarnation. The failed core
+// reopenDisk makes one attempt to rejoin the quorum. The failed core
 // issues no disk task, and keeps publishing saved batches meanwhile.
-func (v *Voter) restartIncarnation() {
+func (v *Voter) reopenDisk() {
 	if v.disk != nil {
 		if err := v.disk.Close(); err != nil {
 			v.options.Logger.Warn("closing the failed log", "error", err)
 		}
 		v.disk = nil
 	}
-	if err := v.startIncarnation(); err != nil {
+	if err := v.openDisk(); err != nil {
 		v.options.Logger.Error("the disk still fails", "error", err)
 	}
 }
@@ -122,7 +122,7 @@ func (v *Voter) restartIncarnation() {
 // runMonitor logs changes of the status and closes idle links.
 func (v *Voter) runMonitor(ctx context.Context) {
 	var previous consensus.Status
-	problemLevel := slog.LevelInfo // Every voter is stale when it starts.
+	staleLevel := slog.LevelInfo // Every voter is stale when it starts.
 	for clock.Sleep(ctx, consensus.ReportInterval) {
 		var status consensus.Status
 		if !v.runCycle(func(core *Core) {
@@ -131,10 +131,10 @@ func (v *Voter) runMonitor(ctx context.Context) {
 		}) {
 			return
 		}
-		if status.Problem == "" {
-			problemLevel = slog.LevelWarn
-		} else if status.Problem != previous.Problem {
-			v.options.Logger.Log(ctx, problemLevel, "voter is stale", "reason", status.Problem)
+		if status.StaleReason == "" {
+			staleLevel = slog.LevelWarn
+		} else if status.StaleReason != previous.StaleReason {
+			v.options.Logger.Log(ctx, staleLevel, "voter is stale", "reason", status.StaleReason)
 		}
 		if status.Admitted && !previous.Admitted {
 			v.options.Logger.Info("voter admitted", "index", status.Watermark.Index)

@@ -27,21 +27,21 @@ func (v *Voter) Leave(ctx context.Context) {
 	}
 }
 
-// HandOver calls consensus.Node.HandOver.
+// HandOver calls consensus.StateMachine.HandOver.
 func (v *Voter) HandOver(name string) (successorName string, epoch uint64, err error) {
 	err = ErrNotRunning
 	v.runCycle(func(core *Core) { successorName, epoch, err = core.HandOver(name) })
 	return successorName, epoch, err
 }
 
-// ReplaceVoter calls consensus.Node.ReplaceVoter.
+// ReplaceVoter calls consensus.StateMachine.ReplaceVoter.
 func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot) error {
 	err := ErrNotRunning
 	v.runCycle(func(core *Core) { err = core.ReplaceVoter(oldName, replacement) })
 	return err
 }
 
-// ForceQuorum calls consensus.Node.ForceQuorum.
+// ForceQuorum calls consensus.StateMachine.ForceQuorum.
 func (v *Voter) ForceQuorum() (absentNames []string, epoch uint64, err error) {
 	err = ErrNotRunning
 	v.runCycle(func(core *Core) { absentNames, epoch, err = core.ForceQuorum() })

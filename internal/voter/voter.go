@@ -42,6 +42,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
+	// ResumeFile may be nil. Every start of the process is then a new incarnation.
+	ResumeFile *ResumeFile
 	// Limits defaults to consensus.DefaultLimits.
 	Limits consensus.Limits
 }
@@ -54,9 +56,10 @@ type Options struct {
 type Voter struct {
 	options Options
 
-	// lock guards the fields down to problem.
-	lock syncutil.Combiner
-	core *Core
+	// lock guards the fields down to staleReason.
+	lock         syncutil.Combiner
+	core         *Core
+	resumeRecord consensus.ResumeRecord
 	// isRunning is true from the start of Run until it begins to return.
 	isRunning bool
 	timer     *time.Timer
@@ -67,8 +70,8 @@ type Voter struct {
 	inboundCounts  map[string]int
 	forwardStreams map[*forwardStream]struct{}
 	bulkGate       bulkGate
-	// problem is what the liveness tracker was last told.
-	problem string
+	// staleReason is what the liveness tracker was last told.
+	staleReason string
 
 	// disk is replaced only between two tasks. It is nil while it cannot be opened.
 	disk *Disk
@@ -104,10 +107,13 @@ func New(options Options) (*Voter, error) {
 		restartRequests: syncutil.NewWakeup(),
 		haltErrors:      make(chan error, 1),
 	}
-	err := v.startIncarnation()
+	if options.ResumeFile != nil {
+		v.resumeRecord = options.ResumeFile.readRecord()
+	}
+	err := v.openDisk()
 	if vfs.IsDeviceError(err) {
 		// It follows the journal in memory until the disk works, as if it had failed while running.
-		v.replaceCore(nil, consensus.Recovered{Base: options.Store.GetHead().Position})
+		v.replaceCore(nil, InspectDisk(v.getDiskOptions()))
 		v.core.Fail(err)
 	} else if err != nil {
 		return nil, err
@@ -115,9 +121,13 @@ func New(options Options) (*Voter, error) {
 	return v, nil
 }
 
-// startIncarnation opens the disk and replaces the core. The previous Disk must be closed.
-func (v *Voter) startIncarnation() error {
-	disk, recovered, err := OpenDisk(DiskOptions{FS: v.options.FS, Config: v.options.Config, Store: v.options.Store, Salt: rand.Uint64()})
+func (v *Voter) getDiskOptions() DiskOptions {
+	return DiskOptions{FS: v.options.FS, Config: v.options.Config, Store: v.options.Store, Salt: rand.Uint64()}
+}
+
+// openDisk recovers the log and replaces the core. The previous Disk must be closed.
+func (v *Voter) openDisk() error {
+	disk, recovered, err := OpenDisk(v.getDiskOptions())
 	if err == nil {
 		v.replaceCore(disk, recovered)
 	}
@@ -125,20 +135,21 @@ func (v *Voter) startIncarnation() error {
 }
 
 func (v *Voter) replaceCore(disk *Disk, recovered consensus.Recovered) {
-	incarnation := batch.Incarnation(newRandomID())
-	v.options.Logger.Info("starting a voter incarnation", "incarnation", incarnation, "epoch", recovered.State.Epoch,
-		"log_base", recovered.Base.Index, "log_batch_count", len(recovered.Batches), "lost_data", recovered.State.LostData)
-
+	var incarnation batch.Incarnation
 	v.lock.Run(func() {
 		v.disk, v.core = disk, NewCore(CoreOptions{
-			GetWallTime: v.options.Clock.GetWallTime,
-			Config:      v.options.Config, Store: v.options.Store, Recovered: recovered, Limits: v.options.Limits,
-			Incarnation: incarnation, NewClusterID: newRandomID(), Now: v.options.Clock.GetElapsed(),
+			Config: v.options.Config, Store: v.options.Store, Recovered: recovered, Limits: v.options.Limits,
+			ResumeRecord: v.resumeRecord, Incarnation: newRandomID(), NewClusterID: newRandomID(),
+			Now: v.options.Clock.GetElapsed(), GetWallTime: v.options.Clock.GetWallTime,
 		})
+		incarnation = v.core.GetStatus().Incarnation
 		tryReceive(v.applyTasks)
 		tryReceive(v.catchUpRequests)
 		tryReceive(v.restartRequests)
 	})
+	v.options.Logger.Info("starting a voter incarnation", "incarnation", incarnation, "resumed", incarnation == recovered.State.Incarnation,
+		"disk", recovered.Disk, "epoch", recovered.State.Epoch,
+		"log_base", recovered.Base.Index, "log_batch_count", len(recovered.Batches), "lost_data", recovered.State.LostData)
 }
 
 func newRandomID() (id [16]byte) {
@@ -153,7 +164,7 @@ func (v *Voter) Register(server *grpc.Server) {
 }
 
 // Run works until ctx ends. It survives storage failures, and returns an error
-// only if this voter's history differs from the cluster's.
+// only if this voter was replaced or its history differs from the cluster's.
 func (v *Voter) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	v.lock.Run(func() {
@@ -209,6 +220,9 @@ func (v *Voter) runCycle(input func(*Core)) (isRunning bool) {
 func (v *Voter) handleTimer() { v.runCycle(func(*Core) { v.timerDeadline = 0 }) }
 
 func (v *Voter) dispatchOutput(output Output) {
+	if err := v.storeResumeRecord(output.ResumeRecord); err != nil {
+		output = Output{Output: consensus.Output{Halt: err}}
+	}
 	if output.DiskTask != nil {
 		v.diskTasks <- output.DiskTask // At most one is outstanding.
 	}
@@ -224,8 +238,8 @@ func (v *Voter) dispatchOutput(output Output) {
 	for _, envelope := range output.Messages {
 		v.links.sendEnvelope(envelope)
 	}
-	// The problem goes first, so that applying a backlog never makes the node live.
-	v.reportProblem(v.core.DescribeProblem())
+	// The reason goes first, so that applying a backlog never makes the node live.
+	v.reportStaleReason(v.core.GetStaleReason())
 	for _, b := range output.Applied {
 		v.options.Liveness.ObserveBatch(b)
 		v.unsyncedSize.Add(int64(b.GetSize()))
@@ -247,15 +261,25 @@ func (v *Voter) dispatchOutput(output Output) {
 	}
 }
 
-// reportProblem tells the node's subscribers (I9).
-func (v *Voter) reportProblem(problem string) {
-	if problem == v.problem {
+func (v *Voter) storeResumeRecord(record *consensus.ResumeRecord) error {
+	if record == nil {
+		return nil
+	}
+	if v.resumeRecord = *record; v.options.ResumeFile == nil {
+		return nil
+	}
+	return v.options.ResumeFile.writeRecord(record)
+}
+
+// reportStaleReason tells the node's subscribers (I9).
+func (v *Voter) reportStaleReason(staleReason string) {
+	if staleReason == v.staleReason {
 		return
 	}
-	if v.problem = problem; problem == "" {
+	if v.staleReason = staleReason; staleReason == "" {
 		v.options.Liveness.ClearFault(faultSource)
 	} else {
-		v.options.Liveness.SetFault(faultSource, problem)
+		v.options.Liveness.SetFault(faultSource, staleReason)
 	}
 }
 

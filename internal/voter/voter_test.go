@@ -165,6 +165,24 @@ func TestRestoredVoterIsNotAdmitted(t *testing.T) {
 		n.crashNode()
 	}
 	restored.startNode()
-	testnode.WaitUntil(c.t, "the voter seeks a writer", func() bool { return strings.HasPrefix(restored.voter.GetStatus().Problem, "no writer") })
+	testnode.WaitUntil(c.t, "the voter seeks a writer", func() bool { return strings.HasPrefix(restored.voter.GetStatus().StaleReason, "no writer") })
 	require.False(t, restored.voter.GetStatus().Admitted)
+}
+
+func TestClusterStartsAfterPowerLossWithOneFullDisk(t *testing.T) {
+	c := startCluster(t, consensus.DefaultLimits)
+	full, others := c.splitRoles()
+	keys := full.saveKeys("before", 100)
+	for _, n := range slices.Concat(others, []*testNode{full}) {
+		n.crashNode()
+		require.NoError(t, n.fs.CutPower(faultfs.OutcomeVanish))
+	}
+	full.fs.SetFull(true)
+	for _, n := range c.nodes {
+		n.startNode()
+	}
+	c.waitForAdmission(others...)
+	c.waitForKeys(slices.Concat(keys, others[0].saveKeys("after", 10)), others...)
+	full.fs.Heal()
+	c.waitForAdmission(c.nodes...)
 }

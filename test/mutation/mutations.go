@@ -13,12 +13,12 @@ var mutations = []mutation{
 	},
 	{
 		"ship before the first sync",
-		[]edit{{"voter/consensus/writer.go", "endIndex := n.disk.synced", "endIndex := n.log.getLastIndex()"}},
+		[]edit{{"voter/consensus/shipping.go", "endIndex := w.disk.synced", "endIndex := w.log.getLastIndex()"}},
 		"voter/consensus.TestBatchWhoseFirstSyncFailedIsNeverPublished",
 	},
 	{
 		"acknowledge before the confirm record",
-		[]edit{{"voter/consensus/watermark.go", "n.log.getPosition(n.disk.confirmed)", "n.log.getPosition(n.disk.synced)"}},
+		[]edit{{"voter/consensus/reporter.go", "r.log.getPosition(r.disk.confirmed)", "r.log.getPosition(r.disk.synced)"}},
 		"voter/consensus.TestWriterAcknowledgesOnlyAfterItsConfirmRecord",
 	},
 	{
@@ -28,7 +28,7 @@ var mutations = []mutation{
 	},
 	{
 		"carry on after a failed sync",
-		[]edit{{"voter/consensus/disk.go", "n.Fail(err)", "_ = err"}},
+		[]edit{{"voter/consensus/storage.go", "if err != nil {", "if false {"}},
 		"voter/consensus.TestFailedVoterNeitherAcknowledgesNorUsesItsDisk",
 	},
 	{
@@ -39,81 +39,82 @@ var mutations = []mutation{
 	{
 		"count copies of an earlier epoch's batch",
 		[]edit{
-			{"voter/consensus/watermark.go", "|| confirmed.Epoch != n.state.Epoch", ""},
-			{"voter/consensus/watermark.go", "position, found := n.log.getPosition(index)", "_, found := n.log.getPosition(index)"},
+			{"voter/consensus/reporter.go", "|| confirmed.Epoch != r.state.Epoch", ""},
+			{"voter/consensus/watermark.go", "position, found := s.log.getPosition(index)", "_, found := s.log.getPosition(index)"},
 			{"voter/consensus/watermark.go", "&& position.Epoch == last.Epoch", ""},
 		},
 		"voter/consensus.TestBatchOfEarlierEpochIsNotSavedByCountingCopies",
 	},
 	{
 		"adopt the writer's watermark without a matching log",
-		[]edit{{"voter/consensus/watermark.go", "Watermark.Index, n.following.matched)", "Watermark.Index, n.log.getLastIndex())"}},
+		[]edit{{"voter/consensus/watermark.go", "Watermark.Index, matched)", "Watermark.Index, s.log.getLastIndex())"}},
 		"voter/consensus.TestWatermarkNeverCoversDivergentTail",
 	},
 	{
 		"accept batches from an old epoch",
-		[]edit{{"voter/consensus/follower.go", "message.Epoch != n.state.Epoch ||", ""}},
+		[]edit{{"voter/consensus/machine.go", "case message.Epoch == m.state.Epoch:", "default:"}},
 		"voter/consensus.TestResumedWriterGetsNothingAccepted",
 	},
 	{
 		"vote twice in an epoch",
-		[]edit{{"voter/consensus/election.go", "n.state.Vote.IsZero() &&", ""}},
+		[]edit{{"voter/consensus/follower.go", "f.state.Vote.IsZero() &&", ""}},
 		"voter/consensus.TestVoterVotesOncePerEpoch",
 	},
 	{
 		"report a vote before it is durable",
-		[]edit{{"voter/consensus/peer.go", "report.Vote = n.getDurableVote()", "report.Vote = n.state.Vote"}},
+		[]edit{{"voter/consensus/reporter.go", "m.follower.getReportedVote()", "m.state.Vote"}},
 		"voter/consensus.TestVoteIsReportedOnlyWhenDurable",
 	},
 	{
 		"vote for a less advanced log",
-		[]edit{{"voter/consensus/election.go", "comparePositions(last, voter.Last) >= 0", "true"}},
+		[]edit{{"voter/consensus/quorum.go", "comparePositions(last, voter.Last) >= 0", "true"}},
 		"voter/consensus.TestCandidateWithoutSavedBatchLoses",
 	},
 	{
 		"leave syncing batches out of the vote",
-		[]edit{{"voter/consensus/peer.go", "	report.Health = Health{", "	report.Last, _ = n.log.getPosition(n.disk.synced)\n	report.Health = Health{"}},
+		[]edit{{"voter/consensus/reporter.go", "report.Health =", "report.Last, _ = m.log.getPosition(m.disk.synced)\nreport.Health ="}},
 		"voter/consensus.TestBatchThatIsStillSyncingCountsInElections",
 	},
 	{
 		"vote before admission",
 		[]edit{
 			{"voter/consensus/quorum.go", "p.report.Incarnation == voter.Incarnation && p.report.Admitted &&", ""},
-			{"voter/consensus/election.go", "voter.Failed || !voter.Admitted && !isColdStart", "voter.Failed"},
+			{"voter/consensus/quorum.go", "voter.Failed || !voter.Admitted", "voter.Failed"},
 		},
 		"voter/consensus.TestOldDiskDoesNotVote",
 	},
 	{
 		"take part before the admission is saved",
-		[]edit{{"voter/consensus/admission.go", "record.isColdStart() && n.isNamedBy(record)", "n.isNamedBy(record)"}},
+		[]edit{{"voter/consensus/log.go", "record.isColdStart() && ", ""}},
 		"voter/consensus.TestIncarnationCountsOnlyAfterItsAdmissionIsSaved",
 	},
 	{
 		"append two admissions at once",
 		[]edit{
-			{"voter/consensus/admission.go", "|| current.index > n.log.watermark.Index", ""},
+			{"voter/consensus/admission.go", "current.index > w.log.watermark.Index", "false"},
+			{"voter/consensus/writer.go", "len(w.log.records) > 2", "false"},
 			{"voter/consensus/admission.go", "report.Watermark.Index >= current.index && (report.Durable.Index > 0 || report.Disk == 0)", "true"},
 		},
 		"voter/consensus.TestWriterAppendsOneAdmissionAtATime",
 	},
 	{
 		"reuse an incarnation after a restart",
-		[]edit{{"voter/voter.go", "batch.Incarnation(newRandomID())", "batch.Incarnation{v.options.Config.Name[0]}"}},
+		[]edit{{"voter/voter.go", "Incarnation: newRandomID()", "Incarnation: batch.Incarnation{v.options.Config.Name[0]}"}},
 		"voter.TestRestoredVoterIsNotAdmitted",
 	},
 	{
 		"hold a cold start with a bare majority",
-		[]edit{{"voter/consensus/coldstart.go", "return n.isPresent(p) && p.report.ForcesQuorum", "return true"}},
+		[]edit{{"voter/consensus/coldstart.go", "return v.peers.isPresent(p) && p.report.ForcesQuorum", "return true"}},
 		"voter/consensus.TestOldDiskDoesNotVote",
 	},
 	{
 		"hold a cold start in one round",
-		[]edit{{"voter/consensus/coldstart.go", "report.Incarnation != participant.Incarnation ||", ""}},
+		[]edit{{"voter/consensus/candidate.go", "report.Incarnation == participant.Incarnation &&", ""}},
 		"voter/consensus.TestColdStartRejectsVoteOfVoterThatRestartedDuringIt",
 	},
 	{
 		"ignore the lost-data mark",
-		[]edit{{"voter/consensus/peer.go", "!n.state.LostData &&", ""}},
+		[]edit{{"voter/consensus/reporter.go", "!r.state.LostData &&", ""}},
 		"voter/consensus.TestColdStartRefusesIfMajorityHasLostData",
 	},
 	{
@@ -123,17 +124,17 @@ var mutations = []mutation{
 	},
 	{
 		"ignore the saved batches of voters that are not members",
-		[]edit{{"voter/consensus/election.go", "p.hasSavedAfter(last)", "false"}},
+		[]edit{{"voter/consensus/quorum.go", "p.hasSavedAfter(last)", "false"}},
 		"voter/consensus.TestReplacedVotersFormNoSecondClusterWithinReachOfTheFirst",
 	},
 	{
 		"identify a voter by its name alone",
-		[]edit{{"voter/disk.go", "Disk: log.GetDiskID(), ", ""}},
+		[]edit{{"voter/disk.go", "Disk: recovered.Disk, ", ""}},
 		"testing/sim.TestSeeds",
 	},
 	{
 		"let a retired disk take part in a cold start",
-		[]edit{{"voter/consensus/identity.go", "case n.log.getLatestRecord().IsRetired(report.Disk):", "case false:"}},
+		[]edit{{"voter/consensus/identity.go", "case s.log.getLatestRecord().IsRetired(report.Disk):", "case false:"}},
 		"voter/consensus.TestOldMachinesAndRestoredVoterFormNoSecondCluster",
 	},
 	{
@@ -148,8 +149,88 @@ var mutations = []mutation{
 	},
 	{
 		"count the incarnations of a cold start before all have its record",
-		[]edit{{"voter/consensus/quorum.go", "voter.AdmissionIndex > n.log.watermark.Index", "false"}},
+		[]edit{{"voter/consensus/quorum.go", "voter.AdmissionIndex > s.log.watermark.Index", "false"}},
 		"voter/consensus.TestColdStartWithCloneLeavesOneQuorum",
+	},
+	{
+		"resume on a disk that lacks an acknowledged batch",
+		[]edit{{"voter/consensus/resume.go", " && hasConfirmed", " && (hasConfirmed || true)"}},
+		"testing/sim.TestSeeds",
+	},
+	{
+		"resume on a log of the right length but another hash",
+		[]edit{{"voter/consensus/resume.go", "s.log.containsPosition(r.Confirmed)", "r.Confirmed.Index <= s.log.getLastIndex()"}},
+		"voter/consensus.TestAnyDoubtStartsANewIncarnation",
+	},
+	{
+		"resume on a damaged disk",
+		[]edit{{"voter/consensus/resume.go", " && !s.state.LostData", ""}},
+		"voter/consensus.TestAnyDoubtStartsANewIncarnation",
+	},
+	{
+		"resume after another incarnation has used the disk",
+		[]edit{{"voter/consensus/resume.go", " && r.Incarnation == s.state.Incarnation", ""}},
+		"voter/consensus.TestAnyDoubtStartsANewIncarnation",
+	},
+	{
+		"resume in the epoch of the disk",
+		[]edit{{"voter/consensus/resume.go", "m.observeEpoch(record.Epoch); ", ""}},
+		"voter/consensus.TestResumedWriterNeverWritesInItsOldEpoch",
+	},
+	{
+		"resume without the vote",
+		[]edit{{"voter/consensus/resume.go", "m.state.Vote = record.Vote", ""}},
+		"voter/consensus.TestResumedVoterKeepsTheVoteThatItsDiskHasLost",
+	},
+	{
+		"resume without the watermark",
+		[]edit{{"voter/consensus/resume.go", "m.log.advanceWatermark(record.Watermark.Index)", ""}},
+		"voter/consensus.TestRestartsAndSyncErrorsWithRegionDownNeedNoOperator",
+	},
+	{
+		"resume with timestamps that restart",
+		[]edit{{"voter/consensus/resume.go", "m.reporter.continueAfter(record.Timestamp)", ""}},
+		"testing/sim.TestSeeds",
+	},
+	{
+		"resume, and date a proof by the previous process's clock",
+		[]edit{{"voter/consensus/reporter.go", " && echo.Timestamp > r.resumedTimestamp", ""}},
+		"voter/consensus.TestResumedVoterTakesNoEchoOfItsPreviousProcessAsProof",
+	},
+	{
+		"resume after a vote as witness",
+		[]edit{{"voter/consensus/resume.go", "m.follower.witnessEpoch != 0", "false"}},
+		"voter/consensus.TestWitnessDoesNotResumeItsIncarnation",
+	},
+	{
+		"resume from a record of another boot",
+		[]edit{{"voter/resume_file.go", "HashSeed(fields, f.seed)", "Hash(fields)"}, {"voter/resume_file.go", "HashSeed(data, f.seed)", "Hash(data)"}},
+		"voter.TestResumeRecordOutlivesTheProcessButNotTheBootOrDamage",
+	},
+	{
+		"resume in two processes at once",
+		[]edit{{"voter/resume_file.go", "unix.LOCK_EX", "unix.LOCK_SH"}},
+		"voter.TestResumeFileIsExclusiveAndPrivate",
+	},
+	{
+		"ignore the log of a witness",
+		[]edit{{"voter/consensus/quorum.go", "isColdStart && !voter.Intact ||", "isColdStart && (!voter.Intact || voter.Failed) ||"}},
+		"voter/consensus.TestColdStartWithFullDiskKeepsTheBatchThatOnlyItHolds",
+	},
+	{
+		"accept a witness that cannot read its log",
+		[]edit{{"voter/consensus/identity.go", " && p.report.Disk != 0", ""}},
+		"voter/consensus.TestVoterThatCannotReadItsLogIsNoWitness",
+	},
+	{
+		"offer a batch whose sync failed after its writer stepped down",
+		[]edit{{"voter/consensus/storage.go", "if m.disk.authored > m.disk.synced {", "if len(m.output.Aborted) > 0 {"}},
+		"voter/consensus.TestWitnessOffersNoBatchWhoseSyncFailed",
+	},
+	{
+		"force a quorum with any minority",
+		[]edit{{"voter/consensus/coldstart.go", "slices.ContainsFunc(s.log.records, hasQuorumWithoutIntact)", "slices.ContainsFunc(s.log.records[:0], hasQuorumWithoutIntact)"}},
+		"voter/consensus.TestQuorumCannotBeForcedIfTheOtherVotersMayHaveSavedMore",
 	},
 	{
 		"recover batches that no confirm record covers",
@@ -168,7 +249,7 @@ var mutations = []mutation{
 	},
 	{
 		"trust a recovered confirm record to be durable",
-		[]edit{{"voter/wal/recovery.go", "return append(batches, shipped...), l.finishRecovery(shipped, true)", "return append(batches, shipped...), nil"}},
+		[]edit{{"voter/wal/recovery.go", "l.writeFrame(shipped, true)", "error(nil)"}},
 		"voter/wal.TestRecoveryFromUnsyncedConfirmRecordLeavesNoHole",
 	},
 	{
@@ -193,7 +274,7 @@ var mutations = []mutation{
 	},
 	{
 		"refuse writes that were already shipped",
-		[]edit{{"voter/consensus/disk.go", "max(n.disk.synced, n.writing.startIndex-1)", "max(n.disk.confirmed, n.log.watermark.Index, n.writing.startIndex-1)"}},
+		[]edit{{"voter/consensus/writer.go", "max(w.disk.synced, w.startIndex-1)", "max(w.disk.confirmed, w.log.watermark.Index, w.startIndex-1)"}},
 		"testing/sim.TestSeeds",
 	},
 	{

@@ -161,7 +161,7 @@ func (c *Cluster) Stop() error {
 	err := c.removeManifest()
 	endProcesses(c.members, (*Process).terminateAndWait)
 	for _, member := range c.members {
-		err = errors.Join(err, member.releaseAddresses())
+		err = errors.Join(err, member.releaseAddresses(), member.removeResumeFile())
 	}
 	for _, resource := range slices.Backward(c.resources) {
 		err = errors.Join(err, resource.Close())

@@ -179,7 +179,8 @@ func (c *Cluster) applyFault(ctx context.Context, fault Fault, names []string) e
 		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandReload))
 	case ActionPowerLoss:
 		// Only the node itself knows its unsynced data, so a paused one must run for a moment.
-		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandCutPower), c.endNodes(names, (*Process).KillAndWait))
+		return errors.Join(c.setPaused(names, false, syscall.SIGCONT), c.sendCommand(ctx, names, faults.CommandCutPower),
+			c.endNodes(names, (*Process).KillAndWait), c.updateMembers(names, (*member).removeResumeFile))
 	case ActionWipe:
 		return errors.Join(c.endNodes(names, (*Process).KillAndWait), c.updateMembers(names, func(m *member) error { return os.RemoveAll(m.DataDirectory) }))
 	case ActionFailSync:

@@ -2,12 +2,14 @@ package devcluster
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/voter"
 )
 
 // seedCount is how many replicas of its region a new replica is told to join.
@@ -47,6 +49,11 @@ func (m *member) releaseAddresses() error {
 
 func (m *member) isResponsive() bool {
 	return m.process != nil && !m.paused
+}
+
+// removeResumeFile does what a reboot would.
+func (m *member) removeResumeFile() error {
+	return os.RemoveAll(voter.GetResumePath(voter.DefaultResumeDirectory, m.Name, m.DataDirectory))
 }
 
 func (m *member) markDown() {

@@ -98,6 +98,20 @@ func (s *simulation) checkRecovered(p *process, recovered consensus.Recovered) {
 	s.recordConfirmed(p, recovered.Batches)
 }
 
+// checkResumption checks that an incarnation continues only with a log that covers its last acknowledgement (I6).
+func (s *simulation) checkResumption(p *process, status consensus.Status) {
+	previous := &p.lastReport
+	if status.Incarnation != previous.Incarnation {
+		if !p.resumeRecord.Incarnation.IsZero() {
+			s.countPath(pathResumptionRefused)
+		}
+		return
+	}
+	if s.countPath(pathResumed); status.Last.Index < previous.Ack {
+		s.reportViolation("I6: %s resumes at %v after it has acknowledged index %d", p.name, status.Last, previous.Ack)
+	}
+}
+
 func (s *simulation) recordConfirmed(p *process, batches []batch.Batch) {
 	for _, b := range batches {
 		history := s.requireSynced(b.GetPosition(), p, "holds")
@@ -135,13 +149,23 @@ func (s *simulation) checkMessage(p *process, message consensus.Message) {
 			s.checkElection(p, message)
 			s.checkReport(p, message)
 			p.observeReport(message)
+			p.lastReport = *message
 		}
 	}
 }
 
 func (s *simulation) checkElection(p *process, report *consensus.Report) {
-	if previous := p.voter.report; !report.Vote.IsZero() {
-		if report.Epoch != p.durableState.Epoch || report.Vote != p.durableState.Vote {
+	previous := &p.lastReport
+	if previous.Incarnation != report.Incarnation {
+		previous = &consensus.Report{}
+	}
+	if report.Epoch < previous.Epoch || report.Timestamp < previous.Timestamp {
+		s.reportViolation("I5: %s reports epoch %d at %v after epoch %d at %v", p.name, report.Epoch, report.Timestamp, previous.Epoch, previous.Timestamp)
+	}
+	if !report.Vote.IsZero() {
+		if report.Failed && p.resumeRecord.Incarnation.IsZero() {
+			s.countPath(pathWitnessVote)
+		} else if report.Epoch != p.durableState.Epoch || report.Vote != p.durableState.Vote {
 			s.reportViolation("I5: %s reports a vote in epoch %d that is not durable", p.name, report.Epoch)
 		}
 		if previous.Epoch == report.Epoch && !previous.Vote.IsZero() && previous.Vote != report.Vote {

@@ -36,6 +36,10 @@ const (
 	pathBitFlipped
 	pathDiskWiped
 	pathDiskRestored
+	pathResumed
+	pathResumptionRefused
+	pathWitnessVote
+	pathForcedWithMinority
 	pathDiskCloned
 	pathOldMachinesBooted
 	pathRetiredDiskHalted
@@ -76,6 +80,10 @@ var pathNames = [PathCount]string{
 	pathSnapshotAbandoned:   "snapshot abandoned",
 	pathCrashInDiskCall:     "crash between two disk calls",
 	pathBitFlipped:          "bit flipped",
+	pathResumed:             "incarnation resumed",
+	pathResumptionRefused:   "resume record rejected",
+	pathWitnessVote:         "report with a witness's vote",
+	pathForcedWithMinority:  "quorum forced again after the loss of a disk",
 	pathDiskCloned:          "voter's disk cloned",
 	pathOldMachinesBooted:   "old machines booted after a move",
 	pathRetiredDiskHalted:   "voter halted because its disk was retired",

@@ -29,6 +29,8 @@ var (
 		{"stop", (*simulation).stopProcess},
 		{"power loss", (*simulation).cutPower},
 		{"total power loss", (*simulation).cutAllPower},
+		{"total power loss with a full disk", (*simulation).cutAllPowerWithFullDisk},
+		{"kill all", (*simulation).killAll},
 		{"crash in a disk call", (*simulation).crashInDiskCall},
 		{"failed sync", (*simulation).failSync},
 		{"failed sync of a write", (*simulation).failSyncOfWrite},

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
 func (s *simulation) cutPower(m *machine) {
 	s.killProcess(m)
+	m.resumeRecord = consensus.ResumeRecord{}
 	s.requireNoError(m.disk.CutPower(faultfs.OutcomeRandom), "cut the power of "+m.name)
 }
 
@@ -17,6 +19,20 @@ func (s *simulation) cutAllPower(*machine) {
 	s.countPath(pathTotalPowerLoss)
 	for _, m := range s.machines {
 		s.cutPower(m)
+	}
+}
+
+// cutAllPowerWithFullDisk requires a cold start while the target's disk is still full.
+func (s *simulation) cutAllPowerWithFullDisk(target *machine) {
+	s.cutAllPower(target)
+	disk := target.disk
+	disk.SetFull(true)
+	s.scheduleEvent(2*maxFaultDuration, func() { disk.SetFull(false) })
+}
+
+func (s *simulation) killAll(*machine) {
+	for _, m := range s.machines {
+		s.killProcess(m)
 	}
 }
 
@@ -110,9 +126,12 @@ func (s *simulation) restoreBackup(m *machine) {
 }
 
 func (s *simulation) swapDisk(m *machine, disk *faultfs.Memory, path Path) {
-	if !s.canLoseData(m) {
-		return
+	if s.canLoseData(m) {
+		s.replaceDisk(m, disk, path)
 	}
+}
+
+func (s *simulation) replaceDisk(m *machine, disk *faultfs.Memory, path Path) {
 	s.writeTrace("%s gets another disk", m.name)
 	s.killProcess(m)
 	if m.disk = disk; m.isVoter() {

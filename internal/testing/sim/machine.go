@@ -23,6 +23,8 @@ type machine struct {
 	// config is nil on a replica.
 	config *config.Voter
 	disk   *faultfs.Memory
+	// resumeRecord is lost with the power.
+	resumeRecord consensus.ResumeRecord
 	// process is nil while the machine is down.
 	process *process
 	// diskDelay is added to each disk task.
@@ -40,6 +42,8 @@ type machine struct {
 	// durableState is the last state that a disk task or a recovery made durable.
 	durableState consensus.State
 	backup       *faultfs.Memory
+	// lastReport is the last one that any of its processes has sent.
+	lastReport consensus.Report
 	// diskID is that of the last recovery.
 	diskID, backupDiskID batch.DiskID
 	// lastIndex is the highest index that its processes have reported.

@@ -10,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
 
 // operatorInterval is how often the operator repeats a command that has not taken effect.
@@ -83,29 +84,39 @@ func (s *simulation) requestReplacement() {
 	}
 }
 
-// forceQuorum restarts every voter but the target, which stays down, and then
-// gives the command. It respects the command's assumptions: no disk is old, and
-// the voters that are left out are stopped.
+// forceQuorum restarts the voters, except for a minority with the target, which stays down, and then gives
+// the command. It may then wipe a disk and give it again. It respects the command's assumption that no disk is old.
 func (s *simulation) forceQuorum(target *machine) {
 	voters := s.listVoters()
-	if !slices.Contains(voters, target) || slices.ContainsFunc(voters, (*machine).mayLackData) || s.now < s.faults.forcedUntil {
+	if s.journal.membership == nil || !slices.Contains(voters, target) || slices.ContainsFunc(voters, (*machine).mayLackData) || s.now < s.faults.forcedUntil {
 		return
 	}
 	for _, m := range voters {
-		s.cutPower(m)
+		drawElement(s.random, s.cutPower, s.cutPower, s.killProcess)(m)
 	}
-	// A voter that is left out counts as having lost data until it is admitted again.
-	target.hasLostData = true
 	const commandDelay = 4500 * time.Millisecond
-	target.heldUntil, s.faults.forcedUntil = s.now+commandDelay+forceQuorumHold, s.now+commandDelay+forceQuorumHold
-	s.scheduleEvent(commandDelay, func() {
-		if p := drawElement(s.random, voters...).process; p != nil {
-			p.runStep(func() {
-				_, _, err := p.voter.core.ForceQuorum()
-				if s.writeTrace("force quorum on %s: %v", p.name, err); err == nil {
-					s.countPath(pathForcedQuorum)
-				}
-			})
-		}
-	})
+	s.faults.forcedUntil = s.now + 3*commandDelay + forceQuorumHold
+	target.heldUntil = s.faults.forcedUntil
+	if len(voters) == 5 {
+		drawElement(s.random, voters...).heldUntil = s.faults.forcedUntil
+	}
+	running := slices.DeleteFunc(voters, func(m *machine) bool { return m.heldUntil == s.faults.forcedUntil })
+	s.scheduleEvent(commandDelay, func() { s.requestForcedQuorum(drawElement(s.random, running...), pathForcedQuorum) })
+	if s.drawChance(0.5) {
+		s.scheduleEvent(2*commandDelay, func() {
+			s.replaceDisk(drawElement(s.random, running...), faultfs.NewMemory(s.random.Uint64()), pathDiskWiped)
+		})
+		s.scheduleEvent(3*commandDelay, func() { s.requestForcedQuorum(drawElement(s.random, running...), pathForcedWithMinority) })
+	}
+}
+
+func (s *simulation) requestForcedQuorum(m *machine, path Path) {
+	if p := m.process; p != nil {
+		p.runStep(func() {
+			_, _, err := p.voter.core.ForceQuorum()
+			if s.writeTrace("force quorum on %s: %v", p.name, err); err == nil {
+				s.countPath(path)
+			}
+		})
+	}
 }

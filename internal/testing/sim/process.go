@@ -32,8 +32,8 @@ type process struct {
 	isServing bool
 	view      tree.View
 	children  tree.Registry
-	// problem is what the liveness tracker was last told.
-	problem string
+	// staleReason is what the liveness tracker was last told.
+	staleReason string
 	// advancedAt is when the node last applied a batch.
 	advancedAt time.Duration
 

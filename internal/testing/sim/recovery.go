@@ -24,16 +24,16 @@ func (s *simulation) checkRecovery() {
 	}
 	deadline := s.now + recoveryTimeout
 	savedBy := map[*machine]bool{}
-	for problem := "no check yet"; problem != ""; problem = s.findRecoveryProblem(savedBy) {
+	for unmet := "no check yet"; unmet != ""; unmet = s.findUnmetCondition(savedBy) {
 		if s.now >= deadline {
-			s.reportViolation("no progress %v after the faults ended: %s", recoveryTimeout, problem)
+			s.reportViolation("no progress %v after the faults ended: %s", recoveryTimeout, unmet)
 		}
 		s.runUntil(s.now + recoveryStep)
 	}
 }
 
-// findRecoveryProblem returns "" if the cluster has recovered. It submits the writes that savedBy records.
-func (s *simulation) findRecoveryProblem(savedBy map[*machine]bool) (problem string) {
+// findUnmetCondition returns "" if the cluster has recovered. It submits the writes that savedBy records.
+func (s *simulation) findUnmetCondition(savedBy map[*machine]bool) (unmet string) {
 	if s.faults.isMoving {
 		return "a move has not completed"
 	}
@@ -43,19 +43,19 @@ func (s *simulation) findRecoveryProblem(savedBy map[*machine]bool) (problem str
 		}
 		switch p := m.process; {
 		case p == nil || s.now < p.pausedUntil:
-			problem = m.name + " is not running"
+			unmet = m.name + " is not running"
 		case m.isVoter() && (!p.voter.report.Admitted || !p.voter.report.Intact || p.voter.report.Failed):
 			return fmt.Sprintf("%s is not admitted: %+v", m.name, p.voter.report.Health)
 		case !p.isServing || !p.liveness.GetState().Live:
-			problem = m.name + " is not serving or not live"
+			unmet = m.name + " is not serving or not live"
 		case !savedBy[m]:
-			problem = "no write through " + m.name + " was saved"
+			unmet = "no write through " + m.name + " was saved"
 			p.runStep(func() { p.submitFinalWrite(func() { savedBy[m] = true }) })
 		case !p.checkRead(allKeys, p.store.GetHead().Cursor):
-			problem = m.name + " lacks values"
+			unmet = m.name + " lacks values"
 		}
 	}
-	return problem
+	return unmet
 }
 
 func (p *process) submitFinalWrite(onSaved func()) {

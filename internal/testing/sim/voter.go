@@ -15,7 +15,7 @@ import (
 // retryDelay separates two attempts to catch up.
 const retryDelay = time.Second
 
-// voterState is one incarnation, and the part of voter.Voter that carries out its core's output.
+// voterState is one core, and the part of voter.Voter that carries out its output.
 type voterState struct {
 	core *voter.Core
 	disk *voter.Disk
@@ -41,16 +41,18 @@ func (s *simulation) getDiskOptions(m *machine) voter.DiskOptions {
 
 // startVoter follows the journal in memory if the disk fails already, as voter.New does.
 func (p *process) startVoter() {
-	if err := p.startIncarnation(); err != nil {
+	if err := p.openDisk(); err != nil {
 		p.requireDiskFault(err)
 		p.sim.countPath(pathStartWithFailedDisk)
-		p.replaceCore(nil, consensus.Recovered{Base: p.store.GetHead().Position})
+		options := p.sim.getDiskOptions(p.machine)
+		options.Store = p.store
+		p.replaceCore(nil, voter.InspectDisk(options))
 		p.voter.core.Fail(err)
 	}
 	p.scheduleStoreSync()
 }
 
-func (p *process) startIncarnation() error {
+func (p *process) openDisk() error {
 	s := p.sim
 	options := s.getDiskOptions(p.machine)
 	options.Store = p.store
@@ -70,8 +72,9 @@ func (p *process) replaceCore(disk *voter.Disk, recovered consensus.Recovered) {
 	core := voter.NewCore(voter.CoreOptions{
 		GetWallTime: p.GetWallTime,
 		Config:      p.config, Store: p.store, Recovered: recovered, Limits: p.sim.scenario.limits,
-		Incarnation: p.sim.drawID(), NewClusterID: p.sim.drawID(), Now: p.GetElapsed(),
+		ResumeRecord: p.resumeRecord, Incarnation: p.sim.drawID(), NewClusterID: p.sim.drawID(), Now: p.GetElapsed(),
 	})
+	p.sim.checkResumption(p, core.GetStatus())
 	p.voter = &voterState{core: core, disk: disk, recoveredCount: len(recovered.Batches), report: &consensus.Report{}}
 }
 
@@ -101,13 +104,16 @@ func (p *process) flushCore() {
 		return !errors.Is(err, voter.ErrBusy)
 	})
 	output := v.core.Flush()
+	if output.ResumeRecord != nil {
+		p.resumeRecord = *output.ResumeRecord
+	}
 	if (p.isRetired || p.machine == s.faults.replaced) && errors.Is(output.Halt, consensus.ErrRetired) {
 		s.countPath(pathRetiredDiskHalted)
 		s.powerOff(p.machine)
 		return
 	}
 	s.requireNoError(output.Halt, p.name+" halts")
-	p.reportProblem(v.core.DescribeProblem())
+	p.reportStaleReason(v.core.GetStaleReason())
 	for _, b := range output.Applied {
 		p.observeApplied(b)
 	}
@@ -137,7 +143,7 @@ func (p *process) flushCore() {
 	case v.needsCatchUp:
 		p.startCatchUp()
 	case output.Restart:
-		p.restartIncarnation()
+		p.reopenDisk()
 	}
 	if wakeTime := max(v.core.GetDeadline()-p.clockOffset, s.now+time.Microsecond); wakeTime < v.wakeTime || v.wakeTime <= s.now {
 		v.wakeTime = wakeTime
@@ -145,15 +151,15 @@ func (p *process) flushCore() {
 	}
 }
 
-func (p *process) reportProblem(problem string) {
+func (p *process) reportStaleReason(staleReason string) {
 	const source = "voter"
-	if problem == p.problem {
+	if staleReason == p.staleReason {
 		return
 	}
-	if p.problem = problem; problem == "" {
+	if p.staleReason = staleReason; staleReason == "" {
 		p.liveness.ClearFault(source)
 	} else {
-		p.liveness.SetFault(source, problem)
+		p.liveness.SetFault(source, staleReason)
 	}
 }
 
@@ -189,8 +195,8 @@ func (p *process) scheduleApplyTask(saved []batch.Batch) {
 	})
 }
 
-// restartIncarnation keeps the old core running until the disk works again.
-func (p *process) restartIncarnation() {
+// reopenDisk keeps the old core running until the disk works again.
+func (p *process) reopenDisk() {
 	v := p.voter
 	v.isRecovering = true
 	p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration), func() {
@@ -198,7 +204,7 @@ func (p *process) restartIncarnation() {
 			p.sim.requireNoError(v.disk.Close(), "close the log of "+p.name)
 		}
 		v.disk, v.isRecovering = nil, false
-		err := p.startIncarnation()
+		err := p.openDisk()
 		if p.requireDiskFault(err); err == nil {
 			p.sim.countPath(pathRestartAfterFailure)
 		}

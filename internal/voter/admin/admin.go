@@ -51,7 +51,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 		return nil, s.convertError(errNotVoter)
 	}
 	view := s.Voter.GetStatus()
-	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.Problem}
+	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.StaleReason}
 	for _, slot := range view.Voters {
 		response.Voters = append(response.Voters, &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State)})
 	}

@@ -19,7 +19,7 @@ func checkLostCopyDoesNotVote(t *testing.T, loseData func(c *testCluster, backup
 	c.partitionNetwork("BC")
 	loseData(c, backup)
 	c.requireNoNewEpoch()
-	require.Equal(t, "no writer: missing voters A", c.getNode("C").GetStatus().Problem)
+	require.Equal(t, "no writer: missing voters A", c.getMachine("C").GetStatus().StaleReason)
 
 	c.healNetwork()
 	c.waitForAdmission("ABC")
@@ -49,8 +49,8 @@ func TestIncarnationCountsOnlyAfterItsAdmissionIsSaved(t *testing.T) {
 	c.partitionNetwork("ACD")
 	c.restoreDisk("C", backup)
 	c.setPaused("AD", false)
-	restored := c.getNode("C")
-	c.waitUntil("the admission has reached C", func() bool { return restored.isNamedBy(restored.log.getLatestRecord()) })
+	restored := c.getMachine("C")
+	c.waitUntil("the admission has reached C", func() bool { return restored.log.getLatestRecord().namesIncarnation(restored.state.Incarnation) })
 	c.requireNoNewEpoch()
 	require.False(t, restored.GetStatus().Admitted)
 
@@ -63,7 +63,7 @@ func TestWriterAppendsOneAdmissionAtATime(t *testing.T) {
 	c.dropUnless(func(p packet) bool { return !p.isAppend() || p.message.(*Append).Batch.GetMembership() == nil })
 	c.startVoters("DE")
 	c.advanceTime(time.Second)
-	require.Len(t, c.getNode("A").log.records, 2, "expected the saved record and one unsaved record")
+	require.Len(t, c.getMachine("A").log.records, 2, "expected the saved record and one unsaved record")
 	c.healNetwork()
 	c.waitForAdmission("ABCDE")
 }
@@ -75,7 +75,9 @@ func TestColdStartRejectsVoteOfVoterThatRestartedDuringIt(t *testing.T) {
 	c.partitionNetwork("AB", "AC")
 	c.waitForRole("A", RoleColdCandidate)
 	c.partitionNetwork("AB")
-	c.waitUntil("A has B's vote", func() bool { return c.getNode("A").hasVotedForSelf(&c.getNode("A").findPeer("B").report) })
+	c.waitUntil("A has B's vote", func() bool {
+		return c.getMachine("A").candidate.hasVoteOf(&c.getMachine("A").peers.findPeer("B").report)
+	})
 
 	// B stands for the next epoch, and C's vote for it is delayed.
 	c.setPaused("A", true)
@@ -92,9 +94,12 @@ func TestColdStartRejectsVoteOfVoterThatRestartedDuringIt(t *testing.T) {
 	c.setPaused("B", true)
 	c.partitionNetwork("AC")
 	c.restoreDisk("C", backup)
+	c.startVoters("C")
 	c.setPaused("A", false)
-	c.waitUntil("A has the restored C's vote", func() bool { return c.getNode("A").hasVotedForSelf(&c.getNode("A").findPeer("C").report) })
-	require.Equal(t, RoleColdCandidate, c.getNode("A").role)
+	c.waitUntil("A has the restored C's vote", func() bool {
+		return c.getMachine("A").candidate.hasVoteOf(&c.getMachine("A").peers.findPeer("C").report)
+	})
+	require.Equal(t, RoleColdCandidate, c.getMachine("A").getRole())
 	c.requireNoNewEpoch()
 
 	c.setPaused("B", false)
@@ -133,8 +138,8 @@ func TestColdStartRefusesIfMajorityHasLostData(t *testing.T) {
 		c.healNetwork()
 		c.startVoters("ABC")
 		c.requireNoNewEpoch()
-		require.Contains(t, c.getNode("C").GetStatus().Problem, "a majority of voters have lost their data")
-		_, _, err := c.getNode("C").ForceQuorum()
+		require.Contains(t, c.getMachine("C").GetStatus().StaleReason, "a majority of voters have lost their data")
+		_, _, err := c.getMachine("C").ForceQuorum()
 		require.ErrorContains(t, err, "2 of 3 voters must be running with intact data, but only these are: [C]")
 	}
 }
@@ -149,14 +154,14 @@ func TestBlankVotersFormNoCluster(t *testing.T) {
 func TestStoreBehindTrimmedLogCountsAsLostData(t *testing.T) {
 	c := newCluster(t, 3)
 	v := c.getVoter("B")
-	v.node.AllowTrim(uint64(len(v.disk.store)))
+	v.machine.AllowTrim(uint64(len(v.disk.store)))
 	saved := c.saveBatch("A")
 	v.disk.store, v.hasLostDisk = nil, true
 	c.startVoters("B")
-	require.False(t, v.node.GetStatus().Intact)
+	require.False(t, v.machine.GetStatus().Intact)
 	c.waitForAdmission("B")
 	c.waitForPublication("B", saved)
-	require.True(t, v.node.GetStatus().Intact)
+	require.True(t, v.machine.GetStatus().Intact)
 }
 
 func TestForceQuorumElectsMostAdvancedOfBareMajority(t *testing.T) {
@@ -168,7 +173,7 @@ func TestForceQuorumElectsMostAdvancedOfBareMajority(t *testing.T) {
 	c.startVoters("C")
 	c.requireNoNewEpoch()
 
-	absentNames, _, err := c.getNode("C").ForceQuorum()
+	absentNames, _, err := c.getMachine("C").ForceQuorum()
 	require.NoError(t, err)
 	require.Equal(t, []string{"A", "B"}, absentNames)
 	c.waitForPublication("CDE", saved)
@@ -190,10 +195,10 @@ func TestReplaceVoterRejectsBadInputAndChangesNothing(t *testing.T) {
 		"would not survive its loss": {"E", newSlot("F", "east")},
 		"no quorum without C":        {"C", newSlot("F", "asia")},
 	} {
-		require.ErrorContains(t, c.getNode("A").ReplaceVoter(request.oldName, request.slot), expected)
+		require.ErrorContains(t, c.getMachine("A").ReplaceVoter(request.oldName, request.slot), expected)
 	}
-	require.ErrorIs(t, c.getNode("B").ReplaceVoter("E", newSlot("F", "asia")), ErrNotWriter)
-	require.Nil(t, c.getNode("A").GetMembershipChange())
+	require.ErrorIs(t, c.getMachine("B").ReplaceVoter("E", newSlot("F", "asia")), ErrNotWriter)
+	require.Nil(t, c.getMachine("A").GetWriter().GetMembershipChange())
 }
 
 func TestReplacedVoterStopsCountingAndHalts(t *testing.T) {
@@ -252,6 +257,6 @@ func TestVoterOfAnotherClusterIsIgnored(t *testing.T) {
 	other.startAll()
 	c.restoreDisk("C", other.getVoter("C").disk)
 	c.requireNoNewEpoch()
-	require.Equal(t, StateRejected, c.getNode("A").GetStatus().Voters[2].State)
-	require.Contains(t, c.getNode("C").GetStatus().Problem, "has cluster ID")
+	require.Equal(t, StateRejected, c.getMachine("A").GetStatus().Voters[2].State)
+	require.Contains(t, c.getMachine("C").GetStatus().StaleReason, "has cluster ID")
 }

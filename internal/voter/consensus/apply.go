@@ -13,41 +13,34 @@ type applyTracker struct {
 	index         uint64
 	isOutstanding bool
 	startTime     time.Duration
-	// hasFailed ends all writes to the store until the next incarnation.
+	// hasFailed ends all writes to the store until the disk is reopened.
 	hasFailed bool
+	// isCatchingUp is true while the store is fed from peers, and not by apply tasks.
+	isCatchingUp bool
 	// isCatchUpDue is true from the decision to catch up until the store is free for it.
 	isCatchUpDue bool
 }
 
-// startStoreWork gives the store to at most one of a catch-up and an apply task.
-func (n *Node) startStoreWork() (applyTask []batch.Batch, startsCatchUp bool) {
-	a := &n.apply
+// startWork gives the store to at most one of a catch-up and an apply task.
+func (a *applyTracker) startWork(log *memoryLog, now time.Duration) (applyTask []batch.Batch, startsCatchUp bool) {
 	if a.isOutstanding || a.hasFailed {
 		return nil, false
 	}
-	if n.isCatchingUp {
+	if a.isCatchingUp {
 		startsCatchUp, a.isCatchUpDue = a.isCatchUpDue, false
 		return nil, startsCatchUp
 	}
-	applyTask = n.log.getBatches(a.index, n.log.findTaskEnd(a.index, n.log.watermark.Index))
-	a.isOutstanding, a.startTime = len(applyTask) > 0, n.now
+	applyTask = log.getBatches(a.index, log.findTaskEnd(a.index, log.watermark.Index))
+	a.isOutstanding, a.startTime = len(applyTask) > 0, now
 	return applyTask, false
 }
 
-// CompleteApplyTask reports that the store has taken appliedCount batches of
-// the outstanding task. That is all of them unless err is set.
-func (n *Node) CompleteApplyTask(appliedCount int, err error) {
-	n.apply.index += uint64(appliedCount)
-	if n.apply.isOutstanding = false; err != nil {
-		n.apply.hasFailed = true
-		n.Fail(err)
+func (a *applyTracker) startCatchUp() {
+	if !a.isCatchingUp {
+		a.isCatchingUp, a.isCatchUpDue = true, true
 	}
 }
 
-// getReleasableIndex returns the last batch that this voter no longer needs for itself.
-func (n *Node) getReleasableIndex() uint64 {
-	if n.failure != nil {
-		return n.apply.index
-	}
-	return min(n.apply.index, n.disk.confirmed)
+func (a *applyTracker) isStalled(now time.Duration) bool {
+	return a.isOutstanding && now >= a.startTime+storeStallTimeout
 }

@@ -20,9 +20,9 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 )
 
-var errInjected = errors.New("injected sync failure")
+var errInjected = errors.New("injected disk failure")
 
-// testCluster runs Nodes in virtual time over a scripted network, with models
+// testCluster runs state machines in virtual time over a scripted network, with models
 // of the log and the store. It checks the safety properties at every step.
 //
 // A voter's name is one letter, so a string of letters is a set of voters.
@@ -82,15 +82,17 @@ func (p packet) isWithin(names string) bool { return p.isFrom(names) && p.isTo(n
 type testVoter struct {
 	config.Slot
 	slots []config.Slot
-	// node is nil while the voter is down.
-	node      *Node
-	disk      testDisk
-	task      *DiskTask
-	applyTask []batch.Batch
+	// machine is nil while the voter is down.
+	machine      *StateMachine
+	disk         testDisk
+	resumeRecord ResumeRecord
+	task         *DiskTask
+	applyTask    []batch.Batch
 	// nextSyncError fails the next task that carries a batch, or that is empty if failsConfirm.
 	nextSyncError  error
 	failsConfirm   bool
 	isPaused       bool
+	isDiskFull     bool
 	isDiskStalled  bool
 	isStoreStalled bool
 	isCatchingUp   bool
@@ -98,7 +100,9 @@ type testVoter struct {
 	hasLostDisk  bool
 	catchUpCount int
 	proposalTime time.Duration
-	halt         error
+	// clockOrigin is when the process started. Each one's clock begins at 0.
+	clockOrigin, recoveryDuration time.Duration
+	halt                          error
 }
 
 // testDisk is what survives a crash.
@@ -200,7 +204,7 @@ func (c *testCluster) getVoters(names string) []*testVoter {
 	return slices.DeleteFunc(slices.Clone(c.voters), func(v *testVoter) bool { return !strings.Contains(names, v.Name) })
 }
 
-func (c *testCluster) getNode(name string) *Node { return c.getVoter(name).node }
+func (c *testCluster) getMachine(name string) *StateMachine { return c.getVoter(name).machine }
 
 func (c *testCluster) newID() (id [16]byte) {
 	c.idCount++
@@ -213,16 +217,28 @@ func (c *testCluster) newDiskID() batch.DiskID {
 	return batch.DiskID(c.idCount)
 }
 
-// startVoters starts or restarts voters as new incarnations.
+// startVoters starts or restarts voters as new incarnations, as after a reboot.
 func (c *testCluster) startVoters(names string) {
+	for _, v := range c.getVoters(names) {
+		v.resumeRecord = ResumeRecord{}
+	}
+	c.restartProcesses(names)
+}
+
+// restartProcesses starts or restarts voters with their resume records.
+func (c *testCluster) restartProcesses(names string) {
 	for _, v := range c.getVoters(names) {
 		v.disk.Batches = v.disk.Batches[:v.disk.confirmedCount]
 		v.task, v.applyTask, v.isCatchingUp = nil, nil, false
-		v.node = New(Options{
+		v.clockOrigin = c.now - v.recoveryDuration
+		v.machine = New(Options{
 			Name: strings.ToUpper(v.Name), Slots: v.slots, PreferredRegion: c.preferredRegion, Limits: c.limits,
-			Incarnation: c.newID(), NewClusterID: c.newID(),
-			Recovered: v.disk.cloneDisk().Recovered, Head: v.disk.getHead(), Now: c.now,
+			ResumeRecord: v.resumeRecord, Incarnation: c.newID(), NewClusterID: c.newID(),
+			Recovered: v.disk.cloneDisk().Recovered, Head: v.disk.getHead(), Now: v.recoveryDuration,
 		})
+		if v.isDiskFull {
+			v.machine.Fail(errInjected)
+		}
 	}
 }
 
@@ -230,13 +246,13 @@ func (c *testCluster) startVoters(names string) {
 func (c *testCluster) replaceVoter(oldName, newName string) {
 	writer := c.waitForWriter("ABCDEFG")
 	v := &testVoter{Slot: newSlot(newName, c.getVoter(oldName).Region)}
-	for _, voter := range writer.node.getVoters() {
+	for _, voter := range writer.machine.peers.getVoters() {
 		if voter.Name != oldName {
 			v.slots = append(v.slots, newSlot(voter.Name, voter.Region))
 		}
 	}
 	v.slots, c.voters = append(v.slots, v.Slot), append(c.voters, v)
-	require.NoError(c.t, writer.node.ReplaceVoter(oldName, v.Slot))
+	require.NoError(c.t, writer.machine.ReplaceVoter(oldName, v.Slot))
 	c.wipeDisks(newName)
 	c.startVoters(newName)
 	c.waitForAdmission(newName)
@@ -250,18 +266,18 @@ func (c *testCluster) setPaused(names string, isPaused bool) {
 
 func (c *testCluster) waitForRole(name string, role Role) {
 	c.t.Helper()
-	c.waitUntil(name+" has the expected role", func() bool { return c.getNode(name).role == role })
+	c.waitUntil(name+" has the expected role", func() bool { return c.getMachine(name).getRole() == role })
 }
 
 func (c *testCluster) stopVoters(names string) {
 	for _, v := range c.getVoters(names) {
-		v.node = nil
+		v.machine = nil
 	}
 }
 
 func (c *testCluster) wipeDisks(names string) {
 	for _, v := range c.getVoters(names) {
-		v.node, v.hasLostDisk = nil, true
+		v.machine, v.hasLostDisk = nil, true
 		v.disk = testDisk{Recovered: Recovered{Disk: c.newDiskID(), State: State{LostData: true}, Base: batch.Genesis}}
 	}
 }
@@ -270,7 +286,7 @@ func (c *testCluster) wipeDisks(names string) {
 func (c *testCluster) restoreDisk(name string, backup testDisk) {
 	v := c.getVoter(name)
 	v.disk, v.hasLostDisk = backup.cloneDisk(), true
-	c.startVoters(name)
+	c.restartProcesses(name)
 }
 
 // partitionNetwork delivers only the messages within each group.
@@ -305,8 +321,8 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	for !condition() {
 		if c.now > start+time.Minute {
 			for _, v := range c.voters {
-				if v.node != nil {
-					c.t.Logf("%s: %+v", v.Name, v.node.GetStatus())
+				if v.machine != nil {
+					c.t.Logf("%s: %+v", v.Name, v.machine.GetStatus())
 				}
 			}
 			require.FailNow(c.t, "timed out waiting until "+description)
@@ -318,7 +334,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 // findWriter returns a voter among names that can propose, or nil.
 func (c *testCluster) findWriter(names string) *testVoter {
 	for _, v := range c.getVoters(names) {
-		if v.node != nil && !v.isPaused && v.node.CanPropose() {
+		if v.machine != nil && !v.isPaused && v.machine.GetWriter().CanPropose() {
 			return v
 		}
 	}
@@ -334,7 +350,7 @@ func (c *testCluster) waitForWriter(names string) *testVoter {
 func (c *testCluster) waitForAdmission(names string) {
 	c.t.Helper()
 	c.waitUntil(names+" are admitted", func() bool {
-		return !slices.ContainsFunc(c.getVoters(names), func(v *testVoter) bool { return v.node.getAck() == 0 || v.disk.State.LostData })
+		return !slices.ContainsFunc(c.getVoters(names), func(v *testVoter) bool { return v.machine.reporter.getAck() == 0 || v.disk.State.LostData })
 	})
 	c.advanceTime(2 * ReportInterval)
 }
@@ -342,12 +358,12 @@ func (c *testCluster) waitForAdmission(names string) {
 // proposeBatch makes the named writer append a batch that is unlike any other.
 func (c *testCluster) proposeBatch(name string) batch.Batch {
 	v := c.getVoter(name)
-	require.True(c.t, v.node.CanPropose(), "%s cannot propose", name)
-	builder := batch.NewBuilder(v.node.log.clusterID, v.node.log.getLast(), v.node.state.Epoch)
+	require.True(c.t, v.machine.GetWriter().CanPropose(), "%s cannot propose", name)
+	builder := batch.NewBuilder(v.machine.log.clusterID, v.machine.log.getLast(), v.machine.state.Epoch)
 	c.idCount++
 	builder.AppendEntry(batch.Entry{Origin: batch.Origin{Sequence: c.idCount}}, nil)
-	b := builder.Seal(v.node.GetMembershipChange())
-	v.node.Propose(b)
+	b := builder.Seal(v.machine.GetWriter().GetMembershipChange())
+	v.machine.GetWriter().Propose(b)
 	v.proposalTime = c.now
 	return b
 }

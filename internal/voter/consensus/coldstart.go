@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,75 +24,72 @@ import (
 type coldStart struct {
 	// participants are the incarnations that answered the pre-vote, and must all vote.
 	participants []batch.Voter
-	// voters is the membership to begin with. It admits the intact participants.
+	// voters is the membership to begin with.
 	voters []batch.Voter
 }
 
-func (n *Node) isIntact(p *peer) bool { return p.report.Intact && n.holdsSlot(&p.report) }
+func (s *peerSet) canJoinColdStart(p *peer) bool { return s.isAvailable(p) || s.isWitness(p) }
 
-func (n *Node) isAvailable(p *peer) bool {
-	return n.isPresent(p) && n.getClaim(&p.report) > claimFailed
+// checkColdStart returns an error unless the voters that are running hold every saved batch, and can save more.
+func (s *peerSet) checkColdStart(isForced bool) error {
+	voters := s.getVoters()
+	var intactNames []string
+	for _, voter := range voters {
+		if p := s.findPeer(voter.Name); s.canJoinColdStart(p) && s.isIntact(p) {
+			intactNames = append(intactNames, voter.Name)
+		}
+	}
+	isIntact := func(voter batch.Voter) bool { return slices.Contains(intactNames, voter.Name) }
+	// A slot without an incarnation acknowledges nothing. So after a forced cold start, a minority can be part of every quorum.
+	hasQuorumWithoutIntact := func(record membershipRecord) bool {
+		return record.Membership == nil || hasQuorum(record.Voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() && !isIntact(voter) })
+	}
+	if !hasQuorum(voters, isIntact) && (!isForced || slices.ContainsFunc(s.log.records, hasQuorumWithoutIntact)) {
+		return fmt.Errorf("%d of %d voters must be running with intact data, but only these are: [%s]", len(voters)/2+1, len(voters), strings.Join(intactNames, ", "))
+	}
+	if !hasQuorum(voters, func(voter batch.Voter) bool { return s.isAvailable(s.findPeer(voter.Name)) }) {
+		return fmt.Errorf("%d of %d voters must be running on working disks, which may be empty; these are not: [%s]",
+			len(voters)/2+1, len(voters), strings.Join(s.listMissingVoters(), ", "))
+	}
+	return nil
 }
 
 // planColdStart returns nil unless the reports show that this voter would win a cold start.
-func (n *Node) planColdStart() *coldStart {
-	isForced := slices.ContainsFunc(n.peers, func(p *peer) bool { return n.isPresent(p) && p.report.ForcesQuorum })
+func (v *preVote) planColdStart() *coldStart {
+	isForced := slices.ContainsFunc(v.peers.all, func(p *peer) bool { return v.peers.isPresent(p) && p.report.ForcesQuorum })
 	var plan coldStart
-	for _, voter := range n.getVoters() {
-		p := n.findPeer(voter.Name)
-		participant := admitIncarnation(voter, &p.report, n.log.getLastIndex()+1)
-		voter.Incarnation, voter.AdmissionIndex = batch.Incarnation{}, 0
-		if isForced && !n.isAvailable(p) {
-			plan.voters = append(plan.voters, voter)
+	for _, voter := range v.peers.getVoters() {
+		p := v.peers.findPeer(voter.Name)
+		if isForced && !v.peers.canJoinColdStart(p) {
 			continue
 		}
-		if !n.isAvailable(p) || !n.isPreVoting(p) || !n.wouldVote(&p.report, n.log.getLast(), true) {
+		if !v.peers.canJoinColdStart(p) || !v.isPreVoting(p) || !v.peers.wouldVote(&p.report, v.log.getLast(), true) {
 			return nil
 		}
-		if n.isIntact(p) {
-			voter = participant
-		}
-		plan.participants, plan.voters = append(plan.participants, participant), append(plan.voters, voter)
+		plan.participants = append(plan.participants, batch.Voter{Name: voter.Name, Incarnation: p.report.Incarnation})
 	}
-	if !n.isIntact(n.self) || !hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
+	if !v.peers.isIntact(v.self) || v.peers.checkColdStart(isForced) != nil {
 		return nil
+	}
+	// Writes wait until every voter that is named holds the journal, so the others are named only if a quorum needs them.
+	if plan.voters = v.admitVoters(v.peers.isIntact); !hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
+		plan.voters = v.admitVoters(func(p *peer) bool { return v.peers.isIntact(p) || v.peers.isAvailable(p) })
 	}
 	return &plan
 }
 
-func (n *Node) stepColdStart() {
-	for _, participant := range n.candidacy.coldStart.participants {
-		report := &n.findPeer(participant.Name).report
-		if report.Incarnation != participant.Incarnation || !n.hasVotedForSelf(report) {
-			return
+// admitVoters returns slots that admit the voters which satisfy isSelected, and no others. Of a witness they record only the disk.
+func (v *preVote) admitVoters(isSelected func(*peer) bool) []batch.Voter {
+	voters := slices.Clone(v.peers.getVoters())
+	for i, voter := range voters {
+		p := v.peers.findPeer(voter.Name)
+		isRecorded := v.peers.canJoinColdStart(p) && isSelected(p)
+		if isRecorded {
+			voters[i] = admitIncarnation(voter, &p.report, v.log.getLastIndex()+1)
+		}
+		if !isRecorded || p.report.Failed {
+			voters[i].Incarnation, voters[i].AdmissionIndex = batch.Incarnation{}, 0
 		}
 	}
-	n.becomeWriter(n.candidacy.coldStart.voters)
-}
-
-// ForceQuorum lets the voters that are running hold a cold start without the
-// others. It returns their names and the next epoch. That is safe only if the
-// others are stopped, and no running voter's disk was restored from an older copy.
-func (n *Node) ForceQuorum() (absentNames []string, epoch uint64, err error) {
-	if writer := n.findWriter(); writer != nil && n.isPresent(writer) {
-		return nil, 0, fmt.Errorf("the cluster has a quorum: %s is the writer of epoch %d", writer.name, n.state.Epoch)
-	}
-	voters := n.getVoters()
-	var intactNames []string
-	for _, voter := range voters {
-		if p := n.findPeer(voter.Name); !n.isAvailable(p) {
-			absentNames = append(absentNames, voter.Name)
-		} else if n.isIntact(p) {
-			intactNames = append(intactNames, voter.Name)
-		}
-	}
-	if !hasQuorum(voters, func(voter batch.Voter) bool { return slices.Contains(intactNames, voter.Name) }) {
-		return nil, 0, fmt.Errorf("%d of %d voters must be running with intact data, but only these are: [%s]",
-			len(voters)/2+1, len(voters), strings.Join(intactNames, ", "))
-	}
-	if len(absentNames) == 0 {
-		return nil, 0, errors.New("every voter is running, so they elect a writer without force")
-	}
-	n.forceQuorumEndTime = n.now + forceQuorumDuration
-	return absentNames, n.state.Epoch + 1, nil
+	return voters
 }

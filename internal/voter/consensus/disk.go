@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -43,8 +42,10 @@ type diskTracker struct {
 	next        DiskTask
 	outstanding *DiskTask
 	startTime   time.Duration
-	// slowCount is the number of latest tasks that took slowTaskDuration or more.
-	slowCount int
+	// transferDuration is the part of the outstanding task's duration that its size explains.
+	transferDuration time.Duration
+	// slowDuration is the total of the latest completed tasks that each took slowTaskDuration beyond that.
+	slowDuration time.Duration
 	// confirmedAfter and syncedAfter take effect when the outstanding task
 	// completes. A truncation lowers them, since the task then holds other
 	// batches at those indexes than the log does.
@@ -67,7 +68,7 @@ func (d *diskTracker) truncateLog(afterIndex uint64) {
 
 func (d *diskTracker) resetLog(base batch.Position) {
 	d.lowerTo(0)
-	d.next, d.submitted = DiskTask{SyncStore: true, Reset: &base}, base.Index
+	d.next, d.submitted, d.authored = DiskTask{SyncStore: true, Reset: &base}, base.Index, 0
 }
 
 // startTask returns nil if a task is outstanding or there is nothing to do.
@@ -82,6 +83,7 @@ func (d *diskTracker) startTask(log *memoryLog, state State, now time.Duration) 
 	}
 	d.confirmedAfter, d.submitted = d.submitted, log.findTaskEnd(d.submitted, log.getLastIndex())
 	task.Batches = log.getBatches(d.confirmedAfter, d.submitted)
+	d.transferDuration = time.Duration(log.getSize(d.confirmedAfter, d.submitted)) * time.Second / minDiskRate
 	task.TrimThrough = min(d.trimIndex, d.confirmedAfter)
 	if task.IsShipped = d.authored <= d.confirmedAfter; task.IsShipped {
 		d.confirmedAfter = d.submitted
@@ -91,8 +93,9 @@ func (d *diskTracker) startTask(log *memoryLog, state State, now time.Duration) 
 }
 
 func (d *diskTracker) completeTask(now time.Duration) {
-	if d.slowCount++; now < d.startTime+slowTaskDuration {
-		d.slowCount = 0
+	var isSlow bool
+	if d.slowDuration, isSlow = d.getSlowDuration(now); !isSlow {
+		d.slowDuration = 0
 	}
 	if d.outstanding.State != nil {
 		d.state = *d.outstanding.State
@@ -100,50 +103,19 @@ func (d *diskTracker) completeTask(now time.Duration) {
 	d.confirmed, d.synced = d.confirmedAfter, d.syncedAfter
 }
 
-// IsDiskIdle reports whether a batch that is proposed now starts its sync at once.
-func (n *Node) IsDiskIdle() bool { return n.disk.outstanding == nil }
-
-func (n *Node) isStorageStalled() bool {
-	return !n.IsDiskIdle() && n.now >= n.disk.startTime+diskStallTimeout ||
-		n.apply.isOutstanding && n.now >= n.apply.startTime+storeStallTimeout
+// getSlowDuration returns the time that the latest slow tasks in a row have taken, with the outstanding one if that is slow.
+func (d *diskTracker) getSlowDuration(now time.Duration) (total time.Duration, includesOutstanding bool) {
+	if duration := now - d.startTime - d.transferDuration; d.outstanding != nil && duration >= slowTaskDuration {
+		return d.slowDuration + duration, true
+	}
+	return d.slowDuration, false
 }
 
-// AllowTrim records that the store is durable through index.
-func (n *Node) AllowTrim(index uint64) { n.disk.trimIndex = index }
-
-// CompleteDiskTask reports the result of the outstanding DiskTask.
-func (n *Node) CompleteDiskTask(err error) {
-	if err != nil {
-		n.Fail(err)
-	}
-	if n.failure == nil {
-		n.disk.completeTask(n.now)
-	}
-	n.disk.outstanding = nil
+func (d *diskTracker) isSlow(now time.Duration) bool {
+	total, _ := d.getSlowDuration(now)
+	return total >= slowDiskTimeout
 }
 
-// Fail ends this incarnation's disk tasks, votes and acknowledgements, because
-// of a storage error. It still receives and publishes saved batches.
-func (n *Node) Fail(err error) {
-	n.stopParticipating(fmt.Errorf("storage failure on voter %s: %w", n.self.name, err))
-}
-
-// GetFailure returns why this incarnation no longer takes part, or nil.
-func (n *Node) GetFailure() error { return n.failure }
-
-func (n *Node) stopParticipating(cause error) {
-	if n.failure != nil {
-		return
-	}
-	n.failure, n.restartTime = cause, n.now+restartDelay
-	switch {
-	case n.role == RoleWriter:
-		// These batches were never shipped, and no task will confirm them.
-		afterIndex := max(n.disk.synced, n.writing.startIndex-1)
-		n.output.Aborted = n.log.getBatches(afterIndex, n.log.getLastIndex())
-		n.log.truncateAfter(afterIndex)
-		n.handOverAfterFailure()
-	case n.role.isCandidate():
-		n.role = RoleFollower
-	}
+func (d *diskTracker) isStalled(now time.Duration) bool {
+	return d.outstanding != nil && now >= d.startTime+diskStallTimeout
 }

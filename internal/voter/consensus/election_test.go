@@ -39,17 +39,21 @@ func TestFailoverTakesOneElection(t *testing.T) {
 			c.stopVoters("A")
 			c.advanceTime(45 * time.Millisecond)
 			for _, v := range c.getVoters("BCDE") {
-				v.node.Disconnect("A")
+				v.machine.Disconnect("A")
 			}
 		}, "B", 450 * time.Millisecond, false},
-		"pause":         {func(c *testCluster) { c.setPaused("A", true) }, "B", 1050 * time.Millisecond, false},
-		"region loss":   {func(c *testCluster) { c.stopVoters("AB") }, "C", 1250 * time.Millisecond, false},
+		"pause":         {func(c *testCluster) { c.setPaused("A", true) }, "B", 700 * time.Millisecond, false},
+		"region loss":   {func(c *testCluster) { c.stopVoters("AB") }, "C", 1050 * time.Millisecond, false},
 		"stalled disk":  {func(c *testCluster) { c.getVoter("A").isDiskStalled = true; c.proposeBatch("A") }, "B", 1350 * time.Millisecond, true},
+		"slow disk":     {func(c *testCluster) { c.getVoter("A").isDiskStalled = true; c.proposeBatch("A") }, "B", 650 * time.Millisecond, true},
 		"stalled store": {func(c *testCluster) { c.getVoter("A").isStoreStalled = true; c.proposeBatch("A") }, "B", 5500 * time.Millisecond, true},
-		"shutdown":      {func(c *testCluster) { c.getNode("A").Stop() }, "B", 350 * time.Millisecond, true},
+		"shutdown":      {func(c *testCluster) { c.getMachine("A").Stop() }, "B", 350 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newWideAreaCluster(t)
+			if name == "slow disk" {
+				c.advanceTime(successorTrialDuration + heartbeatInterval) // Until then only a stall causes a handover.
+			}
 			start := c.now
 			test.injectFault(c)
 			require.Equal(t, test.expectedWriter, c.waitForWriter("BCDE").Name)
@@ -70,7 +74,7 @@ func TestWriterReturnsToPreferredRegionUnlessPinned(t *testing.T) {
 	require.True(t, c.getLastCause().Planned)
 
 	c.waitForAdmission("ABCDE")
-	_, _, err := writer.node.HandOver("E")
+	_, _, err := writer.machine.HandOver("E")
 	require.NoError(t, err)
 	c.waitForWriter("E")
 	c.requireNoNewEpoch()
@@ -80,13 +84,63 @@ func TestWriterWithSlowDiskHandsOverOnce(t *testing.T) {
 	c := newWideAreaCluster(t)
 	for range 20 * time.Second / stepDuration {
 		for _, v := range c.getVoters("AB") {
-			v.isDiskStalled = v.task == nil || v.node.now < v.node.disk.startTime+2*slowTaskDuration
+			v.isDiskStalled = v.task == nil || v.machine.now < v.machine.disk.startTime+2*slowTaskDuration
 		}
 		c.runStep()
 	}
 	require.NotNil(t, c.findWriter("CDE"))
 	require.Len(t, c.writers, 2)
 	require.True(t, c.getLastCause().Planned)
+}
+
+func TestPreferredVoterThatKeepsPausingStopsGettingTheRole(t *testing.T) {
+	c := newWideAreaCluster(t)
+	c.stopVoters("B")
+	for range 12 {
+		c.advanceTime(4 * time.Second)
+		c.setPaused("A", true)
+		c.advanceTime(time.Second)
+		c.setPaused("A", false)
+	}
+	require.Len(t, c.writers, 4, "expected A, another, A again, and another")
+	c.waitForWriter("A")
+}
+
+func TestWriterThatStallsOftenGetsALongerTimeout(t *testing.T) {
+	c := newWideAreaCluster(t)
+	for _, milliseconds := range []time.Duration{150, 350, 500} {
+		c.setPaused("A", true)
+		c.advanceTime(milliseconds * time.Millisecond)
+		c.setPaused("A", false)
+		c.advanceTime(time.Second)
+	}
+	require.Len(t, c.writers, 1)
+}
+
+func TestVoterBesideTheWriterCausesNoElectionByItself(t *testing.T) {
+	c := newWideAreaCluster(t)
+	c.dropUnless(func(p packet) bool { return !p.isWithin("AB") })
+	c.requireNoNewEpoch()
+}
+
+func TestSlowOrPausedFollowerDelaysNoBatch(t *testing.T) {
+	measureSave := func(c *testCluster) time.Duration {
+		start := c.now
+		c.saveBatch("A")
+		return c.now - start
+	}
+	for _, name := range []string{"B", "C", "E"} {
+		for _, isPaused := range []bool{false, true} {
+			c := newWideAreaCluster(t)
+			c.isQuiet = true
+			c.advanceTime(time.Second)
+			expected := measureSave(c)
+			c.getVoter(name).isDiskStalled, c.getVoter(name).isPaused = true, isPaused
+			for range 50 {
+				require.Equal(t, expected, measureSave(c), name)
+			}
+		}
+	}
 }
 
 func TestWriterWhoseDiskStallsBeforeItsEpochStartsIsReplaced(t *testing.T) {
@@ -101,7 +155,7 @@ func TestWriterWhoseDiskStallsBeforeItsEpochStartsIsReplaced(t *testing.T) {
 func TestWriterResumesIfSuccessorDisappears(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stopVoters("B")
-	_, _, err := c.getNode("A").HandOver("B")
+	_, _, err := c.getMachine("A").HandOver("B")
 	require.NoError(t, err)
 	require.EqualValues(t, 1, c.saveBatch(c.waitForWriter("AC").Name).GetEpoch())
 }
@@ -119,7 +173,7 @@ func TestIsolatedMinorityDoesNotRaiseTheEpoch(t *testing.T) {
 	c.advanceTime(10 * time.Second)
 	c.healNetwork()
 	c.waitForPublication("CD", c.saveBatch("A"))
-	require.EqualValues(t, 1, c.getNode("C").state.Epoch)
+	require.EqualValues(t, 1, c.getMachine("C").state.Epoch)
 }
 
 func TestWriterThatCannotHearIsReplaced(t *testing.T) {
@@ -150,7 +204,7 @@ func TestVoteIsReportedOnlyWhenDurable(t *testing.T) {
 
 // startRogueElection makes a voter a candidate without a pre-vote, as a stale pre-vote or handover could.
 func (c *testCluster) startRogueElection(name string) {
-	c.getNode(name).startElection(nil)
+	c.getMachine(name).becomeCandidate(nil)
 	c.advanceTime(ElectionTimeout / 2)
 }
 
@@ -158,10 +212,10 @@ func TestVoterVotesOncePerEpoch(t *testing.T) {
 	c := newQuietCluster(t, 3)
 	c.dropUnless(func(p packet) bool { return p.isWithin("AC") && !p.isAppend() })
 	c.startRogueElection("A")
-	require.Equal(t, RoleWriter, c.getNode("A").role)
+	require.Equal(t, RoleWriter, c.getMachine("A").getRole())
 	c.partitionNetwork("BC")
 	c.startRogueElection("B")
-	require.NotEqual(t, RoleWriter, c.getNode("B").role)
+	require.NotEqual(t, RoleWriter, c.getMachine("B").getRole())
 }
 
 func TestBatchThatIsStillSyncingCountsInElections(t *testing.T) {
@@ -200,7 +254,7 @@ func TestResumedWriterGetsNothingAccepted(t *testing.T) {
 	c.setPaused("A", false)
 	b := c.proposeBatch("A")
 	c.advanceTime(heartbeatInterval)
-	require.False(t, c.getNode("C").log.containsPosition(b.GetPosition()))
+	require.False(t, c.getMachine("C").log.containsPosition(b.GetPosition()))
 	c.healNetwork()
 	c.waitForPublication("ABC", c.saveBatch(c.waitForWriter("B").Name))
 	require.False(t, c.isPublished(b))
@@ -209,9 +263,9 @@ func TestResumedWriterGetsNothingAccepted(t *testing.T) {
 func TestHandoverToVoterThatLacksTheEpochCanBeRetried(t *testing.T) {
 	c := newCluster(t, 5)
 	c.dropUnless(func(p packet) bool { return !p.isTo("E") || !p.isAppend() })
-	_, _, err := c.getNode("A").HandOver("B")
+	_, _, err := c.getMachine("A").HandOver("B")
 	require.NoError(t, err)
-	writer := c.waitForWriter("B").node
+	writer := c.waitForWriter("B").machine
 	_, _, err = writer.HandOver("E")
 	require.ErrorIs(t, err, ErrSuccessorNotReady)
 

@@ -4,66 +4,107 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
-// following is a follower's state in one epoch.
-type following struct {
+// follower is a voter that is not the writer: it votes, and copies the writer's log.
+type follower struct {
+	*baseState
 	// matched is the index through which the log is known to equal the writer's.
 	matched uint64
-	// reordered holds batches that overtook their predecessors on another
-	// connection or found the backlog full, by index. The writer's window bounds it.
+	// reordered holds batches that overtook their predecessors or found the
+	// backlog full, by index. The writer's window bounds it.
 	reordered map[uint64]batch.Batch
 
-	// writerName and handover are from the last writer's last report. They
-	// outlast the epoch, to explain the next one.
-	writerName string
-	handover   Handover
+	// The remaining fields outlast the epoch.
+
+	silence silenceTracker
+	// writerReport is the last report of the last writer, which explains the next epoch.
+	writerReport Report
+	// witnessEpoch is the last epoch in which this voter voted as a witness, or 0.
+	witnessEpoch uint64
+	// extensionTime is when a witness next offers its batches.
+	extensionTime time.Duration
 }
 
-func (n *Node) stepFollower() {
-	n.grantVote()
-	if writer := n.findWriter(); writer != nil && n.isPresent(writer) {
-		n.checkRetainedBatches(writer.report.Base)
-		n.acceptHandover(writer.report.Handover)
-	}
-	if n.role == RoleFollower {
-		n.considerCandidacy()
+func (f *follower) runStep() {
+	f.grantVote()
+	f.offerExtensions()
+	if writer := f.findWriter(); writer != nil && f.peers.isPresent(writer) {
+		// At index 0 the positions differ if the cluster was restored from a backup.
+		if saved, base := f.log.watermark, writer.report.Base; saved.Index < base.Index || saved.Index == 0 && saved != base {
+			f.apply.startCatchUp() // The writer no longer has the next batch.
+		}
 	}
 }
 
-// followWriter records a sign of life from the writer of the current epoch.
-func (n *Node) followWriter() {
-	n.role, n.candidacy = RoleFollower, candidacy{}
-	n.electionTime, n.forceQuorumEndTime = n.now+ElectionTimeout, 0
+// endEpoch also records whether the epoch's writer has failed.
+func (f *follower) endEpoch() {
+	f.matched, f.reordered = 0, nil
+	last := &f.writerReport
+	if p := f.peers.findPeer(last.Name); p != nil && last.Epoch == f.state.Epoch && (!last.Handover.Planned || last.SlowDisk || last.Stalled) {
+		p.backoff.recordFailure(f.now)
+	}
 }
 
-func (n *Node) receiveAppend(message *Append) {
-	// A writer ships only to voters that have reported its epoch, so a higher one is for an earlier incarnation.
-	if message.Epoch != n.state.Epoch || n.role == RoleWriter || n.isForeign(message.Batch.GetClusterID()) {
-		return
+// grantVote votes for the first acceptable candidate of the current epoch.
+func (f *follower) grantVote() {
+	for _, p := range f.peers.all {
+		request := &p.report
+		if f.state.Vote.IsZero() && request.Epoch == f.state.Epoch && request.Role.isCandidate() &&
+			f.peers.wouldVote(&f.self.report, request.Last, request.Role == RoleColdCandidate) {
+			if f.state.Vote = request.Incarnation; f.failure != nil {
+				f.witnessEpoch = f.state.Epoch
+			}
+		}
 	}
-	n.followWriter()
-	if n.isCatchingUp {
+}
+
+// getReportedVote returns the vote in the current epoch once it is on disk, or at once if it is a witness's.
+func (f *follower) getReportedVote() batch.Incarnation {
+	switch {
+	case f.witnessEpoch == f.state.Epoch:
+		return f.state.Vote
+	case f.disk.state.Epoch == f.state.Epoch && f.failure == nil:
+		return f.disk.state.Vote
+	default:
+		return batch.Incarnation{}
+	}
+}
+
+// isSuccessor reports whether the writer has handed over to this voter, and it holds the last batch.
+func (f *follower) isSuccessor() bool {
+	writer := f.findWriter()
+	if writer == nil || !f.peers.isPresent(writer) || writer.report.Handover.Successor != f.self.name {
+		return false
+	}
+	last := f.log.getLast()
+	return last.Epoch == f.state.Epoch && last.Index >= writer.report.Handover.Index && f.peers.isSelfCounted() && f.self.report.canWrite()
+}
+
+// receiveBatch takes a batch from the writer of the current epoch.
+func (f *follower) receiveBatch(b batch.Batch) {
+	if f.apply.isCatchingUp {
 		return
 	}
 	// A batch that must wait is kept, since a retransmission would stall the follower for its timeout.
-	if message.Batch.GetIndex() > n.log.getLastIndex() && n.isBacklogFull() || !n.acceptBatch(message.Batch) {
-		if n.following.reordered == nil {
-			n.following.reordered = map[uint64]batch.Batch{}
+	if b.GetIndex() > f.log.getLastIndex() && f.isBacklogFull() || !f.acceptBatch(b) {
+		if f.reordered == nil {
+			f.reordered = map[uint64]batch.Batch{}
 		}
-		n.following.reordered[message.Batch.GetIndex()] = message.Batch
+		f.reordered[b.GetIndex()] = b
 		return
 	}
-	n.acceptWaitingBatches(message.Batch.GetIndex())
+	f.acceptWaitingBatches(b.GetIndex())
 }
 
 // acceptWaitingBatches accepts the batches that follow afterIndex, while the backlog has room.
-func (n *Node) acceptWaitingBatches(afterIndex uint64) {
-	for index := afterIndex; ; index++ {
-		delete(n.following.reordered, index)
-		if next, found := n.following.reordered[index+1]; !found || n.isBacklogFull() || !n.acceptBatch(next) {
+func (f *follower) acceptWaitingBatches(afterIndex uint64) {
+	for index := afterIndex; !f.apply.isCatchingUp; index++ {
+		delete(f.reordered, index)
+		if next, found := f.reordered[index+1]; !found || f.isBacklogFull() || !f.acceptBatch(next) {
 			return
 		}
 	}
@@ -71,102 +112,69 @@ func (n *Node) acceptWaitingBatches(afterIndex uint64) {
 
 // isBacklogFull reports whether this voter's log or store is too far behind to
 // take more. Batches that only wait for the quorum do not count: the writer bounds those.
-func (n *Node) isBacklogFull() bool {
-	waitingSize := n.log.getSize(n.apply.index, n.log.watermark.Index)
-	if n.failure == nil {
+func (f *follower) isBacklogFull() bool {
+	waitingSize := f.log.getSize(f.apply.index, f.log.watermark.Index)
+	if f.failure == nil {
 		// A saved batch can wait for both, and must count once.
-		waitingSize = max(waitingSize, n.log.getSize(n.disk.submitted, n.log.getLastIndex()))
+		waitingSize = max(waitingSize, f.log.getSize(f.disk.submitted, f.log.getLastIndex()))
 	}
-	return waitingSize > n.options.Limits.WindowSize
+	return waitingSize > f.limits.WindowSize
 }
 
 // acceptBatch makes b part of the log, in place of any conflicting suffix. It
 // returns false if the log lacks b's predecessor.
-func (n *Node) acceptBatch(b batch.Batch) bool {
+func (f *follower) acceptBatch(b batch.Batch) bool {
 	index := b.GetIndex()
-	if index <= n.log.watermark.Index {
+	if index <= f.log.watermark.Index {
 		return true
 	}
-	previous, found := n.log.getPosition(index - 1)
+	previous, found := f.log.getPosition(index - 1)
 	if !found {
 		return false
 	}
 	if err := b.CheckFollows(previous); err != nil {
-		if previous == n.log.watermark && previous.Index > 0 {
-			n.output.Halt = fmt.Errorf("%w: %w; wipe this voter's data directory", ErrDiverged, err)
+		if previous == f.log.watermark && previous.Index > 0 {
+			f.output.Halt = fmt.Errorf("%w: %w; wipe this voter's data directory", ErrDiverged, err)
 		}
 		return false
 	}
-	if !n.log.containsPosition(b.GetPosition()) {
-		n.log.truncateAfter(previous.Index)
-		n.disk.truncateLog(previous.Index)
-		n.log.appendBatch(b)
+	if !f.log.containsPosition(b.GetPosition()) {
+		f.truncateLog(previous.Index)
+		f.log.appendBatch(b)
 	}
-	n.following.matched = max(n.following.matched, index)
+	f.matched = max(f.matched, index)
 	return true
 }
 
-// checkRetainedBatches starts a catch-up if the writer no longer has the batch that this voter needs next.
-func (n *Node) checkRetainedBatches(writerBase batch.Position) {
-	saved := n.log.watermark
-	// At index 0 the positions differ if the cluster was restored from a backup and this voter was not.
-	if saved.Index < writerBase.Index || saved.Index == 0 && saved != writerBase {
-		n.startCatchUp()
-	}
+func (f *follower) truncateLog(afterIndex uint64) {
+	f.log.truncateAfter(afterIndex)
+	f.disk.truncateLog(afterIndex)
+	f.matched = min(f.matched, afterIndex)
 }
 
-func (n *Node) startCatchUp() {
-	if !n.isCatchingUp {
-		n.isCatchingUp, n.apply.isCatchUpDue = true, true
-	}
-}
-
-// ListCatchUpSources returns the addresses of the other voters, best first:
-// those that are far enough ahead for the writer to continue from, then those in this region.
-func (n *Node) ListCatchUpSources() (addresses []string) {
+// listCatchUpSources ranks first the voters that are far enough ahead for the writer to continue from, then those in this region.
+func (f *follower) listCatchUpSources() (addresses []string) {
 	var neededIndex uint64
-	if writer := n.findWriter(); writer != nil {
+	if writer := f.findWriter(); writer != nil {
 		neededIndex = writer.report.Base.Index
 	}
-	ownRegion := n.configuredVoters[findSlot(n.configuredVoters, n.self.name)].Region
+	own, _ := findVoter(f.peers.configuredVoters, f.self.name)
 	getRank := func(p *peer) int {
-		voters := n.getVoters()
-		switch slot := findSlot(voters, p.name); {
-		case !n.isPresent(p) || p.report.CatchingUp || p.report.Watermark.Index < neededIndex:
+		switch {
+		case !f.peers.isPresent(p) || p.report.CatchingUp || p.report.Watermark.Index < neededIndex:
 			return 2
-		case slot < 0 || voters[slot].Region != ownRegion:
+		case f.peers.getRegion(p.name) != own.Region:
 			return 1
 		default:
 			return 0
 		}
 	}
-	for _, p := range slices.SortedStableFunc(slices.Values(n.peers), func(a, b *peer) int {
+	for _, p := range slices.SortedStableFunc(slices.Values(f.peers.all), func(a, b *peer) int {
 		return cmp.Or(getRank(a)-getRank(b), comparePositions(b.report.Watermark, a.report.Watermark))
 	}) {
-		if p != n.self {
+		if p != f.self && p.address != "" {
 			addresses = append(addresses, p.address)
 		}
 	}
 	return addresses
-}
-
-// CompleteCatchUp resumes replication from the store's head.
-func (n *Node) CompleteCatchUp(head Head) {
-	n.isCatchingUp, n.following.reordered = false, nil
-	n.disk.next.SyncStore = true
-	n.adoptHead(head)
-}
-
-// adoptHead continues from the store's head. If the log does not contain the
-// head, each of its batches either precedes the head or conflicts with a saved one.
-func (n *Node) adoptHead(head Head) {
-	if !n.log.adoptHead(head) {
-		n.disk.resetLog(head.Position)
-		n.following.matched = 0
-	}
-	n.apply.index = head.Position.Index
-	n.observeEpoch(n.log.getLast().Epoch)
-	if !head.Complete {
-		n.startCatchUp()
-	}
 }

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
 
 // freshness tracks when this voter's store was last known to hold every saved
 // batch (I9). That batches arrive proves nothing: they may be a backlog, or have
@@ -22,36 +26,39 @@ type freshnessProof struct {
 	headTime time.Duration
 }
 
-// offerFreshnessProof keeps about two proofs for each ReportInterval. A writer
-// offers each batch as it seals it: if that is saved, no later epoch had a writer yet.
-func (n *Node) offerFreshnessProof(proof freshnessProof) {
-	f := &n.freshness
-	if f.epoch != n.state.Epoch {
-		f.pending, f.epoch = nil, n.state.Epoch
+// offerProof keeps about two proofs for each ReportInterval. A writer offers
+// each batch as it seals it: if that is saved, no later epoch had a writer yet.
+func (f *freshness) offerProof(epoch uint64, proof freshnessProof) {
+	if f.epoch != epoch {
+		f.pending, f.epoch = nil, epoch
 	}
 	if count := len(f.pending); proof.headTime > f.provenTime && (count == 0 || proof.headTime >= f.pending[count-1].headTime+ReportInterval/2) {
 		f.pending = append(f.pending, proof)
 	}
 }
 
-func (n *Node) updateFreshness() {
-	// The echo dates the writer's report on this voter's clock. The writer may itself lag, or be deposed.
-	if writer := n.findWriter(); writer != nil && writer != n.self {
-		if report := &writer.report; report.Echo.Incarnation == n.options.Incarnation && report.Watermark.Epoch == n.state.Epoch {
-			n.offerFreshnessProof(freshnessProof{index: report.Watermark.Index, headTime: report.Echo.Timestamp - report.Lag})
-		}
-	}
-	f := &n.freshness
-	applied, _ := n.log.getPosition(n.apply.index)
+func (f *freshness) observeApplied(applied batch.Position, now time.Duration) {
 	for ; len(f.pending) > 0; f.pending = f.pending[1:] {
 		if proof := f.pending[0]; applied.Index >= proof.index && applied.Epoch == f.epoch {
 			f.provenTime = max(f.provenTime, proof.headTime)
-		} else if n.lastTick-proof.headTime < maxLag {
+		} else if now-proof.headTime < maxLag {
 			break
 		}
 	}
 }
 
-func (n *Node) isFresh() bool {
-	return n.freshness.provenTime != 0 && n.lastTick-n.freshness.provenTime < maxLag
+func (f *freshness) isFresh(now time.Duration) bool {
+	return f.provenTime != 0 && now-f.provenTime < maxLag
+}
+
+func (m *StateMachine) updateFreshness() {
+	// The echo dates the writer's report on this voter's clock. The writer may itself lag, or be deposed.
+	if writer := m.findWriter(); writer != nil && writer != m.self {
+		report := &writer.report
+		if sendTime, found := m.reporter.getSendTime(report.Echo); found && report.Watermark.Epoch == m.state.Epoch {
+			m.freshness.offerProof(m.state.Epoch, freshnessProof{index: report.Watermark.Index, headTime: sendTime - report.Lag})
+		}
+	}
+	applied, _ := m.log.getPosition(m.apply.index)
+	m.freshness.observeApplied(applied, m.lastTick)
 }

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// requireFreshnessIsTruthful fails if the voter reports no problem while it lacks a batch that was published 1.4 s earlier.
+// requireFreshnessIsTruthful fails if the voter is live while it lacks a batch that was published 1.4 s earlier.
 func requireFreshnessIsTruthful(c *testCluster, name string, publishedCounts []int) {
 	v := c.getVoter(name)
 	for range 3 * time.Second / stepDuration {
 		c.runStep()
 		publishedCounts = append(publishedCounts, len(c.journal))
-		if age := int((maxLag + 2*heartbeatInterval) / stepDuration); len(publishedCounts) > age && v.node.DescribeProblem() == "" {
+		if age := int((maxLag + 2*heartbeatInterval) / stepDuration); len(publishedCounts) > age && v.machine.GetStaleReason() == "" {
 			require.GreaterOrEqual(c.t, len(v.disk.store), publishedCounts[len(publishedCounts)-age])
 		}
 	}
@@ -22,7 +22,7 @@ func requireFreshnessIsTruthful(c *testCluster, name string, publishedCounts []i
 func TestVoterThatReplaysBufferedMessagesAfterPauseIsStale(t *testing.T) {
 	for _, name := range []string{"A", "C"} {
 		c := newCluster(t, 3)
-		require.Empty(t, c.getNode(name).DescribeProblem())
+		require.Empty(t, c.getMachine(name).GetStaleReason())
 		c.setPaused(name, true)
 		var publishedCounts []int
 		for range 4 * time.Second / stepDuration {
@@ -47,7 +47,7 @@ func TestFollowerOfDeposedWriterIsStale(t *testing.T) {
 	c.setPaused("A", false)
 	for range 3 * time.Second / stepDuration {
 		c.runStep()
-		require.NotEmpty(t, c.getNode("E").DescribeProblem())
+		require.NotEmpty(t, c.getMachine("E").GetStaleReason())
 	}
 }
 
@@ -63,7 +63,7 @@ func TestWriterThatMissesAcknowledgementsIsStale(t *testing.T) {
 	c := newCluster(t, 3)
 	// C publishes on its own acknowledgement and A's. B answers A, but receives no batches.
 	c.dropUnless(func(p packet) bool { return !p.isFrom("C") && (!p.isAppend() || p.isTo("C")) })
-	c.getNode("A").findPeer("C").absentTime += time.Minute
+	c.getMachine("A").peers.findPeer("C").absentTime += time.Minute
 	requireFreshnessIsTruthful(c, "A", nil)
 }
 
@@ -73,7 +73,7 @@ func TestFollowerOnSlowLinkIsStale(t *testing.T) {
 		return map[bool]time.Duration{true: 1500 * time.Millisecond}[p.isTo("C") && p.isAppend()]
 	}
 	requireFreshnessIsTruthful(c, "C", nil)
-	require.Contains(t, c.getNode("C").DescribeProblem(), "is behind")
+	require.Contains(t, c.getMachine("C").GetStaleReason(), "is behind")
 }
 
 func TestFollowerThatLagsLessThanTheLimitStaysLive(t *testing.T) {
@@ -85,19 +85,19 @@ func TestFollowerThatLagsLessThanTheLimitStaysLive(t *testing.T) {
 	c.advanceTime(time.Second)
 	for range 5 * time.Second / stepDuration {
 		c.runStep()
-		require.Empty(t, c.getNode("E").DescribeProblem())
+		require.Empty(t, c.getMachine("E").GetStaleReason())
 	}
 }
 
 func TestPlannedHandoverMakesNoVoterStale(t *testing.T) {
 	c := newWideAreaCluster(t)
 	c.advanceTime(time.Second)
-	_, _, err := c.getNode("A").HandOver("E")
+	_, _, err := c.getMachine("A").HandOver("E")
 	require.NoError(t, err)
 	for range 3 * time.Second / stepDuration {
 		c.runStep()
 		for _, v := range c.voters {
-			require.Empty(t, v.node.DescribeProblem())
+			require.Empty(t, v.machine.GetStaleReason())
 		}
 	}
 	require.NotNil(t, c.findWriter("E"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
@@ -11,150 +12,150 @@ import (
 // ErrSuccessorNotReady reports a successor that is admitted but cannot take over yet. The caller may retry.
 var ErrSuccessorNotReady = errors.New("has not acknowledged a batch of this epoch, or its disk has stalled")
 
+// writerBackoff keeps the writer's role from a voter that fails again and again.
+// Every voter keeps one for each peer, since any may be the next writer.
+type writerBackoff struct {
+	trialDuration time.Duration
+	failureTime   time.Duration
+}
+
+func (b *writerBackoff) recordFailure(now time.Duration) {
+	if now >= b.failureTime+backoffResetDuration {
+		b.trialDuration = 0
+	}
+	b.trialDuration, b.failureTime = min(max(4*b.trialDuration, successorTrialDuration), maxTrialDuration), now
+}
+
 // updateSuccessors tracks which followers could take over at once.
-func (n *Node) updateSuccessors() {
-	for _, voter := range n.getVoters() {
-		p := n.findPeer(voter.Name)
-		if p.report.Epoch == n.state.Epoch && p.report.Ack >= p.shipment.probeIndex {
-			p.shipment.probeIndex, p.shipment.probeTime = n.disk.synced, n.now
+func (w *Writer) updateSuccessors() {
+	for _, voter := range w.peers.getVoters() {
+		p := w.peers.findPeer(voter.Name)
+		progress := w.getProgress(p)
+		if p.report.Epoch == w.state.Epoch && p.report.Ack >= progress.probeIndex {
+			progress.probeIndex, progress.probeTime = w.disk.synced, w.now
 		}
-		if !n.isQualifiedSuccessor(voter) || n.isLagging(p) || p.shipment.unqualifiedTime == 0 {
-			p.shipment.unqualifiedTime = n.now
+		if !w.isQualifiedSuccessor(voter) || w.isLagging(p) {
+			progress.unqualifiedTime = w.now
 		}
 	}
 }
 
-func (n *Node) isLagging(p *peer) bool {
-	return p.report.SlowDisk || n.now > p.shipment.probeTime+maxSuccessorLag
+func (w *Writer) isLagging(p *peer) bool {
+	return p.report.SlowDisk || w.now > w.getProgress(p).probeTime+maxSuccessorLag
 }
 
-func (n *Node) isQualifiedSuccessor(voter batch.Voter) bool {
-	p, report := n.findPeer(voter.Name), n.getCountedReport(voter)
-	return p != n.self && report != nil && n.isPresent(p) && report.canWrite() && report.Epoch == n.state.Epoch && report.Ack != 0
+func (w *Writer) isQualifiedSuccessor(voter batch.Voter) bool {
+	p, report := w.peers.findPeer(voter.Name), w.peers.getCountedReport(voter)
+	return p != w.self && report != nil && w.peers.isPresent(p) && report.canWrite() && report.Epoch == w.state.Epoch && report.Ack != 0
 }
 
-// findSuccessor returns the best follower to hand over to: one that keeps up,
-// then one in the preferred region, then the most advanced.
-func (n *Node) findSuccessor() (best batch.Voter, found bool) {
+// hasKeptUp reports whether voter has qualified as successor throughout the last successorTrialDuration.
+func (w *Writer) hasKeptUp(voter batch.Voter) bool {
+	return w.now >= w.getProgress(w.peers.findPeer(voter.Name)).unqualifiedTime+successorTrialDuration
+}
+
+// isPreferredSuccessor reports whether voter has a better region than the writer, and has outlasted its backoff.
+func (w *Writer) isPreferredSuccessor(voter batch.Voter) bool {
+	p := w.peers.findPeer(voter.Name)
+	return voter.Region == w.preferredRegion && w.hasKeptUp(voter) && w.now >= w.getProgress(p).unqualifiedTime+p.backoff.trialDuration
+}
+
+// findSuccessor returns the name of the best follower that satisfies isEligible, or "":
+// one that keeps up, then one in the preferred region, then the most advanced.
+func (w *Writer) findSuccessor(isEligible func(batch.Voter) bool) string {
 	isBetter := func(a, b batch.Voter) bool {
-		peerA, peerB := n.findPeer(a.Name), n.findPeer(b.Name)
+		peerA, peerB := w.peers.findPeer(a.Name), w.peers.findPeer(b.Name)
 		return cmp.Or(
-			compareBools(n.isLagging(peerB), n.isLagging(peerA)),
-			n.compareRegions(a, b),
+			compareBools(w.isLagging(peerB), w.isLagging(peerA)),
+			w.compareRegions(a, b),
 			cmp.Compare(peerA.report.Ack, peerB.report.Ack),
 		) > 0
 	}
-	for _, voter := range n.getVoters() {
-		if n.isQualifiedSuccessor(voter) && (!found || isBetter(voter, best)) {
-			best, found = voter, true
+	var best batch.Voter
+	for _, voter := range w.peers.getVoters() {
+		if isEligible(voter) && (best.Name == "" || isBetter(voter, best)) {
+			best = voter
 		}
 	}
-	return best, found
+	return best.Name
 }
 
-// startHandover stops proposals. A successor needs no pre-vote, and its log
-// ends with the last batch that anyone receives, so it wins in one round trip.
-func (n *Node) startHandover(handover Handover) {
-	n.writing.handover, n.writing.handoverTime = handover, n.now
-	n.following.handover = handover
+// startHandover stops proposals, unless handover has no successor. A successor needs no
+// pre-vote, and its log ends with the last batch that anyone receives, so it wins in one round trip.
+func (w *Writer) startHandover(handover Handover) (isStarted bool) {
+	if handover.Successor == "" {
+		return false
+	}
+	w.handover, w.handoverTime = handover, w.now
+	return true
 }
 
-func (n *Node) stepHandover() {
-	if n.writing.handover.Successor != "" {
-		if n.now < n.writing.handoverTime+handoverTimeout {
-			return
+// stepHandover returns false if a failed writer has waited in vain for its successor.
+func (w *Writer) stepHandover() bool {
+	if w.handover.Successor != "" {
+		if w.now < w.handoverTime+handoverTimeout {
+			return true
 		}
-		if n.failure != nil {
-			n.stepDown()
-			return
+		if w.failure != nil {
+			return false
 		}
-		n.writing.handover, n.following.handover = Handover{}, Handover{}
+		w.handover = Handover{}
 	}
 	// After a handover that failed, writes get some time before the next attempt.
-	mayRetry := n.writing.handoverTime == 0 || n.now >= n.writing.handoverTime+handoverTimeout+successorTrialDuration
-	successor, found := n.findSuccessor()
-	if !found || !n.isWriting() || !mayRetry {
-		return
+	if w.IsWriting() && (w.handoverTime == 0 || w.now >= w.handoverTime+handoverTimeout+successorTrialDuration) {
+		w.startHandover(w.planHandover())
 	}
-	handover := Handover{Successor: successor.Name, Index: n.log.getLastIndex(), Planned: true}
-	self := n.getVoters()[findSlot(n.getVoters(), n.self.name)]
-	isStable := n.now >= n.findPeer(successor.Name).shipment.unqualifiedTime+successorTrialDuration
+	return true
+}
+
+// planHandover returns the handover that is due, if any. A writer whose disk is the
+// cause does not wait for it: the forwarders resend the writes that it has not synced.
+func (w *Writer) planHandover() Handover {
+	handover, name := Handover{Index: w.log.getLastIndex(), Planned: true}, w.self.name
 	switch {
-	case n.isStopping:
-		handover.Reason = fmt.Sprintf("writer %s is shutting down", self.Name)
-	case n.self.report.Stalled && n.log.watermark.Index >= n.disk.synced:
-		handover.Index, handover.Reason = n.disk.synced, fmt.Sprintf("the disk of writer %s has stalled", self.Name)
-	case isStable && n.self.report.SlowDisk:
-		handover.Reason = fmt.Sprintf("the disk of writer %s is slow", self.Name)
-	case isStable && !n.writing.isPinned && n.compareRegions(successor, self) > 0:
-		handover.Reason = fmt.Sprintf("the writer returns to the preferred region %s", successor.Region)
-	default:
-		return
+	case w.isStopping:
+		handover.Successor, handover.Reason = w.findSuccessor(w.isQualifiedSuccessor), "writer "+name+" is shutting down"
+	case w.self.report.Stalled && w.log.watermark.Index >= w.disk.synced:
+		handover.Successor, handover.Reason = w.findSuccessor(w.isQualifiedSuccessor), "the disk of writer "+name+" has stalled"
+		handover.Index = w.disk.synced
+	case w.self.report.SlowDisk:
+		handover.Successor, handover.Reason = w.findSuccessor(w.hasKeptUp), "the disk of writer "+name+" is slow"
+		handover.Index = w.disk.synced
+	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:
+		handover.Successor, handover.Reason = w.findSuccessor(w.isPreferredSuccessor), "the writer returns to the preferred region "+w.preferredRegion
 	}
-	n.startHandover(handover)
+	return handover
 }
 
-// handOverAfterFailure steps down if no voter can take over.
-func (n *Node) handOverAfterFailure() {
-	successor, found := n.findSuccessor()
-	if !found {
-		n.stepDown()
-		return
-	}
-	n.startHandover(Handover{Successor: successor.Name, Index: n.disk.synced, Reason: n.failure.Error()})
+// handOverAfterFailure returns false if no voter can take over.
+func (w *Writer) handOverAfterFailure() bool {
+	return w.startHandover(Handover{Successor: w.findSuccessor(w.isQualifiedSuccessor), Index: w.disk.synced, Reason: w.failure.Error()})
 }
 
-// HandOver starts an operator's handover, and returns the successor and its
-// epoch. If name is empty it picks one. A named successor stays the writer in any region.
-func (n *Node) HandOver(name string) (successorName string, epoch uint64, err error) {
-	if !n.isWriting() || n.writing.handover.Successor != "" {
+// handOverTo implements StateMachine.HandOver.
+func (w *Writer) handOverTo(name string) (successorName string, epoch uint64, err error) {
+	switch voter, isMember := findVoter(w.peers.getVoters(), name); {
+	case w.handover.Successor != "":
 		return "", 0, ErrNotWriter
-	}
-	voters := n.getVoters()
-	successor, found := n.findSuccessor()
-	switch slot := findSlot(voters, name); {
-	case name == n.self.name:
-		n.writing.isPinned = true
-		return name, n.state.Epoch, nil
-	case name == "" && !found:
-		return "", 0, errors.New("no other voter is admitted and running")
+	case name == w.self.name:
+		w.isPinned = true
+		return name, w.state.Epoch, nil
 	case name == "":
-	case slot < 0:
+	case !isMember:
 		return "", 0, fmt.Errorf("%q is not a voter", name)
-	case n.getVoterState(voters[slot]) != StateAdmitted:
-		return "", 0, fmt.Errorf("voter %s is %s", name, n.getVoterState(voters[slot]))
-	case !n.isQualifiedSuccessor(voters[slot]):
+	case w.peers.getVoterState(voter) != StateAdmitted:
+		return "", 0, fmt.Errorf("voter %s is %s", name, w.peers.getVoterState(voter))
+	case !w.isQualifiedSuccessor(voter):
 		return "", 0, fmt.Errorf("voter %s %w", name, ErrSuccessorNotReady)
-	default:
-		successor = voters[slot]
 	}
-	n.startHandover(Handover{
-		Successor: successor.Name,
-		Index:     n.log.getLastIndex(),
+	if !w.startHandover(Handover{
+		Successor: cmp.Or(name, w.findSuccessor(w.isQualifiedSuccessor)),
+		Index:     w.log.getLastIndex(),
 		Planned:   true,
-		Reason:    fmt.Sprintf("an operator moved the writer from %s", n.self.name),
+		Reason:    fmt.Sprintf("an operator moved the writer from %s", w.self.name),
 		Pinned:    name != "",
-	})
-	return successor.Name, n.state.Epoch + 1, nil
-}
-
-// Stop begins a graceful shutdown: this voter hands over if it is the writer, and never becomes one.
-func (n *Node) Stop() { n.isStopping = true }
-
-// IsHandoverPending reports whether a stopping voter should stay a little longer, to let a successor take over.
-func (n *Node) IsHandoverPending() bool {
-	if n.role == RoleWriter {
-		_, found := n.findSuccessor()
-		return found
+	}) {
+		return "", 0, errors.New("no other voter is admitted and running")
 	}
-	// Its vote may be needed until the successor has won.
-	return n.following.handover.Successor != "" && n.following.writerName == n.self.name
-}
-
-func (n *Node) acceptHandover(handover Handover) {
-	last := n.log.getLast()
-	if handover.Successor == n.self.name && last.Epoch == n.state.Epoch && last.Index >= handover.Index &&
-		n.isCounted() && n.self.report.canWrite() {
-		n.startElection(nil)
-	}
+	return w.handover.Successor, w.state.Epoch + 1, nil
 }

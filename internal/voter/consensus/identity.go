@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"errors"
-	"fmt"
-)
+import "errors"
 
 // ErrRetired reports a voter whose data directory has lost its slot.
 var ErrRetired = errors.New("this voter was replaced")
@@ -23,15 +20,15 @@ const (
 	claimAdmittedLater
 )
 
-func (n *Node) getClaim(report *Report) claim {
-	switch voter, _ := findVoter(n.getVoters(), report.Name); {
-	case n.log.getLatestRecord().IsRetired(report.Disk):
+func (s *peerSet) getClaim(report *Report) claim {
+	switch voter, _ := findVoter(s.getVoters(), report.Name); {
+	case s.log.getLatestRecord().IsRetired(report.Disk):
 		return claimRetired
 	case report.Failed:
 		return claimFailed
 	case report.Incarnation == voter.Incarnation && report.Admitted:
 		return claimAdmittedIncarnation
-	case report.Admitted && report.Watermark.Index > n.log.watermark.Index:
+	case report.Admitted && report.Watermark.Index > s.log.watermark.Index:
 		return claimAdmittedLater
 	case report.Disk == 0:
 		return claimWithoutDiskID
@@ -43,14 +40,14 @@ func (n *Node) getClaim(report *Report) claim {
 }
 
 // isDuplicate reports whether the sender of report must not replace the process that p describes.
-func (n *Node) isDuplicate(p *peer, report *Report) bool {
-	if n.log.getSavedRecord().IsRetired(report.Disk) {
+func (s *peerSet) isDuplicate(p *peer, report *Report) bool {
+	if s.log.getSavedRecord().IsRetired(report.Disk) {
 		return true
 	}
-	if report.Incarnation == p.report.Incarnation || !n.isPresent(p) {
+	if report.Incarnation == p.report.Incarnation || !s.isPresent(p) {
 		return false
 	}
-	offered, current := n.getClaim(report), n.getClaim(&p.report)
+	offered, current := s.getClaim(report), s.getClaim(&p.report)
 	if offered == claimAdmittedLater && current == claimAdmittedLater {
 		return report.Watermark.Index <= p.report.Watermark.Index
 	}
@@ -58,9 +55,9 @@ func (n *Node) isDuplicate(p *peer, report *Report) bool {
 }
 
 // holdsSlot reports whether the journal has no evidence that the disk of report lacks a batch which its slot acknowledged.
-func (n *Node) holdsSlot(report *Report) bool {
-	switch voter, isMember := findVoter(n.getVoters(), report.Name); {
-	case !isMember || n.log.getLastIndex() == 0:
+func (s *peerSet) holdsSlot(report *Report) bool {
+	switch voter, isMember := findVoter(s.getVoters(), report.Name); {
+	case !isMember || s.log.getLastIndex() == 0:
 		return isMember
 	case voter.Disk == 0:
 		return !voter.Incarnation.IsZero()
@@ -69,10 +66,15 @@ func (n *Node) holdsSlot(report *Report) bool {
 	}
 }
 
-// haltIfRetired waits until the mark is durable, so that the disk stays retired without any contact.
-func (n *Node) haltIfRetired() {
-	if n.disk.state.Retired || n.state.Retired && n.failure != nil {
-		n.output.Halt = fmt.Errorf("%w: the slot of %s went from this data directory (disk %v) to another; keep it stopped, or wipe it to use it again",
-			ErrRetired, n.self.name, n.self.report.Disk)
-	}
+// isIntact reports whether p's disk holds every saved batch that its slot acknowledged, unless it was restored.
+func (s *peerSet) isIntact(p *peer) bool { return p.report.Intact && s.holdsSlot(&p.report) }
+
+// isAvailable reports whether p is running on a disk that it may use.
+func (s *peerSet) isAvailable(p *peer) bool {
+	return s.isPresent(p) && s.getClaim(&p.report) > claimFailed
+}
+
+// isWitness reports whether p cannot write to its disk, but knows what its log holds.
+func (s *peerSet) isWitness(p *peer) bool {
+	return s.isPresent(p) && s.getClaim(&p.report) == claimFailed && p.report.Disk != 0
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
-// cloneMachine adds a stopped machine with the name of a voter and a copy of its disk, and returns its letter.
-func (c *testCluster) cloneMachine(name string) string {
+// cloneVoter adds a stopped machine with the name of a voter and a copy of its disk, and returns its letter.
+func (c *testCluster) cloneVoter(name string) string {
 	original := c.getVoter(name)
 	clone := &testVoter{Slot: newSlot(strings.ToLower(name), original.Region), slots: slices.Clone(original.slots), disk: original.disk.cloneDisk()}
 	c.voters = append(c.voters, clone)
@@ -28,7 +28,7 @@ func (c *testCluster) cloneMachine(name string) string {
 func (c *testCluster) moveVoters(names string, copiesDisk bool) {
 	for name := range strings.SplitSeq(names, "") {
 		c.stopVoters(name)
-		moved := c.cloneMachine(name)
+		moved := c.cloneVoter(name)
 		if !copiesDisk {
 			c.wipeDisks(moved)
 		}
@@ -61,7 +61,7 @@ func TestOldMachinesAndRestoredVoterFormNoSecondCluster(t *testing.T) {
 	c.getVoter("C").disk.store = slices.Clone(backup.store)
 	c.startVoters("BC")
 	c.requireNoNewEpoch()
-	require.Equal(t, StateRetired, c.getNode("C").GetStatus().Voters[1].State)
+	require.Equal(t, StateRetired, c.getMachine("C").GetStatus().Voters[1].State)
 }
 
 func TestRetiredDiskHaltsEvenIfItsSlotIsVacant(t *testing.T) {
@@ -79,13 +79,13 @@ func TestRetiredDiskHaltsEvenIfItsSlotIsVacant(t *testing.T) {
 func TestSecondProcessWaitsWhileTheAdmittedOneIsPresent(t *testing.T) {
 	for _, isBlank := range []bool{false, true} {
 		c := newCluster(t, 3)
-		if c.cloneMachine("C"); isBlank {
+		if c.cloneVoter("C"); isBlank {
 			c.wipeDisks("c")
 		}
 		c.startVoters("c")
 		c.advanceTime(5 * time.Second)
-		require.EqualValues(t, 1, c.getNode("A").log.getLatestRecord().index)
-		require.Contains(t, c.getNode("c").GetStatus().Problem, "another process is running as voter C")
+		require.EqualValues(t, 1, c.getMachine("A").log.getLatestRecord().index)
+		require.Contains(t, c.getMachine("c").GetStatus().StaleReason, "another process is running as voter C")
 		c.stopVoters("C")
 		c.waitForAdmission("c")
 	}
@@ -93,7 +93,7 @@ func TestSecondProcessWaitsWhileTheAdmittedOneIsPresent(t *testing.T) {
 
 func TestColdStartWithCloneLeavesOneQuorum(t *testing.T) {
 	c := newQuietCluster(t, 3)
-	c.cloneMachine("A")
+	c.cloneVoter("A")
 	c.setPaused("A", true)
 	// B and C do not hear each other, so only the clone can stand. Its record does not reach C.
 	c.dropUnless(func(p packet) bool { return p.isWithin("aB") || p.isWithin("aC") && !p.isAppend() })
@@ -124,7 +124,7 @@ func TestUpgradeAndDowngradeRetireNoDisk(t *testing.T) {
 		*disk = id
 		c.startVoters("C")
 		c.waitForAdmission("C")
-		record := c.getNode("A").log.getLatestRecord()
+		record := c.getMachine("A").log.getLatestRecord()
 		require.Equal(t, id, record.Voters[2].Disk)
 		require.Empty(t, record.RetiredDisks)
 	}
@@ -137,5 +137,5 @@ func TestVotersRestoredFromDifferentBackupsFormNoCluster(t *testing.T) {
 	}
 	c.startVoters("ABC")
 	c.requireNoNewEpoch()
-	require.Equal(t, "no writer: voters A and C were restored from different backups", c.getNode("A").GetStatus().Problem)
+	require.Equal(t, "no writer: voters A and C were restored from different backups", c.getMachine("A").GetStatus().StaleReason)
 }

@@ -38,6 +38,10 @@ type membershipRecord struct {
 
 func (r membershipRecord) isColdStart() bool { return r.EpochCause != nil && r.EpochCause.ColdStart }
 
+func (r membershipRecord) namesIncarnation(incarnation batch.Incarnation) bool {
+	return r.Membership != nil && slices.ContainsFunc(r.Voters, func(voter batch.Voter) bool { return voter.Incarnation == incarnation })
+}
+
 func newMemoryLog(base batch.Position, batches []batch.Batch) memoryLog {
 	log := memoryLog{base: base, watermark: base, records: []membershipRecord{{index: base.Index}}}
 	for _, b := range batches {
@@ -117,6 +121,20 @@ func (l *memoryLog) isColdStartPending() bool {
 	return len(l.records) > 1 && l.getLatestRecord().isColdStart()
 }
 
+// admitsIncarnation reports whether incarnation votes and acknowledges (I6). It
+// keeps all that it has promised, so ordinary elections are safe whatever happens
+// to disks between incarnations. Only those that a cold start names can save its record.
+func (l *memoryLog) admitsIncarnation(incarnation batch.Incarnation) bool {
+	return l.getSavedRecord().namesIncarnation(incarnation) ||
+		slices.ContainsFunc(l.records[1:], func(record membershipRecord) bool {
+			return record.isColdStart() && record.namesIncarnation(incarnation)
+		})
+}
+
+func (l *memoryLog) isForeign(clusterID batch.ClusterID) bool {
+	return !clusterID.IsZero() && !l.clusterID.IsZero() && clusterID != l.clusterID
+}
+
 func (l *memoryLog) appendBatch(b batch.Batch) {
 	if err := b.CheckFollows(l.getLast()); err != nil {
 		panic(err)
@@ -135,8 +153,10 @@ func (l *memoryLog) truncateAfter(afterIndex uint64) {
 	l.records = slices.DeleteFunc(l.records, func(record membershipRecord) bool { return record.index > afterIndex })
 }
 
-// advanceWatermark requires watermark.Index < index <= getLastIndex().
 func (l *memoryLog) advanceWatermark(index uint64) {
+	if index <= l.watermark.Index || index > l.getLastIndex() {
+		panic(fmt.Sprintf("watermark index %d is outside (%d, %d]", index, l.watermark.Index, l.getLastIndex()))
+	}
 	saved := l.getBatch(index)
 	l.watermark, l.clusterID = saved.GetPosition(), saved.GetClusterID()
 	for len(l.records) > 1 && l.records[1].index <= index {

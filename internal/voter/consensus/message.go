@@ -45,8 +45,8 @@ type Report struct {
 	Address     string
 	Incarnation batch.Incarnation
 	Disk        batch.DiskID
-	// Timestamp increases with each report of an incarnation. It is near the
-	// sender's monotonic time, and no other voter compares it with a clock.
+	// Timestamp increases with each report of an incarnation. It advances with
+	// the sender's monotonic time, and no other voter compares it with a clock.
 	Timestamp time.Duration
 	Echo      Echo
 	// ClusterID and ReplacementCount are those of the journal at Watermark.
@@ -57,7 +57,7 @@ type Report struct {
 	// acknowledges nothing from a lower one.
 	Epoch uint64
 	Role  Role
-	// Vote is the candidate that the sender has durably voted for in Epoch.
+	// Vote is the candidate that the sender has voted for in Epoch: durably, unless it has Failed.
 	Vote batch.Incarnation
 	// SeeksWriter is the pre-vote: the sender has neither a writer nor a running election.
 	SeeksWriter bool
@@ -106,7 +106,7 @@ type Health struct {
 	Admitted bool
 	// Intact is false if the voter's disk may lack a saved batch that its slot acknowledged.
 	Intact bool
-	// Failed is true after a storage error. It lasts as long as the incarnation.
+	// Failed is true after a storage error. It lasts until the disk is reopened.
 	Failed bool
 	// SlowDisk is true while every write to the log takes long.
 	SlowDisk bool
@@ -133,6 +133,9 @@ type Handover struct {
 	// Pinned keeps Successor the writer even outside the preferred region.
 	Pinned bool
 }
+
+// NoWriterEpoch is the Epoch of an Append from a witness, which may only extend the recipient's log.
+const NoWriterEpoch = 0
 
 // Append ships one batch of the log of Epoch's writer. The batch may be from an earlier epoch.
 type Append struct {

@@ -11,9 +11,18 @@ import (
 const (
 	// ReportInterval is the longest time between two reports.
 	ReportInterval = 50 * time.Millisecond
-	// ElectionTimeout is the silence after which a peer counts as absent. It
-	// outlasts TCP's recovery from a lost packet at the longest round trip.
+	// ElectionTimeout is the silence after which a peer counts as absent, and the least duration
+	// of an election. It outlasts TCP's recovery from a lost packet at the longest round trip.
 	ElectionTimeout = 600 * time.Millisecond
+	// writerTimeout is the silence after which a follower gives up on the writer. An election needs a quorum to.
+	writerTimeout = 400 * time.Millisecond
+	// neighborTimeout replaces it in the writer's own region, where no lost packet takes as long.
+	neighborTimeout = 250 * time.Millisecond
+	// confirmedTimeout replaces it elsewhere, once a voter in the writer's region has given up.
+	confirmedTimeout = neighborTimeout - ReportInterval
+	// Those three grow, up to ElectionTimeout, to gapFactor times the longest silence that has ended within gapWindow.
+	gapFactor = 3
+	gapWindow = 10 * time.Second
 	// candidacyStagger is how long a voter defers to each better candidate. It
 	// exceeds a round trip, so that the better one's request arrives first.
 	candidacyStagger = 250 * time.Millisecond
@@ -35,15 +44,23 @@ const (
 	maxSuccessorLag = 500 * time.Millisecond
 	// successorTrialDuration is how long a voter must keep up before a handover that only improves latency.
 	successorTrialDuration = 2 * time.Second
+	// That grows by a factor of 4 with each of a voter's failures as writer after the first,
+	// up to maxTrialDuration. Failures are forgotten after backoffResetDuration without one.
+	maxTrialDuration     = 10 * time.Minute
+	backoffResetDuration = 30 * time.Minute
 	// diskStallTimeout is the duration of one disk task after which a writer hands over.
 	diskStallTimeout = time.Second
 	// storeStallTimeout is the same for an apply task. It outlasts the largest range delete.
 	storeStallTimeout = 5 * time.Second
 	// epochStartTimeout is how long a new writer waits for its own disk.
 	epochStartTimeout = 5 * time.Second
-	// A disk is slow once slowTaskCount tasks in a row have each taken slowTaskDuration.
+	// A task is slow if it takes slowTaskDuration longer than its size does at minDiskRate, in
+	// bytes per second. A disk is slow once such tasks in a row have taken slowDiskTimeout.
 	slowTaskDuration = 50 * time.Millisecond
-	slowTaskCount    = 8
+	minDiskRate      = 50 << 20
+	slowDiskTimeout  = 250 * time.Millisecond
+	// extensionInterval separates a witness's attempts to extend its peers' logs.
+	extensionInterval = 250 * time.Millisecond
 	// restartDelay separates a storage failure from each attempt to use the disk again.
 	restartDelay = time.Second
 	// forceQuorumDuration is how long an operator's permission lasts.
@@ -55,7 +72,7 @@ const (
 	batchOverhead = 4 << 10
 	// maxTaskSize bounds the batches of one disk or apply task; the last one may exceed it.
 	maxTaskSize = 16 << 20
-	// maxPeerCount bounds the members and the other voters that a Node tracks.
+	// maxPeerCount bounds the members and the other voters that a voter tracks.
 	maxPeerCount = 16
 	// maxRetiredDiskCount bounds the size of a membership record.
 	maxRetiredDiskCount = 256
@@ -81,7 +98,7 @@ const (
 // DefaultLimits lets a voter be away for 12 s at 20 MB/s without a catch-up.
 var DefaultLimits = Limits{WindowSize: DefaultWindowSize, RetainedSize: 256 << 20}
 
-// Options configures a Node.
+// Options configures a StateMachine.
 type Options struct {
 	// Name is this voter's name in Slots.
 	Name string
@@ -89,7 +106,9 @@ type Options struct {
 	// record, that decides who votes, and Slots only supplies addresses.
 	Slots           []config.Slot
 	PreferredRegion string
-	// Incarnation must be random.
+	// ResumeRecord is the last Output.ResumeRecord for this data directory since the machine booted, or zero.
+	ResumeRecord ResumeRecord
+	// Incarnation must be random. It is used unless that of ResumeRecord can be resumed.
 	Incarnation batch.Incarnation
 	// NewClusterID must be random. It is used if this voter writes batch 1.
 	NewClusterID batch.ClusterID
@@ -111,6 +130,8 @@ type State struct {
 	LostData bool
 	// Retired is set for good once the disk has lost its slot.
 	Retired bool
+	// Incarnation is the last one that has used the disk.
+	Incarnation batch.Incarnation
 }
 
 // Recovered is the confirmed content of the write-ahead log.

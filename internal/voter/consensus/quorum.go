@@ -29,14 +29,14 @@ func findQuorumIndex(voters []batch.Voter, getAck func(batch.Voter) uint64) (quo
 	return quorumIndex
 }
 
-// findSlot returns the index of the voter with that name, or -1.
-func findSlot(voters []batch.Voter, name string) int {
+// findSlotIndex returns the index of the voter with that name, or -1.
+func findSlotIndex(voters []batch.Voter, name string) int {
 	return slices.IndexFunc(voters, func(voter batch.Voter) bool { return voter.Name == name })
 }
 
 func findVoter(voters []batch.Voter, name string) (voter batch.Voter, found bool) {
-	if slot := findSlot(voters, name); slot >= 0 {
-		return voters[slot], true
+	if index := findSlotIndex(voters, name); index >= 0 {
+		return voters[index], true
 	}
 	return batch.Voter{}, false
 }
@@ -46,18 +46,10 @@ func isUnanimous(voters []batch.Voter, isCounted func(batch.Voter) bool) bool {
 	return !slices.ContainsFunc(voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() && !isCounted(voter) })
 }
 
-// getVoters returns the slots of the latest membership, saved or not, or the configured ones if there is none.
-func (n *Node) getVoters() []batch.Voter {
-	if record := n.log.getLatestRecord(); record.Membership != nil {
-		return record.Voters
-	}
-	return n.configuredVoters
-}
-
 // getAdmittedReport returns the latest report of voter's slot, or nil unless it
 // is from the incarnation that voter names and that incarnation takes part (I6).
-func (n *Node) getAdmittedReport(voter batch.Voter) *Report {
-	if p := n.findPeer(voter.Name); p != nil && p.report.Incarnation == voter.Incarnation && p.report.Admitted && !p.report.Failed {
+func (s *peerSet) getAdmittedReport(voter batch.Voter) *Report {
+	if p := s.findPeer(voter.Name); p != nil && p.report.Incarnation == voter.Incarnation && p.report.Admitted && !p.report.Failed {
 		return &p.report
 	}
 	return nil
@@ -65,17 +57,36 @@ func (n *Node) getAdmittedReport(voter batch.Voter) *Report {
 
 // getCountedReport is getAdmittedReport once the admission is saved. No quorum
 // then counts the slot's previous incarnation, which may still be running.
-func (n *Node) getCountedReport(voter batch.Voter) *Report {
-	if voter.AdmissionIndex > n.log.watermark.Index {
+func (s *peerSet) getCountedReport(voter batch.Voter) *Report {
+	if voter.AdmissionIndex > s.log.watermark.Index {
 		return nil
 	}
-	return n.getAdmittedReport(voter)
+	return s.getAdmittedReport(voter)
 }
 
 // hasAdmittedQuorum reports whether a quorum of the latest membership's incarnations satisfies isCounted.
-func (n *Node) hasAdmittedQuorum(isCounted func(*Report) bool) bool {
-	return hasQuorum(n.getVoters(), func(voter batch.Voter) bool {
-		report := n.getCountedReport(voter)
+func (s *peerSet) hasAdmittedQuorum(isCounted func(*Report) bool) bool {
+	return hasQuorum(s.getVoters(), func(voter batch.Voter) bool {
+		report := s.getCountedReport(voter)
 		return report != nil && isCounted(report)
 	})
+}
+
+// isSelfCounted reports whether this voter is part of its latest membership's quorums.
+func (s *peerSet) isSelfCounted() bool {
+	voter, isMember := findVoter(s.getVoters(), s.self.name)
+	return isMember && s.getCountedReport(voter) != nil
+}
+
+// wouldVote reports whether the sender of voter accepts a candidate whose log ends at last.
+func (s *peerSet) wouldVote(voter *Report, last batch.Position, isColdStart bool) bool {
+	if !isColdStart && (voter.Failed || !voter.Admitted) {
+		return false
+	}
+	// A voter that is not a member here may know of saved batches that every member has lost.
+	if slices.ContainsFunc(s.all, func(p *peer) bool { return p.hasSavedAfter(last) }) {
+		return false
+	}
+	// A voter that has lost data cannot be a candidate, so its unsaved batches must not block the others.
+	return isColdStart && !voter.Intact || comparePositions(last, voter.Last) >= 0
 }

@@ -65,7 +65,7 @@ func (s *randomSchedule) injectFault() {
 	if writer := s.findWriter(s.names); writer != nil && s.random.IntN(3) == 0 {
 		v = writer
 	}
-	switch s.random.IntN(16) {
+	switch s.random.IntN(20) {
 	case 0:
 		s.stopVoters(v.Name)
 	case 1:
@@ -89,14 +89,18 @@ func (s *randomSchedule) injectFault() {
 	case 8, 9:
 		s.cutRandomLinks()
 	case 10:
-		if v.node != nil && v.node.CanPropose() {
-			_, _, _ = v.node.HandOver(s.pickVoter(s.names).Name) // The successor may not qualify.
+		if v.machine != nil && v.machine.GetWriter().CanPropose() {
+			_, _, _ = v.machine.HandOver(s.pickVoter(s.names).Name) // The successor may not qualify.
 		}
 	case 11:
-		if v.node != nil {
-			v.node.AllowTrim(uint64(len(v.disk.store)))
-			v.node.Disconnect(s.pickVoter(s.names).Name)
+		if v.machine != nil {
+			v.machine.AllowTrim(uint64(len(v.disk.store)))
+			v.machine.Disconnect(s.pickVoter(s.names).Name)
 		}
+	case 12, 13:
+		s.restartProcesses(v.Name)
+	case 14:
+		v.isDiskFull = true
 	default:
 		s.endFaults()
 	}
@@ -118,15 +122,16 @@ func (s *randomSchedule) endFaults() {
 	s.healNetwork()
 	for _, v := range s.voters {
 		require.NoError(s.t, v.halt)
-		if v.isPaused, v.isDiskStalled, v.isStoreStalled, v.nextSyncError = false, false, false, nil; v.node == nil {
-			s.startVoters(v.Name)
+		v.isDiskFull = false
+		if v.isPaused, v.isDiskStalled, v.isStoreStalled, v.nextSyncError = false, false, false, nil; v.machine == nil {
+			s.restartProcesses(v.Name)
 		}
 	}
 }
 
 func (s *randomSchedule) runWithWrites(duration time.Duration) {
 	for end := s.now + duration; s.now < end; s.runStep() {
-		if v := s.pickVoter(s.names); v.node != nil && !v.isPaused && v.node.CanPropose() {
+		if v := s.pickVoter(s.names); v.machine != nil && !v.isPaused && v.machine.GetWriter().CanPropose() {
 			s.proposeBatch(v.Name)
 		}
 		if len(s.inFlight) > 0 && s.random.IntN(10) == 0 {

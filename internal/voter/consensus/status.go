@@ -29,11 +29,12 @@ type VoterStatus struct {
 	State VoterState
 }
 
-// Status is a snapshot of a Node, for operators and tests.
+// Status is a snapshot of a StateMachine, for operators and tests.
 type Status struct {
-	Name  string
-	Role  Role
-	Epoch uint64
+	Name        string
+	Incarnation batch.Incarnation
+	Role        Role
+	Epoch       uint64
 	// Writer is empty if this voter knows of none in Epoch.
 	Writer string
 	Progress
@@ -41,48 +42,68 @@ type Status struct {
 	Voters []VoterStatus
 	// MissingVoters names the members that send no usable reports.
 	MissingVoters []string
-	// Problem is the result of DescribeProblem.
-	Problem string
+	// StaleReason is the result of GetStaleReason.
+	StaleReason string
 }
 
-// GetStatus returns the Node's status as of the last Flush.
-func (n *Node) GetStatus() Status {
+// GetStatus returns the status as of the last Flush.
+func (m *StateMachine) GetStatus() Status {
 	status := Status{
-		Name:          n.self.name,
-		Role:          n.role,
-		Epoch:         n.state.Epoch,
-		Progress:      n.self.report.Progress,
-		Health:        n.self.report.Health,
-		MissingVoters: n.listMissingVoters(),
-		Problem:       n.DescribeProblem(),
+		Name:          m.self.name,
+		Incarnation:   m.state.Incarnation,
+		Role:          m.getRole(),
+		Epoch:         m.state.Epoch,
+		Progress:      m.self.report.Progress,
+		Health:        m.self.report.Health,
+		MissingVoters: m.peers.listMissingVoters(),
+		StaleReason:   m.GetStaleReason(),
 	}
-	if writer := n.findWriter(); writer != nil && n.isPresent(writer) {
+	if writer := m.findWriter(); writer != nil && m.peers.isPresent(writer) {
 		status.Writer = writer.name
 	}
-	for _, voter := range n.getVoters() {
-		voter.Address = n.findPeer(voter.Name).address
-		status.Voters = append(status.Voters, VoterStatus{Voter: voter, State: n.getVoterState(voter)})
+	for _, voter := range m.peers.getVoters() {
+		voter.Address = m.peers.findPeer(voter.Name).address
+		status.Voters = append(status.Voters, VoterStatus{Voter: voter, State: m.peers.getVoterState(voter)})
 	}
 	return status
 }
 
+// GetStaleReason returns why this voter is stale or takes no part in writes, or "".
+func (m *StateMachine) GetStaleReason() string {
+	isFresh := m.freshness.isFresh(m.lastTick)
+	switch {
+	case m.failure != nil:
+		return m.failure.Error()
+	case !m.peers.isMember(m.self):
+		return m.self.name + " has no voter slot: it was replaced, or replace-voter has not yet named it"
+	case (!m.self.report.Admitted || !isFresh) && m.peers.isSelfDuplicate():
+		return "another process is running as voter " + m.self.name + ": stop one of the two"
+	case m.self.report.SeeksWriter:
+		return m.peers.explainMissingWriter()
+	case !isFresh:
+		return "voter " + m.self.name + " is behind the writer or cannot reach it"
+	default:
+		return ""
+	}
+}
+
 // listMissingVoters returns the names of the voters that send no usable reports.
-func (n *Node) listMissingVoters() (names []string) {
-	for _, voter := range n.getVoters() {
-		if !n.isAvailable(n.findPeer(voter.Name)) {
+func (s *peerSet) listMissingVoters() (names []string) {
+	for _, voter := range s.getVoters() {
+		if !s.isAvailable(s.findPeer(voter.Name)) {
 			names = append(names, voter.Name)
 		}
 	}
 	return names
 }
 
-func (n *Node) getVoterState(voter batch.Voter) VoterState {
-	switch p := n.findPeer(voter.Name); {
+func (s *peerSet) getVoterState(voter batch.Voter) VoterState {
+	switch p := s.findPeer(voter.Name); {
 	case p.rejection != nil:
 		return StateRejected
-	case !n.isPresent(p):
+	case !s.isPresent(p):
 		return StateMissing
-	case n.getClaim(&p.report) == claimRetired:
+	case s.getClaim(&p.report) == claimRetired:
 		return StateRetired
 	case p.report.Failed:
 		return StateFailed
@@ -90,42 +111,28 @@ func (n *Node) getVoterState(voter batch.Voter) VoterState {
 		return StateCatchingUp
 	case p.report.Stopping:
 		return StateStopping
-	case n.getCountedReport(voter) == nil:
+	case s.getCountedReport(voter) == nil:
 		return StateJoining
 	default:
 		return StateAdmitted
 	}
 }
 
-// DescribeProblem returns why this voter is stale or takes no part in writes, or "".
-func (n *Node) DescribeProblem() string {
-	switch {
-	case n.failure != nil:
-		return n.failure.Error()
-	case !n.isMember(n.self):
-		return n.self.name + " has no voter slot: it was replaced, or replace-voter has not yet named it"
-	case (!n.isAdmitted() || !n.isFresh()) && slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return n.isPresent(p) && p.report.Echo.IsDuplicate && p.report.Echo.Incarnation == n.options.Incarnation
-	}):
-		return "another process is running as voter " + n.self.name + ": stop one of the two"
-	case n.self.report.SeeksWriter:
-		return n.explainMissingWriter()
-	case !n.isFresh():
-		return "voter " + n.self.name + " is behind the writer or cannot reach it"
-	default:
-		return ""
-	}
+func (s *peerSet) isSelfDuplicate() bool {
+	return slices.ContainsFunc(s.all, func(p *peer) bool {
+		return s.isPresent(p) && p.report.Echo.IsDuplicate && p.report.Echo.Incarnation == s.self.report.Incarnation
+	})
 }
 
-func (n *Node) explainMissingWriter() string {
-	voters, missingNames := n.getVoters(), n.listMissingVoters()
-	rejected := slices.IndexFunc(n.peers, func(p *peer) bool { return p.rejection != nil })
+func (s *peerSet) explainMissingWriter() string {
+	missingNames := s.listMissingVoters()
+	rejectedIndex := slices.IndexFunc(s.all, func(p *peer) bool { return p.rejection != nil })
 	switch {
-	case rejected >= 0:
-		return fmt.Sprintf("no writer: %v", n.peers[rejected].rejection)
+	case rejectedIndex >= 0:
+		return fmt.Sprintf("no writer: %v", s.all[rejectedIndex].rejection)
 	case len(missingNames) > 0:
 		return "no writer: missing voters " + strings.Join(missingNames, ", ")
-	case !hasQuorum(voters, func(voter batch.Voter) bool { return n.isIntact(n.findPeer(voter.Name)) }):
+	case s.checkColdStart(false) != nil:
 		return "no writer: a majority of voters have lost their data, or were never formatted with tidemark init"
 	default:
 		return "no writer: an election is in progress"

@@ -20,13 +20,13 @@ func (c *testCluster) runStep() {
 		return hasArrived
 	})
 	for _, v := range c.voters {
-		if v.node == nil || v.isPaused {
+		if v.machine == nil || v.isPaused {
 			continue
 		}
-		v.node.Tick(c.now)
+		v.machine.Tick(c.now - v.clockOrigin)
 		for _, p := range arrived {
 			if p.to == v {
-				v.node.Receive(p.message)
+				v.machine.Receive(p.message)
 			}
 		}
 		c.completeDiskTask(v)
@@ -40,6 +40,11 @@ func (c *testCluster) completeDiskTask(v *testVoter) {
 	if v.task == nil || v.isDiskStalled {
 		return
 	}
+	if v.isDiskFull {
+		v.task = nil
+		v.machine.CompleteDiskTask(errInjected)
+		return
+	}
 	var err error
 	if v.nextSyncError != nil && v.failsConfirm == (len(v.task.Batches) == 0) {
 		// The bytes of a failed sync reach the device, which is the hardest case.
@@ -47,7 +52,7 @@ func (c *testCluster) completeDiskTask(v *testVoter) {
 	}
 	v.disk.executeTask(v.task)
 	v.task = nil
-	v.node.CompleteDiskTask(err)
+	v.machine.CompleteDiskTask(err)
 }
 
 func (c *testCluster) completeApplyTask(v *testVoter) {
@@ -57,7 +62,7 @@ func (c *testCluster) completeApplyTask(v *testVoter) {
 	for _, b := range v.applyTask {
 		c.publishBatch(v, b)
 	}
-	v.node.CompleteApplyTask(len(v.applyTask), nil)
+	v.machine.CompleteApplyTask(len(v.applyTask), nil)
 	v.applyTask = nil
 }
 
@@ -66,9 +71,9 @@ func (c *testCluster) completeCatchUp(v *testVoter) {
 	if !v.isCatchingUp {
 		return
 	}
-	for _, address := range v.node.ListCatchUpSources() {
+	for _, address := range v.machine.ListCatchUpSources() {
 		source := c.getVoter(address)
-		if source.node != nil && (c.route == nil || c.route(packet{from: source, to: v, message: &Append{}}) == deliver) {
+		if source.machine != nil && (c.route == nil || c.route(packet{from: source, to: v, message: &Append{}}) == deliver) {
 			if len(source.disk.store) > len(v.disk.store) {
 				v.disk.store = slices.Clone(source.disk.store)
 			}
@@ -77,16 +82,19 @@ func (c *testCluster) completeCatchUp(v *testVoter) {
 	}
 	v.isCatchingUp = false
 	v.catchUpCount++
-	v.node.CompleteCatchUp(v.disk.getHead())
+	v.machine.CompleteCatchUp(v.disk.getHead())
 }
 
 func (c *testCluster) runCycle(v *testVoter) {
-	v.node.Step()
+	v.machine.Step()
 	c.checkWriter(v)
-	if v.node.CanPropose() && !c.isQuiet && (c.now >= v.proposalTime+heartbeatInterval || v.node.GetMembershipChange() != nil) {
+	if v.machine.GetWriter().CanPropose() && !c.isQuiet && (c.now >= v.proposalTime+heartbeatInterval || v.machine.GetWriter().GetMembershipChange() != nil) {
 		c.proposeBatch(v.Name)
 	}
-	output := v.node.Flush()
+	output := v.machine.Flush()
+	if output.ResumeRecord != nil {
+		v.resumeRecord = *output.ResumeRecord
+	}
 	for _, envelope := range output.Messages {
 		c.sendPacket(packet{from: v, to: c.getVoter(envelope.Address), message: envelope.Message})
 	}
@@ -103,9 +111,9 @@ func (c *testCluster) runCycle(v *testVoter) {
 		v.applyTask, v.isCatchingUp = output.ApplyTask, output.StartCatchUp
 	}
 	if v.halt = output.Halt; v.halt != nil {
-		v.node = nil
-	} else if output.Restart {
-		c.startVoters(v.Name)
+		v.machine = nil
+	} else if output.Restart && !v.isDiskFull {
+		c.restartProcesses(v.Name)
 	}
 }
 
@@ -156,10 +164,10 @@ func (c *testCluster) checkDurability(publisher *testVoter, b batch.Batch) {
 
 // checkWriter requires that an epoch has one writer, which holds every batch published in earlier epochs.
 func (c *testCluster) checkWriter(v *testVoter) {
-	if v.node.role != RoleWriter || c.mayDiverge {
+	if v.machine.getRole() != RoleWriter || c.mayDiverge {
 		return
 	}
-	epoch, incarnation := v.node.state.Epoch, v.node.options.Incarnation
+	epoch, incarnation := v.machine.state.Epoch, v.machine.state.Incarnation
 	if writer, found := c.writers[epoch]; found {
 		if writer != incarnation {
 			c.t.Fatalf("I5: %s is the second writer of epoch %d", v.Name, epoch)
@@ -172,7 +180,7 @@ func (c *testCluster) checkWriter(v *testVoter) {
 	}
 	// A slow candidate may win an epoch that is already fenced. It cannot save anything.
 	isFenced := slices.ContainsFunc(c.voters, func(other *testVoter) bool { return other.disk.State.Epoch > epoch })
-	if last := c.journal[len(c.journal)-1].GetPosition(); !isFenced && !v.node.log.containsPosition(last) {
+	if last := c.journal[len(c.journal)-1].GetPosition(); !isFenced && !v.machine.log.containsPosition(last) {
 		c.t.Fatalf("P1: %s won epoch %d without the published batch %v", v.Name, epoch, last)
 	}
 }

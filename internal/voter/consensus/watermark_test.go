@@ -46,7 +46,7 @@ func TestWriterAcknowledgesOnlyAfterItsConfirmRecord(t *testing.T) {
 	c := newQuietCluster(t, 3)
 	c.stopVoters("C")
 	b, writer := c.proposeBatch("A"), c.getVoter("A")
-	c.waitUntil("A has synced the batch", func() bool { return writer.node.disk.synced == b.GetIndex() })
+	c.waitUntil("A has synced the batch", func() bool { return writer.machine.disk.synced == b.GetIndex() })
 	writer.isDiskStalled = true
 	c.advanceTime(ElectionTimeout)
 	require.False(t, c.isPublished(b))
@@ -58,9 +58,9 @@ func TestFollowerAcknowledgesAfterOneSync(t *testing.T) {
 	c := newQuietCluster(t, 3)
 	b, follower := c.proposeBatch("A"), c.getVoter("B")
 	c.waitUntil("B is syncing the batch", func() bool { return follower.task != nil })
-	require.Less(t, follower.node.getAck(), b.GetIndex())
+	require.Less(t, follower.machine.reporter.getAck(), b.GetIndex())
 	c.runStep()
-	require.Equal(t, b.GetIndex(), follower.node.getAck())
+	require.Equal(t, b.GetIndex(), follower.machine.reporter.getAck())
 	require.Nil(t, follower.task)
 }
 
@@ -122,7 +122,7 @@ func deposeWriter(c *testCluster) (unsaved batch.Batch) {
 	c.partitionNetwork("A", "BCDE")
 	unsaved = c.proposeBatch("A")
 	c.waitForWriter("B")
-	require.Equal(c.t, unsaved.GetIndex(), c.getNode("B").log.watermark.Index)
+	require.Equal(c.t, unsaved.GetIndex(), c.getMachine("B").log.watermark.Index)
 	return unsaved
 }
 
@@ -131,7 +131,7 @@ func TestAcksOfLaterEpochDoNotPublishOwnBatch(t *testing.T) {
 	unsaved := deposeWriter(c)
 	c.dropUnless(func(p packet) bool { return !p.isAppend() })
 	c.advanceTime(time.Second)
-	require.Equal(t, unsaved.GetIndex()-1, c.getNode("A").log.watermark.Index)
+	require.Equal(t, unsaved.GetIndex()-1, c.getMachine("A").log.watermark.Index)
 }
 
 func TestWatermarkNeverCoversDivergentTail(t *testing.T) {
@@ -141,7 +141,7 @@ func TestWatermarkNeverCoversDivergentTail(t *testing.T) {
 	latest := c.saveBatch("B")
 	c.dropUnless(func(p packet) bool { return !p.isAppend() || p.message.(*Append).Batch.GetIndex() == latest.GetIndex() })
 	c.advanceTime(time.Second)
-	require.Equal(t, unsaved.GetIndex()-1, c.getNode("A").log.watermark.Index)
+	require.Equal(t, unsaved.GetIndex()-1, c.getMachine("A").log.watermark.Index)
 	c.healNetwork()
 	c.waitForPublication("A", latest)
 }
@@ -193,7 +193,7 @@ func TestMemoryIsBoundedWhileFollowersLag(t *testing.T) {
 	for range 100 {
 		last = c.saveBatch("A")
 		for _, v := range c.voters {
-			require.LessOrEqual(t, len(v.node.log.entries), 30, v.Name)
+			require.LessOrEqual(t, len(v.machine.log.entries), 30, v.Name)
 		}
 	}
 	c.healNetwork()
@@ -201,7 +201,7 @@ func TestMemoryIsBoundedWhileFollowersLag(t *testing.T) {
 	c.waitForPublication("DE", last)
 	c.waitForAdmission("DE")
 	require.Positive(t, c.getVoter("E").catchUpCount)
-	require.Less(t, len(c.getNode("A").log.entries), 5, "batches that every voter has must be released")
+	require.Less(t, len(c.getMachine("A").log.entries), 5, "batches that every voter has must be released")
 }
 
 func TestCatchUpSkipsNearbySourceThatIsBehind(t *testing.T) {
@@ -221,8 +221,8 @@ func TestWriterStopsProposingWhenWindowIsFull(t *testing.T) {
 	c.startAll()
 	c.dropUnless(func(p packet) bool { return !p.isAppend() })
 	c.advanceTime(5 * time.Second)
-	require.False(t, c.getNode("A").CanPropose())
-	require.EqualValues(t, 10, c.getNode("A").log.getLastIndex()-c.getNode("A").log.watermark.Index)
+	require.False(t, c.getMachine("A").GetWriter().CanPropose())
+	require.EqualValues(t, 10, c.getMachine("A").log.getLastIndex()-c.getMachine("A").log.watermark.Index)
 	c.healNetwork()
 	c.saveBatch(c.waitForWriter("A").Name)
 }

@@ -82,6 +82,7 @@ func (w *crashWorkload) reopenLog() error {
 	if err != nil {
 		return err
 	}
+	recovered.Disk = 0
 	require.Contains(w.t, w.allowed, recovered)
 	w.log, w.synced = l, recovered
 	w.epoch++

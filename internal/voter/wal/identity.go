@@ -83,9 +83,9 @@ func parseIdentity(data []byte) (record identityRecord, err error) {
 	return record, nil
 }
 
-// GetDiskID derives the disk ID from the salt, which every log has had since
+// getDiskID derives the disk ID from the salt, which every log has had since
 // its creation. The hash keeps the salt from those who can read the journal.
-func (l *Log) GetDiskID() batch.DiskID {
+func (l *Log) getDiskID() batch.DiskID {
 	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, l.salt))
 	return max(batch.DiskID(binary.LittleEndian.Uint64(hash[:])), 1)
 }

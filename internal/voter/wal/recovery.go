@@ -20,6 +20,7 @@ var ErrFormatted = errors.New("data directory is already formatted")
 
 // Recovered is the confirmed content of a log.
 type Recovered struct {
+	Disk batch.DiskID
 	// State is the last saved state. It is empty if none survived.
 	State []byte
 	// Batches follow Base.
@@ -76,10 +77,25 @@ func Open(options Options) (*Log, Recovered, error) {
 		return nil, Recovered{}, errors.Join(err, l.Close())
 	}
 	l.segments.eraser.addSegments(&l.segments, l.GetSynced().Index)
-	return l, Recovered{
-		State: bytes.Clone(l.state), Base: l.GetBase(), Batches: batches,
+	return l, l.describeRecovery(batches), nil
+}
+
+// Inspect returns what Open would, without writing. The batches are not known to be durable.
+func Inspect(options Options) (Recovered, error) {
+	l := newLog(options)
+	var err error
+	if l.salt, err = readSalt(options); err != nil {
+		return Recovered{}, err
+	}
+	confirmed, shipped, err := l.readFrames()
+	return l.describeRecovery(append(confirmed, shipped...)), errors.Join(err, l.Close())
+}
+
+func (l *Log) describeRecovery(batches []batch.Batch) Recovered {
+	return Recovered{
+		Disk: l.getDiskID(), State: bytes.Clone(l.state), Base: l.GetBase(), Batches: batches,
 		Blank: l.loss == lossBlank, Damaged: l.loss == lossDamaged,
-	}, nil
+	}
 }
 
 func newLog(options Options) *Log {
@@ -108,68 +124,63 @@ func (l *Log) createFiles(options Options) error {
 	return writeIdentity(options)
 }
 
-// recoverFrames adopts the newest header, and confirms its content again with a new frame.
+// recoverFrames confirms the log's content again with a new frame. Once that has made any mark of
+// damage durable, it erases the unreadable blocks: if one became readable, its header would contradict the new ones.
 func (l *Log) recoverFrames() ([]batch.Batch, error) {
-	if err := l.segments.openSegments(); err != nil {
+	confirmed, shipped, err := l.readFrames()
+	if err != nil {
 		return nil, err
 	}
 	// The previous process may have stopped between creating a file and syncing its name.
 	if err := l.segments.fs.SyncDirectory(l.segments.directory); err != nil {
 		return nil, err
 	}
-	frames, err := l.scanSegments()
-	if err != nil {
+	damaged := l.segments.listDamaged()
+	if len(damaged) > 0 {
+		if err := l.segments.startSegment(); err != nil { // The frame must not lie in a block that is erased.
+			return nil, err
+		}
+	}
+	// The sync of the shipped batches may have failed, so they count only once this frame is synced.
+	if err := l.writeFrame(shipped, true); err != nil {
 		return nil, err
 	}
-	if len(frames) == 0 {
+	for _, s := range damaged {
+		if err := s.eraseUnreadableBlocks(); err != nil {
+			return nil, err
+		}
+	}
+	return append(confirmed, shipped...), nil
+}
+
+// readFrames adopts the newest header, and returns what it confirms and any shipped payload. It writes nothing.
+func (l *Log) readFrames() (confirmed, shipped []batch.Batch, err error) {
+	if err := l.segments.openSegments(); err != nil {
+		return nil, nil, err
+	}
+	frames, err := l.scanSegments()
+	if err != nil || len(frames) == 0 {
 		l.loss = lossDamaged
-		return nil, l.finishRecovery(nil, false)
+		return nil, nil, err
 	}
 	newest := frames[0]
 	l.loss, l.positions[0] = newest.loss, newest.base
 	// A torn frame may extend past the end of its file.
 	l.segments.resumeAt(newest.segment, min(newest.offset+newest.getFrameSize(), vfs.AlignUp(newest.segment.size)))
 
-	batches, isIntact, err := readConfirmedBatches(frames)
-	if err != nil {
-		return nil, err
-	}
-	if !isIntact {
+	confirmed, isIntact, err := readConfirmedBatches(frames)
+	if err != nil || !isIntact {
 		l.loss = lossDamaged
 		l.segments.discardAfter(0)
-		return nil, l.finishRecovery(nil, false)
+		return nil, nil, err
 	}
-	for _, b := range batches {
+	for _, b := range confirmed {
 		l.positions = append(l.positions, b.GetPosition())
 	}
-	shipped, err := readShippedBatches(frames)
-	if err != nil {
-		return nil, err
+	if shipped, err = readShippedBatches(frames); len(l.segments.listDamaged()) > 0 {
+		l.loss = lossDamaged // An unreadable block may hide a newer header.
 	}
-	// Their sync may have failed, so they count only once this new frame is synced.
-	return append(batches, shipped...), l.finishRecovery(shipped, true)
-}
-
-// finishRecovery writes the frame that ends a recovery. An unreadable block may
-// hide a newer header, so it counts as damage. Once that mark is durable, the block
-// is erased: if it became readable, its header would contradict the new ones.
-func (l *Log) finishRecovery(batches []batch.Batch, isShipped bool) error {
-	damaged := slices.DeleteFunc(slices.Clone(l.segments.live), func(s *segment) bool { return len(s.unreadableOffsets) == 0 })
-	if len(damaged) > 0 {
-		l.loss = lossDamaged
-		if err := l.segments.startSegment(); err != nil { // The frame must not lie in a block that is erased.
-			return err
-		}
-	}
-	if err := l.writeFrame(batches, isShipped); err != nil {
-		return err
-	}
-	for _, s := range damaged {
-		if err := s.eraseUnreadableBlocks(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return confirmed, shipped, err
 }
 
 // scanSegments returns all frames, newest first, and sets the sequence number

@@ -109,6 +109,10 @@ func (p *segmentPool) getPath(number uint64) string {
 	return filepath.Join(p.directory, fmt.Sprintf(segmentNameFormat, number))
 }
 
+func (p *segmentPool) listDamaged() []*segment {
+	return slices.DeleteFunc(slices.Clone(p.live), func(s *segment) bool { return len(s.unreadableOffsets) == 0 })
+}
+
 // resumeAt makes the next frame go to offset in s, which is live.
 func (p *segmentPool) resumeAt(s *segment, offset int64) {
 	p.live = append(slices.DeleteFunc(p.live, func(other *segment) bool { return other == s }), s)
@@ -121,6 +125,9 @@ func (p *segmentPool) writeFrame(frame []byte, lastIndex uint64) error {
 		if err := p.startSegment(); err != nil {
 			return err
 		}
+	}
+	if !vfs.IsAligned(frame, p.offset) {
+		panic(fmt.Sprintf("a frame of %d bytes at offset %d would share a block with another", len(frame), p.offset))
 	}
 	s := p.getActive()
 	if _, err := s.file.WriteAt(frame, p.offset); err != nil {

@@ -178,5 +178,21 @@ func (l *Log) writeFrame(batches []batch.Batch, isShipped bool) error {
 	}
 	l.segments.eraser.recordFrame(l.segments.getActive(), l.segments.offset, &h)
 	l.segments.releaseThrough(h.base.Index)
+	l.checkInvariants()
 	return nil
+}
+
+// checkInvariants runs after each successful sync.
+func (l *Log) checkInvariants() {
+	base, synced := l.GetBase(), l.GetSynced()
+	switch {
+	case base.Index > l.confirmed.Index || l.confirmed.Index > synced.Index:
+		panic(fmt.Sprintf("expected base %d <= confirmed %d <= synced %d", base.Index, l.confirmed.Index, synced.Index))
+	case synced.Index-base.Index != uint64(len(l.positions)-1):
+		panic(fmt.Sprintf("the log has %d positions for the indexes [%d, %d]", len(l.positions), base.Index, synced.Index))
+	case l.positions[l.confirmed.Index-base.Index] != l.confirmed:
+		panic(fmt.Sprintf("the confirmed batch %v is not in the log", l.confirmed))
+	case l.segments.getActive().lastIndex < synced.Index:
+		panic(fmt.Sprintf("the newest header's segment may be released at index %d, before %d", l.segments.getActive().lastIndex, synced.Index))
+	}
 }

@@ -32,8 +32,14 @@ func openLog(t testing.TB, fs vfs.FS) (*Log, Recovered) {
 	t.Helper()
 	options := getOptions(fs)
 	options.Salt++
+	inspected, inspectErr := Inspect(options)
 	l, recovered, err := Open(options)
 	require.NoError(t, err)
+	if inspectErr == nil {
+		require.Equal(t, inspected, recovered)
+	}
+	require.Equal(t, l.getDiskID(), recovered.Disk)
+	recovered.Disk = 0 // Callers compare the content.
 	return l, recovered
 }
 
@@ -89,7 +95,7 @@ func TestRecoveryReturnsOnlyConfirmedBatches(t *testing.T) {
 
 	l, recovered, err := Open(options)
 	require.NoError(t, err)
-	require.Equal(t, Recovered{State: initialState, Base: batch.Genesis, Batches: batches[:19]}, recovered)
+	require.Equal(t, Recovered{Disk: l.getDiskID(), State: initialState, Base: batch.Genesis, Batches: batches[:19]}, recovered)
 	require.NoError(t, l.Close())
 }
 

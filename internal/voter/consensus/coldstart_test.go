@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestColdStartWithFullDiskKeepsTheBatchThatOnlyItHolds(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	backup := c.getVoter("B").disk.cloneDisk()
+	// Only B learns that the batch is saved.
+	c.dropUnless(func(p packet) bool { return p.isFrom("A") && p.isTo("B") })
+	saved := c.proposeBatch("A")
+	c.waitForPublication("B", saved)
+	c.restoreDisk("B", backup)
+	c.getVoter("A").isDiskFull, c.isQuiet = true, false
+	c.startVoters("ABC")
+	c.healNetwork()
+	c.waitForPublication("ABC", c.saveBatch(c.waitForWriter("BC").Name))
+	c.waitForPublication("ABC", saved)
+	c.getVoter("A").isDiskFull = false
+	c.waitForAdmission("ABC")
+}
+
+func TestVoterThatCannotReadItsLogIsNoWitness(t *testing.T) {
+	c := newCluster(t, 3)
+	c.wipeDisks("A")
+	c.getVoter("A").isDiskFull, c.getVoter("A").disk.Disk = true, 0
+	c.startVoters("ABC")
+	c.requireNoNewEpoch()
+}
+
+func TestWitnessDoesNotResumeItsIncarnation(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	c.cloneVoter("A")
+	c.setPaused("A", true)
+	witness := c.getVoter("C")
+	witness.isDiskFull = true
+	witness.machine.Fail(errInjected)
+	c.dropUnless(func(p packet) bool { return p.isWithin("aB") || p.isWithin("aC") && !p.isAppend() })
+	c.startVoters("a")
+	c.saveBatch(c.waitForWriter("a").Name)
+
+	c.partitionNetwork("aB", "AC")
+	c.setPaused("A", false)
+	witness.isDiskFull = false
+	c.requireNoNewEpoch()
+}
+
+func TestWitnessOffersNoBatchWhoseSyncFailed(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	writer := c.getVoter("A")
+	writer.isDiskStalled = true
+	b := c.proposeBatch("A")
+	c.stopVoters("BC")
+	c.waitForRole("A", RoleFollower)
+	writer.isDiskStalled, writer.isDiskFull = false, true
+	c.startVoters("BC")
+	c.saveBatch(c.waitForWriter("BC").Name)
+	require.False(t, c.isPublished(b))
+}
+
+func TestQuorumCanBeForcedAgainAfterADiskIsReplaced(t *testing.T) {
+	c := newCluster(t, 5)
+	c.stopVoters("CD")
+	forceQuorum := func() error {
+		c.requireNoNewEpoch()
+		_, _, err := c.getMachine("A").ForceQuorum()
+		return err
+	}
+	c.startVoters("E")
+	require.NoError(t, forceQuorum())
+	saved := c.saveBatch(c.waitForWriter("ABE").Name)
+
+	c.wipeDisks("E")
+	require.ErrorContains(t, forceQuorum(), "must be running on working disks")
+	c.startVoters("E")
+	require.NoError(t, forceQuorum())
+	c.waitForPublication("ABE", c.saveBatch(c.waitForWriter("AB").Name))
+	c.startVoters("CD")
+	c.waitForAdmission("ABCDE")
+	c.waitForPublication("ABCDE", saved)
+}
+
+func TestQuorumCannotBeForcedIfTheOtherVotersMayHaveSavedMore(t *testing.T) {
+	c := newCluster(t, 5)
+	c.partitionNetwork("AB", "CDE")
+	c.saveBatch(c.waitForWriter("CDE").Name)
+	c.stopVoters("CD")
+	c.wipeDisks("E")
+	c.advanceTime(time.Second)
+	c.healNetwork()
+	c.startVoters("E")
+	c.requireNoNewEpoch()
+	_, _, err := c.getMachine("A").ForceQuorum()
+	require.ErrorContains(t, err, "must be running with intact data, but only these are: [A, B]")
+}

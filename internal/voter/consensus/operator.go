@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/node/config"
+)
+
+// HandOver starts an operator's handover, and returns the successor and its
+// epoch. If name is empty it picks one. A named successor stays the writer in any region.
+func (m *StateMachine) HandOver(name string) (successorName string, epoch uint64, err error) {
+	if !m.writer.IsWriting() {
+		return "", 0, ErrNotWriter
+	}
+	return m.writer.handOverTo(name)
+}
+
+// ReplaceVoter makes the writer give the slot of the voter oldName to
+// replacement, which is admitted once it runs and has caught up. Asked to
+// replace itself, the writer hands over and returns ErrNotWriter.
+func (m *StateMachine) ReplaceVoter(oldName string, replacement config.Slot) error {
+	if !m.writer.IsWriting() {
+		return ErrNotWriter
+	}
+	return m.writer.replaceVoter(oldName, replacement)
+}
+
+// ForceQuorum lets the voters that are running hold a cold start without the others. It
+// returns their names and the next epoch. That is safe only if no running voter's disk was
+// restored from an older copy, and the others have not been forced to continue without these.
+func (m *StateMachine) ForceQuorum() (absentNames []string, epoch uint64, err error) {
+	if writer := m.findWriter(); writer != nil && m.peers.isPresent(writer) {
+		return nil, 0, fmt.Errorf("the cluster has a quorum: %s is the writer of epoch %d", writer.name, m.state.Epoch)
+	}
+	if !m.peers.isIntact(m.self) {
+		return nil, 0, fmt.Errorf("voter %s has lost its data; give the command to a voter that has not", m.self.name)
+	}
+	if err := m.peers.checkColdStart(true); err != nil {
+		return nil, 0, err
+	}
+	if absentNames = m.peers.listMissingVoters(); len(absentNames) == 0 && m.peers.checkColdStart(false) == nil {
+		return nil, 0, errors.New("every voter is running, so they elect a writer without force")
+	}
+	m.forceQuorumEndTime = m.now + forceQuorumDuration
+	return absentNames, m.state.Epoch + 1, nil
+}
+
+// Stop begins a graceful shutdown: this voter hands over if it is the writer, and never becomes one.
+func (m *StateMachine) Stop() { m.isStopping = true }
+
+// IsHandoverPending reports whether a stopping voter should stay a little longer, to let a successor take over.
+func (m *StateMachine) IsHandoverPending() bool {
+	if m.writer != nil {
+		return m.writer.findSuccessor(m.writer.isQualifiedSuccessor) != ""
+	}
+	// Its vote may be needed until the successor has won.
+	last := &m.follower.writerReport
+	return last.Handover.Successor != "" && last.Name == m.self.name
+}

@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// reporter sends this voter's report to the others.
+type reporter struct {
+	*baseState
+	sentReport Report
+	dueTime    time.Duration
+	// recoveredLast is the end of the log at its recovery.
+	recoveredLast batch.ID
+	// A timestamp is lastTick plus timestampOffset. Those up to resumedTimestamp are from another process's clock.
+	timestampOffset, resumedTimestamp time.Duration
+}
+
+// updateOwnReport makes this voter's entry in peers current.
+func (m *StateMachine) updateOwnReport() {
+	report := &m.self.report
+	report.Incarnation, report.ClusterID = m.state.Incarnation, m.log.clusterID
+	if saved := m.log.getSavedRecord(); saved.Membership != nil {
+		report.ReplacementCount = saved.ReplacementCount
+	}
+	report.Epoch, report.Role, report.Vote = m.state.Epoch, m.getRole(), m.follower.getReportedVote()
+	report.SeeksWriter, report.ForcesQuorum = m.isSeekingWriter(), m.now < m.forceQuorumEndTime
+	report.Progress = m.reporter.getProgress(m.follower.matched)
+	report.Health = m.reporter.getHealth()
+	report.Ack = m.reporter.getAck()
+	if report.Handover = (Handover{}); m.writer != nil {
+		report.Handover = m.writer.handover
+		m.follower.writerReport = *report
+	}
+	m.self.absentTime = m.now + ElectionTimeout
+}
+
+func (r *reporter) getProgress(matched uint64) Progress {
+	progress := Progress{Base: r.log.base, Watermark: r.log.watermark, Last: r.log.getLast(), Matched: matched, Lag: r.lastTick - r.freshness.provenTime}
+	if durable, found := r.log.getPosition(min(r.disk.confirmed, r.log.watermark.Index)); found && r.recoveredLast.IsBefore(durable.GetID()) {
+		progress.Durable = durable.GetID()
+	}
+	return progress
+}
+
+func (r *reporter) getHealth() Health {
+	return Health{
+		Admitted:   r.log.admitsIncarnation(r.state.Incarnation),
+		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
+		Failed:     r.failure != nil,
+		SlowDisk:   r.disk.isSlow(r.now),
+		Stalled:    r.disk.isStalled(r.now) || r.apply.isStalled(r.now),
+		CatchingUp: r.apply.isCatchingUp,
+		Stopping:   r.isStopping,
+	}
+}
+
+// getAck returns this voter's acknowledgement. It is 0 unless the last
+// confirmed batch is of the promised epoch: a voter that has seen a later epoch
+// may have voted for a log that lacks the batch.
+func (r *reporter) getAck() uint64 {
+	confirmed, found := r.log.getPosition(r.disk.confirmed)
+	if !found || confirmed.Epoch != r.state.Epoch || !r.self.report.Admitted || r.failure != nil {
+		return 0
+	}
+	return confirmed.Index
+}
+
+// continueAfter makes the next timestamps exceed those of the resumed incarnation.
+func (r *reporter) continueAfter(timestamp time.Duration) {
+	r.self.report.Timestamp, r.resumedTimestamp, r.timestampOffset = timestamp, timestamp, timestamp-r.lastTick
+}
+
+// getSendTime returns the caller's time of the report that echo identifies, if this process sent it.
+func (r *reporter) getSendTime(echo Echo) (sendTime time.Duration, found bool) {
+	return echo.Timestamp - r.timestampOffset, echo.Incarnation == r.state.Incarnation && echo.Timestamp > r.resumedTimestamp
+}
+
+// broadcastReport sends the report if it is due. A change in Progress alone waits for the next one.
+func (r *reporter) broadcastReport() {
+	r.sentReport.Progress = r.self.report.Progress
+	if r.sentReport == r.self.report && r.now < r.dueTime {
+		return
+	}
+	r.self.report.Timestamp = max(r.self.report.Timestamp+1, r.lastTick+r.timestampOffset)
+	r.sentReport, r.dueTime = r.self.report, r.now+ReportInterval
+	for _, p := range r.peers.all {
+		if p == r.self {
+			continue
+		}
+		// Two processes can advertise one address, whose link keeps only the latest report. So the present one goes last.
+		if !r.peers.isPresent(p) {
+			for _, address := range r.peers.listAddresses(p) {
+				r.sendReport(p, address, false)
+			}
+		}
+		if p.duplicate != nil {
+			r.sendReport(p.duplicate, p.duplicate.address, true)
+		}
+		if r.peers.isPresent(p) {
+			r.sendReport(p, p.address, false)
+		}
+	}
+}
+
+func (r *reporter) sendReport(p *peer, address string, isDuplicate bool) {
+	report := r.self.report
+	report.Echo = Echo{Incarnation: p.report.Incarnation, Timestamp: p.report.Timestamp, IsDuplicate: isDuplicate}
+	if r.log.getSavedRecord().IsRetired(p.report.Disk) {
+		report.Echo.RetiredDisk = p.report.Disk
+	}
+	r.sendMessage(p.name, address, &report)
+}

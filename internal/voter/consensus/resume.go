@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// ResumeRecord is what an incarnation has promised. The caller keeps it where it
+// outlives the process but not the boot, and where no backup or clone includes it.
+//
+// A restart needs a new incarnation only because the disk may have been restored. A
+// process whose disk covers the record is as good as one that was paused (I6).
+type ResumeRecord struct {
+	// Incarnation is zero if there is none to resume.
+	Incarnation batch.Incarnation
+	// Epoch and Vote may not be durable yet. A candidate can win, and other voters judge its log, before they are.
+	Epoch uint64
+	Vote  batch.Incarnation
+	// Confirmed is the last batch that the incarnation may have acknowledged and has not truncated.
+	Confirmed batch.Position
+	// Watermark is saved, and at most Confirmed. The store may have lost it, and with it the proof of admission.
+	Watermark batch.Position
+	// Timestamp is that of the last report.
+	Timestamp time.Duration
+}
+
+// isCoveredBy reports whether the recovered disk was last used by the incarnation, and holds all that it acknowledged.
+func (r *ResumeRecord) isCoveredBy(s *baseState) bool {
+	hasConfirmed := r.Confirmed.Index <= s.log.watermark.Index || s.log.containsPosition(r.Confirmed)
+	return !r.Incarnation.IsZero() && r.Incarnation == s.state.Incarnation && !s.state.LostData && hasConfirmed
+}
+
+// resumeIncarnation continues as a follower. Recovery may have dropped batches that a
+// writer shipped or a candidate claimed, so either role needs an election in a later epoch.
+func (m *StateMachine) resumeIncarnation(record ResumeRecord) {
+	m.resumeRecord = record
+	if m.observeEpoch(record.Epoch); record.Epoch == m.state.Epoch {
+		m.state.Vote = record.Vote
+	}
+	if record.Watermark.Index > m.log.watermark.Index {
+		m.log.advanceWatermark(record.Watermark.Index)
+	}
+	m.reporter.continueAfter(record.Timestamp)
+}
+
+func (m *StateMachine) updateResumeRecord() {
+	record := m.resumeRecord
+	record.Incarnation, record.Epoch, record.Vote = m.state.Incarnation, m.state.Epoch, m.state.Vote
+	record.Timestamp = m.self.report.Timestamp
+	// The earlier positions stand while the log is being reset, or if a failed voter has released them.
+	if confirmed, found := m.log.getPosition(m.disk.confirmed); found {
+		record.Confirmed = confirmed
+		record.Watermark, _ = m.log.getPosition(min(confirmed.Index, m.log.watermark.Index))
+	}
+	if m.follower.witnessEpoch != 0 {
+		record = ResumeRecord{}
+	}
+	if record != m.resumeRecord {
+		m.resumeRecord, m.output.ResumeRecord = record, &m.resumeRecord
+	}
+}

@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// baseState is what all roles share.
+type baseState struct {
+	preferredRegion string
+	newClusterID    batch.ClusterID
+	limits          Limits
+
+	// now is the sum of all ticks, each capped at maxTickDuration. Timeouts are on this scale.
+	now time.Duration
+	// lastTick is the caller's time at now.
+	lastTick time.Duration
+	// electionTime is when this voter gives up on its writer or on the running election.
+	electionTime time.Duration
+
+	// state may be ahead of disk.state. It binds this voter at once, but a vote is reported only when durable.
+	state     State
+	log       memoryLog
+	disk      diskTracker
+	apply     applyTracker
+	freshness freshness
+	peers     peerSet
+	self      *peer
+
+	isStopping bool
+	// failure is why this voter no longer uses its disk or acknowledges.
+	failure error
+	output  Output
+}
+
+func newBaseState(options Options) *baseState {
+	recovered := options.Recovered
+	s := &baseState{
+		preferredRegion: options.PreferredRegion,
+		newClusterID:    options.NewClusterID,
+		limits:          options.Limits,
+		lastTick:        options.Now,
+		electionTime:    ElectionTimeout,
+		state:           recovered.State,
+		log:             newMemoryLog(recovered.Base, recovered.Batches),
+	}
+	s.peers = newPeerSet(options, &s.log, &s.now)
+	s.self = s.peers.self
+	lastIndex := s.log.getLastIndex()
+	s.disk = diskTracker{confirmed: lastIndex, synced: lastIndex, submitted: lastIndex, state: recovered.State}
+	if options.Head.Position.Index < recovered.Base.Index {
+		s.state.LostData = true // The store has lost batches that the log was trimmed of.
+	}
+	return s
+}
+
+// findWriter returns the peer that last reported being the writer of the current epoch, or nil.
+func (s *baseState) findWriter() *peer {
+	for _, p := range s.peers.all {
+		if p.report.Role == RoleWriter && p.report.Epoch == s.state.Epoch {
+			return p
+		}
+	}
+	return nil
+}
+
+// isPreVoting reports whether p is present and without a writer.
+func (s *baseState) isPreVoting(p *peer) bool {
+	return s.peers.isPresent(p) && p.report.SeeksWriter && p.report.Epoch == s.state.Epoch
+}
+
+// compareRegions is positive if only a is in the preferred region, and negative if only b is.
+func (s *baseState) compareRegions(a, b batch.Voter) int {
+	return compareBools(a.Region == s.preferredRegion, b.Region == s.preferredRegion)
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
+		return -1
+	}
+}
+
+func (s *baseState) sendMessage(name, address string, message Message) {
+	s.output.Messages = append(s.output.Messages, Envelope{To: name, Address: address, Region: s.peers.getRegion(name), Message: message})
+}
+
+// updateDiskMarks updates State.Retired and State.LostData from the saved membership.
+func (s *baseState) updateDiskMarks() {
+	switch saved := s.log.getSavedRecord(); {
+	case s.state.Retired || saved.IsRetired(s.self.report.Disk):
+		s.state.Retired, s.state.LostData = true, true
+	case saved.namesIncarnation(s.state.Incarnation) && s.disk.confirmed >= saved.index:
+		s.state.LostData = false
+	}
+}
+
+// haltIfRetired waits until the mark is durable, so that the disk stays retired without any contact.
+func (s *baseState) haltIfRetired() {
+	if s.disk.state.Retired || s.state.Retired && s.failure != nil {
+		s.output.Halt = fmt.Errorf("%w: the slot of %s went from this data directory (disk %v) to another; keep it stopped, or wipe it to use it again",
+			ErrRetired, s.self.name, s.self.report.Disk)
+	}
+}
+
+// getReleasableIndex returns the last batch that this voter no longer needs for itself.
+func (s *baseState) getReleasableIndex() uint64 {
+	if s.failure != nil {
+		return s.apply.index
+	}
+	return min(s.apply.index, s.disk.confirmed)
+}
+
+// releaseSavedBatches frees the saved batches that are confirmed and applied, and
+// that either every member has or Limits.RetainedSize has no room for.
+func (s *baseState) releaseSavedBatches() {
+	releasable := s.getReleasableIndex()
+	replicated := releasable
+	for _, voter := range s.peers.getVoters() {
+		report := &s.peers.findPeer(voter.Name).report
+		if replicated = min(replicated, report.Watermark.Index); report.Ack != 0 {
+			replicated = min(replicated, report.Ack) // A restart would take the peer back to here.
+		}
+	}
+	for s.log.base.Index < releasable && (s.log.base.Index < replicated || s.log.getSize(s.log.base.Index, releasable) > s.limits.RetainedSize) {
+		s.log.dropOldest()
+	}
+}

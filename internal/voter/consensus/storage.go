@@ -1,0 +1,80 @@
+package consensus
+
+import "fmt"
+
+// IsDiskIdle reports whether a batch that is proposed now starts its sync at once.
+func (m *StateMachine) IsDiskIdle() bool { return m.disk.outstanding == nil }
+
+// AllowTrim records that the store is durable through index.
+func (m *StateMachine) AllowTrim(index uint64) { m.disk.trimIndex = index }
+
+// CompleteDiskTask reports the result of the outstanding DiskTask.
+func (m *StateMachine) CompleteDiskTask(err error) {
+	if m.IsDiskIdle() {
+		panic("no disk task is outstanding")
+	}
+	if err != nil {
+		m.Fail(err)
+	}
+	if m.failure == nil {
+		m.disk.completeTask(m.now)
+	}
+	m.disk.outstanding = nil
+}
+
+// CompleteApplyTask reports that the store has taken appliedCount batches of
+// the outstanding task. That is all of them unless err is set.
+func (m *StateMachine) CompleteApplyTask(appliedCount int, err error) {
+	if !m.apply.isOutstanding {
+		panic("no apply task is outstanding")
+	}
+	m.apply.index += uint64(appliedCount)
+	if m.apply.isOutstanding = false; err != nil {
+		m.apply.hasFailed = true
+		m.Fail(err)
+	}
+}
+
+// ListCatchUpSources returns the addresses of the other voters, best first.
+func (m *StateMachine) ListCatchUpSources() []string { return m.follower.listCatchUpSources() }
+
+// CompleteCatchUp resumes replication from the store's head.
+func (m *StateMachine) CompleteCatchUp(head Head) {
+	m.apply.isCatchingUp, m.follower.reordered = false, nil
+	m.disk.next.SyncStore = true
+	m.adoptHead(head)
+}
+
+// adoptHead continues from the store's head. If the log does not contain the
+// head, each of its batches either precedes the head or conflicts with a saved one.
+func (m *StateMachine) adoptHead(head Head) {
+	if !m.log.adoptHead(head) {
+		m.disk.resetLog(head.Position)
+		m.follower.matched = 0
+	}
+	m.apply.index = head.Position.Index
+	m.observeEpoch(m.log.getLast().Epoch)
+	if !head.Complete {
+		m.apply.startCatchUp()
+	}
+}
+
+// Fail ends this voter's disk tasks and acknowledgements until it has reopened its
+// disk, because of a storage error. It still receives and publishes saved batches.
+func (m *StateMachine) Fail(err error) {
+	if m.failure != nil {
+		return
+	}
+	m.failure = fmt.Errorf("storage failure on voter %s: %w", m.self.name, err)
+	m.candidate, m.restartTime = nil, m.now+restartDelay
+	if m.writer != nil {
+		m.output.Aborted = m.writer.getUnsyncedBatches()
+		if !m.writer.handOverAfterFailure() {
+			m.stepDown()
+		}
+	}
+	if m.disk.authored > m.disk.synced {
+		// This voter's own unsynced batches were never shipped, and now never may be (I3).
+		m.follower.truncateLog(max(m.disk.synced, m.log.watermark.Index))
+	}
+}

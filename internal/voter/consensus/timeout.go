@@ -1,0 +1,50 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// silenceTracker measures the gaps between the writer's messages. A needless
+// election refuses writes, so long gaps, as on an overloaded machine, extend the timeouts.
+type silenceTracker struct {
+	// messageTime and messageTick are when the last message arrived, on the scales of now and lastTick.
+	messageTime, messageTick time.Duration
+	epoch                    uint64
+	// longestGap ended at longestGapTime. It includes this voter's own pauses.
+	longestGap, longestGapTime time.Duration
+}
+
+func (t *silenceTracker) recordMessage(epoch uint64, now, tick time.Duration) {
+	if gap := tick - t.messageTick; epoch == t.epoch && (gap >= t.longestGap || now >= t.longestGapTime+gapWindow) {
+		t.longestGap, t.longestGapTime = gap, now
+	}
+	t.messageTime, t.messageTick, t.epoch = now, tick, epoch
+}
+
+func (t *silenceTracker) extendTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, min(gapFactor*t.longestGap, ElectionTimeout))
+}
+
+// isWriterNeighbor reports whether the named voter is another one in the region of the epoch's writer.
+func (f *follower) isWriterNeighbor(name string) bool {
+	writer := &f.writerReport
+	return writer.Epoch == f.state.Epoch && name != writer.Name && f.peers.getRegion(name) == f.peers.getRegion(writer.Name)
+}
+
+func (f *follower) restartTimeout() {
+	timeout := writerTimeout
+	if f.isWriterNeighbor(f.self.name) {
+		timeout = neighborTimeout
+	}
+	f.silence.recordMessage(f.state.Epoch, f.now, f.lastTick)
+	f.electionTime = f.now + f.silence.extendTimeout(timeout)
+}
+
+// joinNeighborTimeout gives up on a silent writer early if its neighbor has: the cause is then no path between regions.
+func (f *follower) joinNeighborTimeout() {
+	if f.now >= f.silence.messageTime+f.silence.extendTimeout(confirmedTimeout) &&
+		slices.ContainsFunc(f.peers.all, func(p *peer) bool { return p != f.self && f.isPreVoting(p) && f.isWriterNeighbor(p.name) }) {
+		f.electionTime = min(f.electionTime, f.now)
+	}
+}

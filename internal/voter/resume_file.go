@@ -1,0 +1,99 @@
+package voter
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+const (
+	// DefaultResumeDirectory is a tmpfs on every Linux system, under systemd's sandbox too.
+	DefaultResumeDirectory = "/dev/shm"
+
+	bootIDPath       = "/proc/sys/kernel/random/boot_id"
+	resumeRecordSize = 2*idSize + 2*8 + 2*batch.PositionSize
+)
+
+// ResumeFile holds a consensus.ResumeRecord, followed by its XXH3-64. The boot ID
+// seeds that, so a record from another boot or machine reads as a torn one.
+type ResumeFile struct {
+	file   *os.File
+	seed   uint64
+	buffer [resumeRecordSize + 8]byte
+}
+
+// GetResumePath returns the path of the resume file for the named voter's data directory.
+// Safety does not depend on it: a record matches only the disk that its incarnation used last.
+func GetResumePath(directory, name, dataDirectory string) string {
+	return filepath.Join(directory, fmt.Sprintf("tidemark-voter-%016x", xxh3.HashString(name+"\x00"+filepath.Clean(dataDirectory))))
+}
+
+// OpenResumeFile creates the file if needed, and locks it: two processes must never be one incarnation.
+func OpenResumeFile(path string) (*ResumeFile, error) {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &ResumeFile{file: file, seed: xxh3.Hash(bootID)}
+	if err := f.claimFile(); err != nil {
+		return nil, errors.Join(fmt.Errorf("resume file %s: %w", path, err), file.Close())
+	}
+	return f, nil
+}
+
+func (f *ResumeFile) claimFile() error {
+	var fileSystem unix.Statfs_t
+	var info unix.Stat_t
+	descriptor := int(f.file.Fd())
+	switch err := errors.Join(unix.Fstatfs(descriptor, &fileSystem), unix.Fstat(descriptor, &info)); {
+	case err != nil:
+		return err
+	case fileSystem.Type != unix.TMPFS_MAGIC:
+		return errors.New("it is not on a tmpfs, so a backup could include it")
+	case int(info.Uid) != os.Geteuid() || info.Mode&0o077 != 0 || info.Nlink != 1:
+		return fmt.Errorf("it has owner %d, mode %o and %d links, so it is not private", info.Uid, info.Mode, info.Nlink)
+	}
+	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("lock: %w", err)
+	}
+	// This allocates the page, so that a full tmpfs fails no later write.
+	return f.writeRecord(new(f.readRecord()))
+}
+
+// readRecord returns the zero record unless the file holds a valid one.
+func (f *ResumeFile) readRecord() (record consensus.ResumeRecord) {
+	fields := f.buffer[:resumeRecordSize]
+	if _, err := f.file.ReadAt(f.buffer[:], 0); err != nil || binary.LittleEndian.Uint64(f.buffer[resumeRecordSize:]) != xxh3.HashSeed(fields, f.seed) {
+		return record
+	}
+	record.Incarnation, record.Vote = batch.Incarnation(fields), batch.Incarnation(fields[idSize:])
+	decoder := wire.NewDecoder(fields, 2*idSize)
+	record.Epoch, record.Timestamp = decoder.ReadUint64(), time.Duration(decoder.ReadUint64())
+	record.Confirmed, record.Watermark = batch.ReadPosition(&decoder), batch.ReadPosition(&decoder)
+	return record
+}
+
+func (f *ResumeFile) writeRecord(record *consensus.ResumeRecord) error {
+	data := append(append(f.buffer[:0], record.Incarnation[:]...), record.Vote[:]...)
+	data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, record.Epoch), uint64(record.Timestamp))
+	data = batch.AppendPosition(batch.AppendPosition(data, record.Confirmed), record.Watermark)
+	_, err := f.file.WriteAt(binary.LittleEndian.AppendUint64(data, xxh3.HashSeed(data, f.seed)), 0)
+	return err
+}
+
+// Close releases the lock, and leaves the record for the next process.
+func (f *ResumeFile) Close() error { return f.file.Close() }
