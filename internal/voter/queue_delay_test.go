@@ -21,7 +21,7 @@ func TestQueueDelayIsTheLoopTimeOverItsMinimum(t *testing.T) {
 			return queueDelay
 		}
 		require.Zero(t, measureDelay(230*time.Millisecond), "sparse batches must not look like a queue")
-		require.InDelta(t, 50*time.Millisecond, measureDelay(280*time.Millisecond), float64(2*time.Millisecond))
+		require.InDelta(t, max(50*time.Millisecond-batchInterval, 0), measureDelay(280*time.Millisecond), float64(2*time.Millisecond))
 		_, hasSample := delay.takeQueueDelay()
 		require.False(t, hasSample)
 	}
