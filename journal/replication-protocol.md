@@ -55,7 +55,6 @@ recovery from two lost packets can exceed. So closed connections end the wait at
 - **Admin requests are relayed to the writer.** A replica would then need an operator's rights. Nodes redirect instead,
   which was also half the code.
 
-## Left as it is
-Replaced voters that return together with a restored one can form a second cluster while they cannot reach the first. That
-takes a majority with lost data. They halt on first contact if they have saved past the peer that they meet; otherwise only
-the hash chain can expose them, and it does not if they catch up by snapshot.
+## Left as it was
+Replaced voters that returned could form a second cluster while they could not reach the first. That was judged to take a
+majority with lost data, but the manual's own procedure led there; see `voter-identity.md`.
