@@ -20,7 +20,8 @@ type Writer struct {
 	// quorumTime is when a quorum was last present.
 	quorumTime time.Duration
 	// followers holds the progress of each peer, by name.
-	followers map[string]*followerProgress
+	followers   map[string]*followerProgress
+	isCascading bool
 
 	// isPinned suppresses the return to the preferred region.
 	isPinned bool
