@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
@@ -60,6 +61,12 @@ func (c *Client) runSession(s *session) (successor *session) {
 	tasks.Go(func() {
 		if successor = c.findLiveSuccessor(s); successor != nil {
 			s.endSession(errStale)
+		}
+	})
+	tasks.Go(func() {
+		// Streams outlive a GOAWAY, so a load balancer could otherwise never move the session.
+		if s.writeConnection.channel.WaitForStateChange(s.ctx, connectivity.Ready) && clock.Sleep(s.ctx, silenceTimeout) {
+			s.endSession(errors.New("the node asked for a new connection"))
 		}
 	})
 	s.endSession(s.receiveMessages(s.writeConnection, silenceTimeout, c.writes.handleResults))

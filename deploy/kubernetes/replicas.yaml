@@ -13,7 +13,7 @@ spec:
     metadata:
       labels: {app: tidemark-replica}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 65532}
+      securityContext: {runAsNonRoot: true, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: tidemark
           image: tidemark
@@ -22,7 +22,8 @@ spec:
             - --region=eu-west
             - --join=eu-west-1.example.com:7460,us-east-1.example.com:7460,us-west-1.example.com:7460
             - --name=$(POD_NAME)
-            - --advertise=$(POD_IP):7460
+            - --advertise=[$(POD_IP)]:7460
+            - --max-connection-age=5m # Clients spread over new pods.
             - --listen=:7460
             - --http-listen=:7461
             - --data-dir=/var/lib/tidemark/replica
@@ -44,7 +45,10 @@ spec:
             periodSeconds: 1
           resources:
             requests: {cpu: "1", memory: 2Gi, ephemeral-storage: 50Gi}
-          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true}
+            limits: {memory: 2Gi}
+          lifecycle:
+            preStop: {sleep: {seconds: 5}} # The Service stops sending connections first.
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidemark}
             - {name: secrets, mountPath: /etc/tidemark, readOnly: true}
@@ -61,6 +65,15 @@ spec:
   ports:
     - {name: grpc, port: 7460}
     - {name: https, port: 7461}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tidemark-replica
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tidemark-replica}
 ---
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +45,7 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 }
 
 func (f *processFlags) newEnvironment(command *cobra.Command, self faults.Peer, isVoter bool) (node.Environment, error) {
+	signal.Ignore(syscall.SIGHUP) // Tools send it to ask for a reload, which a node does by itself.
 	options := &slog.HandlerOptions{Level: f.logLevel}
 	var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
 	if f.logsJSON {
@@ -166,6 +169,7 @@ func addReplicaFlags(command *cobra.Command) *config.Replica {
 	flags.DurationVar(&settings.Retention.Duration.Duration, "retention-duration", 0, "most history to keep, by age (0: the default)")
 	flags.Int64Var(&settings.Retention.Bytes, "retention-bytes", 0, "most history to keep, in `bytes` (0: the default)")
 	flags.Int64Var(&settings.Retention.Changes, "retention-changes", 0, "most history to keep, as a `count` of changed keys and batches (0: the default)")
+	flags.DurationVar(&settings.MaxConnectionAge, "max-connection-age", 0, "ask gRPC clients to reconnect after about this `duration`, for a load balancer (0: never)")
 	flags.Int64Var(&settings.CopyRateLimit, "copy-rate-limit", 0, "limit on the background copy of values, in `bytes` per second (0: none)")
 	flags.StringVar(&settings.ReadyWhen, "ready-when", config.ReadyWhenServing, "`state` in which /readyz succeeds: serving or complete")
 	flags.IntVar(&settings.MaxConnections, "max-connections", config.DefaultMaxConnections, "most open connections on each listener")

@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	addGroup("Read and write:", newPutCommand(), newDeleteCommand(), newTransactionCommand(),
-		newGetCommand(), newListCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newExportEtcdCommand())
+		newGetCommand(), newListCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newExportEtcdCommand(), newMigrateEtcdCommand())
 	addGroup("Run nodes:", newInitCommand(), newVoterCommand(), newReplicaCommand())
 	addGroup("Operate:", newStatusCommand(), newVerifyCommand(), newFleetCommand(), newBackupCommand(), newRestoreCommand(),
 		newAdminCommand(), newCertificatesCommand())

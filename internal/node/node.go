@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
@@ -38,9 +39,10 @@ var errShutdown = errors.New("shutdown was requested")
 
 // Node is an open voter or replica.
 type Node struct {
-	settings config.Node
-	identity service.Node
-	logger   *slog.Logger
+	maxConnectionAge time.Duration
+	settings         config.Node
+	identity         service.Node
+	logger           *slog.Logger
 
 	environment Environment
 	fs          vfs.FS

@@ -78,6 +78,7 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 		return nil, fmt.Errorf("data directory %s belongs to a voter", settings.DataDirectory)
 	}
 	n := &Node{settings: settings.Node, identity: service.Node{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
+	n.maxConnectionAge = settings.MaxConnectionAge
 	if err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}

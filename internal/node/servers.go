@@ -23,6 +23,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
@@ -54,6 +55,10 @@ func (n *Node) openListeners() (err error) {
 			return fmt.Errorf("other replicas cannot dial the listen address %s: name one interface, or pass --advertise", n.settings.Listen)
 		}
 		n.identity.Address = bound.String()
+	}
+	// A template can bracket a host of either IP version.
+	if host, port, err := net.SplitHostPort(n.identity.Address); err == nil && !n.identity.IsVoter {
+		n.identity.Address = net.JoinHostPort(host, port)
 	}
 	n.identity.Name = cmp.Or(n.identity.Name, n.identity.Address)
 	if n.settings.HTTPListen != "" {
@@ -87,6 +92,8 @@ type servers struct {
 	node *Node
 	grpc *grpc.Server
 	http *http.Server
+	// sharedListener has the HTTP connections to the gRPC address.
+	sharedListener net.Listener
 }
 
 func (n *Node) newServers() (*servers, error) {
@@ -94,7 +101,7 @@ func (n *Node) newServers() (*servers, error) {
 	limiter.Permissions = n.permissions
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
-		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize))
+		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))
 	}
 	credentials := transport.NewCredentials(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
 	grpcServer, clientRegistrar := limiter.NewServer(n.connections.TrackGRPC(credentials), options...)
@@ -116,12 +123,12 @@ func (n *Node) newServers() (*servers, error) {
 	}
 	limiter.LimitHTTPConnections(httpServer, n.isClientRequest)
 	n.connections.TrackHTTP(httpServer)
-	return &servers{node: n, grpc: grpcServer, http: httpServer}, err
+	return &servers{node: n, grpc: grpcServer, http: httpServer, sharedListener: limiter.ListenForHTTP(n.listener.Addr())}, err
 }
 
 // isClientRequest reports whether request is neither a probe nor a scrape, and has a certificate if it needs one.
 func (n *Node) isClientRequest(request *http.Request) bool {
-	isMonitoring := slices.Contains([]string{"/livez", "/readyz", "/metrics"}, request.URL.Path)
+	isMonitoring := slices.Contains([]string{"/livez", "/readyz", "/health", "/metrics"}, request.URL.Path)
 	return !isMonitoring && (n.credentials == nil || len(request.TLS.VerifiedChains) > 0)
 }
 
@@ -130,7 +137,13 @@ func (n *Node) newHTTPHandler(nativeServer *native.Server, limiter *server.Limit
 	if err != nil {
 		return nil, err
 	}
+	etcdGateway, err := etcd.NewGateway(n.service, limiter)
+	if err != nil {
+		return nil, err
+	}
 	mux := http.NewServeMux()
+	mux.Handle(etcd.GatewayPathPrefix, n.requireRole(etcdGateway, auth.Roles))
+	etcd.RegisterProbes(mux, n.service)
 	mux.Handle(httpapi.PathPrefix, n.requireRole(gateway, auth.Roles))
 	administration := []auth.Role{auth.RoleAdministrator}
 	mux.Handle("/debug/pprof/", n.requireRole(http.HandlerFunc(pprof.Index), administration))
@@ -146,7 +159,10 @@ func (n *Node) newHTTPHandler(nativeServer *native.Server, limiter *server.Limit
 
 // listTasks returns a function for each listener, which serves it until stopServing.
 func (s *servers) listTasks() []func(context.Context) error {
-	tasks := []func(context.Context) error{func(context.Context) error { return s.grpc.Serve(s.node.listener) }}
+	tasks := []func(context.Context) error{
+		func(context.Context) error { return s.grpc.Serve(s.node.listener) },
+		func(context.Context) error { return s.http.Serve(s.sharedListener) },
+	}
 	if listener := s.node.httpListener; listener != nil {
 		// A probe has no certificate, so handlers ask for one themselves.
 		if tlsConfig := s.node.credentials.NewServerConfig(tls.VerifyClientCertIfGiven); tlsConfig != nil {

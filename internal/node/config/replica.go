@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 )
 
 // Replica holds a replica's settings.
@@ -18,6 +19,8 @@ type Replica struct {
 	Advertise string
 	// CopyRateLimit bounds the background copy of values, in bytes per second. Zero is unlimited.
 	CopyRateLimit int64
+	// MaxConnectionAge, if not zero, is the age at which a gRPC client is asked to reconnect.
+	MaxConnectionAge time.Duration
 }
 
 // Validate returns an error that names the first invalid setting.
@@ -27,6 +30,8 @@ func (r *Replica) Validate() error {
 		return errors.New("the region is not set")
 	case len(r.Join) == 0:
 		return errors.New("no address to join is set")
+	case r.MaxConnectionAge < 0:
+		return fmt.Errorf("the maximum connection age of %v is negative", r.MaxConnectionAge)
 	case r.CopyRateLimit < 0:
 		return fmt.Errorf("the copy rate limit of %d is negative", r.CopyRateLimit)
 	}

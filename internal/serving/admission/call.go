@@ -14,6 +14,7 @@ const maxQueueTime = 15 * time.Second
 type Call struct {
 	controller *Controller
 	client     Client
+	handlers   sync.WaitGroup
 
 	mutex             sync.Mutex
 	grants            []Grant
@@ -91,8 +92,12 @@ func (c *Call) BeginScan(ctx context.Context) (Grant, error) {
 	return c.controller.scans.Acquire(ctx, c.client, 1)
 }
 
+// Go runs a part of the call's handler in a new goroutine, which End waits for.
+func (c *Call) Go(handle func()) { c.handlers.Go(handle) }
+
 // End releases all that the call holds. Its handler must have returned.
 func (c *Call) End() {
+	c.handlers.Wait()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, grant := range c.grants {

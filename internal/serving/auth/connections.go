@@ -117,7 +117,10 @@ func (c *Connections) TrackHTTP(server *http.Server) {
 	previousHook := server.ConnState
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		previousHook(connection, state)
-		secured := connection.(*tls.Conn)
+		secured, isUntracked := connection.(*tls.Conn)
+		if !isUntracked { // It comes from the gRPC server.
+			return
+		}
 		if state == http.StateClosed {
 			c.bySocket.Delete(secured.NetConn())
 		} else if _, isTracked := c.bySocket.Load(secured.NetConn()); state == http.StateActive && !isTracked {

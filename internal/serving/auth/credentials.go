@@ -147,11 +147,15 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 	if c == nil {
 		return nil
 	}
+	protocols := []string{"h2", "http/1.1"}
+	if clientAuth == tls.RequireAndVerifyClientCert {
+		slices.Reverse(protocols) // On the gRPC address, HTTP/2 means gRPC, whose clients offer nothing else.
+	}
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		material := c.current.Load()
 		return &tls.Config{
 			MinVersion:   tls.VersionTLS13,
-			NextProtos:   []string{"h2", "http/1.1"},
+			NextProtos:   protocols,
 			Certificates: []tls.Certificate{material.certificate},
 			ClientCAs:    material.authorities,
 			ClientAuth:   clientAuth,

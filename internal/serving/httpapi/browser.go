@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/dosmark/tidemark/internal/serving/etcd"
 )
 
 // RejectBrowserRequests keeps web pages from using a node that the browser of
@@ -27,7 +29,7 @@ func RejectBrowserRequests(next http.Handler, hostNames ...string) http.Handler 
 			http.Error(writer, message, http.StatusForbidden)
 		case !isRead && request.Header.Get("Origin") != "":
 			http.Error(writer, "the request has an Origin header, and web pages may not write", http.StatusForbidden)
-		case !isRead && mediaType != jsonMediaType:
+		case !isRead && mediaType != jsonMediaType && !strings.HasPrefix(request.URL.Path, etcd.GatewayPathPrefix): // etcd's clients send any type.
 			message := fmt.Sprintf("Content-Type is %q, expected %q", mediaType, jsonMediaType)
 			http.Error(writer, message, http.StatusUnsupportedMediaType)
 		default:

@@ -5,7 +5,6 @@ package httpapi
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/httpapi/gateway"
 	"github.com/dosmark/tidemark/internal/serving/native"
@@ -23,12 +21,7 @@ import (
 // PathPrefix starts the path of every route.
 const PathPrefix = "/v1/"
 
-const (
-	watchPath = PathPrefix + "watch"
-	// maxBodySize admits the largest transaction in base64, or with some JSON escapes.
-	maxBodySize = 2 * kv.MaxTransactionSize
-	bodyTimeout = 30 * time.Second
-)
+const watchPath = PathPrefix + "watch"
 
 // The generated code reads the query parser from a global variable.
 func init() { runtime.SetQueryParameterParser(queryParser{})(nil) }
@@ -46,7 +39,7 @@ func NewHandler(backend *native.Server, limiter *server.Limiter) (http.Handler, 
 	if err := mux.HandlePath(http.MethodGet, watchPath, newWatchHandler(mux, backend)); err != nil {
 		return nil, err
 	}
-	return http.MaxBytesHandler(handler{mux: mux, limiter: limiter}, maxBodySize), nil
+	return http.MaxBytesHandler(handler{mux: mux, limiter: limiter}, server.MaxBodySize), nil
 }
 
 type handler struct {
@@ -58,29 +51,17 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	refuseRequest := func(code codes.Code, format string, arguments ...any) {
 		runtime.HTTPError(request.Context(), h.mux, jsonMarshaler{}, writer, request, status.Errorf(code, format, arguments...))
 	}
-	bodySize := request.ContentLength
-	if bodySize < 0 { // The body is chunked.
-		bodySize = maxBodySize
-	}
 	switch {
 	case request.Method == http.MethodPost && request.URL.RawQuery != "": // The gateway would ignore ?if_version=7.
 		refuseRequest(codes.InvalidArgument, "a POST takes no query parameters; put them in the JSON body")
-	case bodySize > maxBodySize:
-		refuseRequest(codes.InvalidArgument, "request body has %d bytes; the limit is %d", bodySize, maxBodySize)
+	case request.ContentLength > server.MaxBodySize:
+		refuseRequest(codes.InvalidArgument, "request body has %d bytes; the limit is %d", request.ContentLength, server.MaxBodySize)
 	default:
 		ctx := auth.WithIdentity(request.Context(), auth.GetConnectionIdentity(request.TLS))
-		call := server.HTTPCall{IsStreaming: request.URL.Path == watchPath, BodySize: bodySize}
-		if err := h.limiter.ServeCall(http.HandlerFunc(h.serveAdmitted), call, writer, request.WithContext(ctx)); err != nil {
+		if err := h.limiter.ServeCall(h.mux, request.URL.Path == watchPath, writer, request.WithContext(ctx)); err != nil {
 			refuseRequest(codes.ResourceExhausted, "%v", err)
 		}
 	}
-}
-
-func (h handler) serveAdmitted(writer http.ResponseWriter, request *http.Request) {
-	if request.ContentLength != 0 { // A stalled upload must not keep its memory. The error only means that deadlines are unsupported.
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
-	}
-	h.mux.ServeHTTP(writer, request)
 }
 
 // writeOutcomeStatus gives a write that was not saved an HTTP error status, so

@@ -8,6 +8,8 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/dosmark/tidemark/internal/serving/server"
 )
 
 const (
@@ -38,7 +40,7 @@ func (m jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(value any) error {
 		data, err := io.ReadAll(reader)
 		if err != nil {
-			return fmt.Errorf("read request body of at most %d bytes: %w", maxBodySize, err)
+			return fmt.Errorf("read request body of at most %d bytes: %w", server.MaxBodySize, err)
 		}
 		return m.Unmarshal(data, value)
 	})

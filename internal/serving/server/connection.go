@@ -21,6 +21,7 @@ const (
 	readBufferSize = 32 << 10
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
 	messagePrefixSize = 5
+	maxGzipRatio      = 1032
 )
 
 // meteringCredentials puts a meteredConnection between TLS and gRPC.
@@ -32,6 +33,10 @@ type meteringCredentials struct {
 func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	m.limiter.grpcSlots.addSocket(socket)
 	secured, info, err := m.TransportCredentials.ServerHandshake(socket)
+	reader := bufio.NewReaderSize(secured, readBufferSize)
+	if listener := m.limiter.httpListener; listener != nil && err == nil {
+		err = listener.dispatchHTTP(secured, info, reader)
+	}
 	if err != nil {
 		m.limiter.grpcSlots.removeSocket(socket)
 		return nil, nil, err
@@ -45,7 +50,7 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		client:     client,
 		role:       auth.GetConnectionIdentity(&secure.State).Role,
 		account:    m.limiter.controller.Transit.OpenAccount(client, func() { socket.Close() }),
-		reader:     bufio.NewReaderSize(secured, readBufferSize),
+		reader:     reader,
 		unreadSize: len(http2.ClientPreface),
 		calls:      map[uint32]*meteredCall{},
 	}, info, nil
@@ -153,7 +158,11 @@ func (c *meteredConnection) startUnaryCall(call *meteredCall, requestSize int) {
 func (c *meteredConnection) peekMessageSize(frame http2.FrameHeader) int {
 	if frame.Length >= messagePrefixSize && !frame.Flags.Has(http2.FlagDataPadded) {
 		if start, err := c.reader.Peek(frameHeaderSize + messagePrefixSize); err == nil {
-			return int(min(binary.BigEndian.Uint32(start[frameHeaderSize+1:]), rpc.MaxRequestSize))
+			size := int(binary.BigEndian.Uint32(start[frameHeaderSize+1:]))
+			if isCompressed := start[frameHeaderSize] != 0; isCompressed {
+				size *= maxGzipRatio
+			}
+			return min(size, rpc.MaxRequestSize)
 		}
 	}
 	return rpc.MaxRequestSize

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	_ "google.golang.org/grpc/encoding/gzip" // Clients may compress their requests.
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -47,6 +49,7 @@ type Limiter struct {
 	// callPools holds the pool for the full name of each client method. It is complete before the server starts.
 	callPools            map[string]*admission.Pool
 	grpcSlots, httpSlots *connectionSlots
+	httpListener         *httpListener
 }
 
 // NewLimiter returns a limiter whose listeners each have at most maxConnectionCount client connections. 0 selects the default.
@@ -158,6 +161,7 @@ func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.Metho
 			return nil, err
 		}
 		defer call.endHandler()
+		disableResponseCompression(ctx)
 		var requestSize int
 		select {
 		case requestSize = <-call.requestSize:
@@ -192,5 +196,11 @@ func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.S
 		return err
 	}
 	defer call.endHandler()
+	disableResponseCompression(stream.Context())
 	return handler(server, &limitedStream{ServerStream: stream, call: call})
+}
+
+// disableResponseCompression lets a response stream even if its request was compressed.
+func disableResponseCompression(ctx context.Context) {
+	_ = grpc.SetSendCompressor(ctx, encoding.Identity) // It fails only if the call has ended.
 }

@@ -68,9 +68,14 @@ func NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticConnWindowSize(windowSize),
 		grpc.WriteBufferSize(ioBufferSize),
 		experimental.BufferPool(&buffers),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		WithMaxConnectionAge(0),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 	}, options...)...)
+}
+
+// WithMaxConnectionAge makes a server send GOAWAY on a connection of about that age, unless it is 0. Open streams continue.
+func WithMaxConnectionAge(age time.Duration) grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, MaxConnectionAge: age})
 }
 
 // NewCredentials returns plaintext credentials if tlsConfig is nil.
@@ -78,5 +83,22 @@ func NewCredentials(tlsConfig *tls.Config) credentials.TransportCredentials {
 	if tlsConfig == nil {
 		return insecure.NewCredentials()
 	}
-	return credentials.NewTLS(tlsConfig)
+	serverConfig := tlsConfig.Clone()
+	serverConfig.NextProtos = []string{"h2"}
+	return tlsCredentials{credentials.NewTLS(tlsConfig), serverConfig}
+}
+
+// tlsCredentials also accepts a client that does not negotiate HTTP/2, since a node's address serves HTTP/1 too.
+type tlsCredentials struct {
+	credentials.TransportCredentials
+	config *tls.Config
+}
+
+func (c tlsCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured := tls.Server(socket, c.config)
+	if err := secured.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	security := credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}
+	return secured, credentials.TLSInfo{State: secured.ConnectionState(), CommonAuthInfo: security}, nil
 }

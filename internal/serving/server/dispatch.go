@@ -1,0 +1,76 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials"
+)
+
+// httpListener yields the connections on the gRPC address that speak HTTP/1.
+type httpListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+}
+
+// ListenForHTTP returns a listener for the HTTP/1 connections that the gRPC server accepts on
+// address, where etcd's clients expect both protocols. Call it before the server starts.
+func (l *Limiter) ListenForHTTP(address net.Addr) net.Listener {
+	l.httpListener = &httpListener{address: address, connections: make(chan net.Conn)}
+	l.httpListener.lifetime, l.httpListener.endLifetime = context.WithCancel(context.Background())
+	return l.httpListener
+}
+
+func (l *httpListener) Addr() net.Addr { return l.address }
+
+func (l *httpListener) Close() error {
+	l.endLifetime()
+	return nil
+}
+
+func (l *httpListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// dispatchHTTP waits for the first bytes of a connection, and returns nil if they are gRPC's.
+// Otherwise it passes the connection on, or closes it.
+func (l *httpListener) dispatchHTTP(secured net.Conn, info credentials.AuthInfo, reader *bufio.Reader) error {
+	const methodSize = len("PRI")
+	method, err := reader.Peek(methodSize)
+	if string(method) == http2.ClientPreface[:methodSize] {
+		return nil
+	}
+	var connection net.Conn = bufferedConnection{secured, reader}
+	if secure, isTLS := info.(credentials.TLSInfo); isTLS {
+		connection = secureConnection{connection, &secure.State}
+	}
+	if err != nil || sendUnlessDone(l.lifetime, l.connections, connection) != nil {
+		secured.Close()
+	}
+	return credentials.ErrConnDispatched
+}
+
+type bufferedConnection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+type secureConnection struct {
+	net.Conn
+	state *tls.ConnectionState
+}
+
+// ConnectionState becomes http.Request.TLS.
+func (c secureConnection) ConnectionState() tls.ConnectionState { return *c.state }
