@@ -33,7 +33,6 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/stripe"
 )
 
 const (
@@ -138,7 +137,7 @@ func runSubscriber() error {
 	ctx, cancel := context.WithTimeout(context.Background(), warmUp+*duration)
 	defer cancel()
 	dialer := &countingDialer{}
-	pool, merger := transport.NewPool(transport.Network{Dialer: dialer}), stripe.NewMerger(1)
+	pool, merger := transport.NewPool(transport.Network{Dialer: dialer}), NewMerger(1)
 	var delays []time.Duration
 	position, batchBytes, startedAt := batch.Genesis, 0, time.Now()
 	deliver := func(ctx context.Context, received batch.Batch) error {

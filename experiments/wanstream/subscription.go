@@ -22,7 +22,7 @@ type stripedSubscription struct {
 
 // Receive passes each batch to deliver until ctx ends or a stream fails, and
 // returns the cause. deliver is called by one goroutine for each connection,
-// and is expected to order the batches with a stripe.Merger.
+// and is expected to order the batches with a Merger.
 func (s stripedSubscription) Receive(ctx context.Context, deliver func(context.Context, batch.Batch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range s.ConnectionCount {

@@ -1,7 +1,4 @@
-// Package stripe restores the order of items that arrive on several streams.
-// One TCP connection carries about 14 MB/s at a round trip of 200 ms, so every
-// transfer between regions is striped over several.
-package stripe
+package main
 
 import (
 	"context"
@@ -9,10 +6,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
-
-// WANConnectionCount is the number of connections of a transfer between regions.
-// See journal/wan-streams.md.
-const WANConnectionCount = 8
 
 // Merger consumes numbered items exactly once and in order. It has no buffer:
 // a stream that is ahead waits in Deliver, and flow control holds back its
