@@ -65,6 +65,14 @@ var Scenarios = append([]Scenario{
 		RequiresTidemark: true, Dataset: smallDataset, Rates: []int{2_000}, Duration: 5 * time.Second, Measure: measureTransfers,
 	},
 	{
+		Name: "shared-link", Summary: "a TCP flow competes with peak writes on links of 1.5 times the journal's rate",
+		Dataset: smallDataset, Rates: peakRates, Duration: 30 * time.Second, Measure: measureSharedLink,
+	},
+	{
+		Name: "narrow-link", Summary: "peak writes on links of half the journal's rate, and the recovery afterwards",
+		Dataset: smallDataset, Rates: peakRates, Duration: 15 * time.Second, Measure: measureNarrowLink,
+	},
+	{
 		Name: "throughput-large", Summary: "saved 15 KiB incompressible writes per second, at rising rates",
 		HasOnlyVoters: true, Dataset: largeDataset, Duration: 30 * time.Second, Measure: measureThroughput,
 		Rates: []int{3_000, 6_000, 9_000, 12_000, 15_000},
