@@ -24,6 +24,8 @@ var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
 var rolesByMethodPrefix = map[string][]auth.Role{
 	"/tidemark.peer.v1.Consensus/":          {auth.RoleVoter},
 	"/tidemark.peer.v1.Forwarding/":         nodeRoles,
+	"/tidemark.peer.v1.Detour/":             nodeRoles,
+	"/tidemark.peer.v1.DetourDelivery/":     {auth.RoleVoter},
 	"/tidemark.peer.v1.Replication/":        nodeRoles,
 	"/tidemark.peer.v1.Inspection/":         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	"/tidemark.peer.v1.Admin/":              {auth.RoleAdministrator},

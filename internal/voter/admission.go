@@ -55,11 +55,15 @@ func (v *Voter) updateBulkGate() {
 func (v *Voter) orderLiveRequest(ctx context.Context, stream *forwardStream, request sequencer.Request) error {
 	return v.orderRequest(ctx, request, func() *syncutil.Signal {
 		stream.delay.addSample(&v.bulkGate.shipped, request.AppliedIndex, v.options.Clock.GetElapsed())
-		if v.links.getQuorumBacklogSize(len(v.options.Config.Voters)) >= maxLiveBacklogSize {
-			return &v.forwardRetry
-		}
-		return nil
+		return v.admitLiveRequest()
 	})
+}
+
+func (v *Voter) admitLiveRequest() *syncutil.Signal {
+	if v.links.getQuorumBacklogSize(len(v.options.Config.Voters)) >= maxLiveBacklogSize {
+		return &v.forwardRetry
+	}
+	return nil
 }
 
 func (v *Voter) orderBulkRequest(ctx context.Context, _ *forwardStream, request sequencer.Request) error {

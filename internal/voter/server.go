@@ -121,6 +121,7 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 			return err
 		}
 		self.session.Store(request.Session)
+		v.recordDirectArrival(request)
 		if err := order(stream.Context(), self, v.prepareRequest(sender, request)); err != nil {
 			return err
 		}

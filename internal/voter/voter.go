@@ -88,6 +88,8 @@ type Voter struct {
 	haltErrors      chan error
 	// forwardRetry wakes the requests that got ErrBusy, once the writer has room or its epoch has ended.
 	forwardRetry syncutil.Signal
+	// directSequences maps each session with a detour to an *atomic.Uint64: its last sequence number that arrived directly.
+	directSequences sync.Map
 }
 
 // Format prepares the data directory of a voter of a new cluster.
@@ -157,10 +159,12 @@ func newRandomID() (id [16]byte) {
 	return id
 }
 
-// Register adds the Consensus and Forwarding services to server.
+// Register adds the voter's services to server.
 func (v *Voter) Register(server *grpc.Server) {
 	peerpb.RegisterConsensusServer(server, consensusServer{voter: v})
 	peerpb.RegisterForwardingServer(server, forwardingServer{voter: v})
+	peerpb.RegisterDetourServer(server, detourServer{voter: v})
+	peerpb.RegisterDetourDeliveryServer(server, detourServer{voter: v})
 }
 
 // Run works until ctx ends. It survives storage failures, and returns an error

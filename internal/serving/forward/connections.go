@@ -36,6 +36,7 @@ type connectionSet struct {
 	hasBulkLane bool
 	ctx         context.Context
 	cancel      context.CancelFunc
+	stopDetour  context.CancelFunc
 	streams     sync.WaitGroup
 }
 
@@ -102,6 +103,7 @@ func (c *connectionSet) maintainConnections() {
 		for _, voter := range voters {
 			c.connectToVoter(voter, transport.ClassJournal)
 		}
+		c.maintainDetour()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -51,6 +52,8 @@ type Forwarder struct {
 	activated syncutil.Signal
 	// sendable wakes a stream of each lane when the session may have a message for it.
 	sendable [laneCount]syncutil.Wakeup
+	// copies is the queue of the detour, or nil while there is none.
+	copies atomic.Pointer[chan messageCopy]
 }
 
 // New returns a forwarder, which sends nothing until Run is called.

@@ -73,8 +73,14 @@ func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClien
 		}
 	})
 	// A failed Send leaves it to Recv to report why the stream ended, after any last refusals.
-	for message := f.waitForMessage(ctx, l, epoch); message != nil && stream.Send(f.packMessage(message)) == nil; {
-		message = f.waitForMessage(ctx, l, epoch)
+	for message := f.waitForMessage(ctx, l, epoch); message != nil; message = f.waitForMessage(ctx, l, epoch) {
+		packed := f.packMessage(message)
+		if stream.Send(packed) != nil {
+			break
+		}
+		if l == liveLane {
+			f.offerCopy(message, packed)
+		}
 	}
 	return group.Wait()
 }

@@ -37,7 +37,7 @@ func (r *ForwardRequest) SetClients(clients []identity.Client) {
 		if !isListed {
 			index = uint32(len(r.Clients))
 			indexes[client] = index
-			r.Clients = append(r.Clients, &Client{Name: client.Name, Role: client.Role, Certificate: []byte(client.Certificate), Connection: client.Connection})
+			r.Clients = append(r.Clients, EncodeClient(client))
 		}
 		r.ClientIndexes[i] = index
 	}
@@ -50,6 +50,19 @@ func (r *ForwardRequest) GetWriteClient(writeIndex int) *Client {
 		return nil
 	}
 	return r.Clients[r.ClientIndexes[writeIndex]]
+}
+
+// GetLastSequence returns the sequence number of the last write, or 0 if there is none.
+func (r *ForwardRequest) GetLastSequence() uint64 {
+	if len(r.Writes) == 0 {
+		return 0
+	}
+	return r.Writes[len(r.Writes)-1].Sequence
+}
+
+// EncodeClient is the inverse of Decode.
+func EncodeClient(client identity.Client) *Client {
+	return &Client{Name: client.Name, Role: client.Role, Certificate: []byte(client.Certificate), Connection: client.Connection}
 }
 
 // Decode returns the zero identity if c is nil.
