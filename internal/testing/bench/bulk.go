@@ -28,12 +28,30 @@ const (
 )
 
 // Import writes every key once, through the gateway in the writer's region, and waits until every
-// gateway serves the data and the disk is quiet.
+// gateway and voter serves the data and the disk is quiet.
 func (r *Run) Import(ctx context.Context) error {
 	if err := r.importDataset(ctx); err != nil {
 		return err
 	}
+	for _, node := range r.Cluster.GetNodes() {
+		if err := r.waitForVoter(ctx, node); err != nil {
+			return err
+		}
+	}
 	return r.waitForQuietDisk(ctx)
+}
+
+// waitForVoter returns once node, if it is a voter, has every saved write. One outside the quorum may be seconds behind an import.
+func (r *Run) waitForVoter(ctx context.Context, node Node) error {
+	if !node.IsVoter {
+		return nil
+	}
+	client, err := r.Cluster.Connect(node)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return r.waitForSavedWrites(ctx, Gateway{Node: node, Client: client})
 }
 
 func (r *Run) importDataset(ctx context.Context) error {
