@@ -1,33 +1,40 @@
 package syncutil
 
-import "sync"
+import (
+	"runtime"
+	"slices"
+	"sync"
+)
 
-// maxFreeCount covers the goroutines that use one kind of value at a time under normal load.
-const maxFreeCount = 4
-
-// FreeList is a pool for large values that are costly to create. A sync.Pool alone keeps one for each
-// processor and drops them in garbage collections, so a single caller keeps getting cold or new ones.
+// FreeList is a pool for large values. Like a sync.Pool, it drops those that go unused between two
+// garbage collections. But a sync.Pool hides one value on each processor from the others, and replaces
+// those after every collection, which with large values brings on the next. See journal/write-path.md.
 type FreeList[T any] struct {
+	create func() *T
+
 	mutex sync.Mutex
-	// values ends with the most recently used.
-	values   []*T
-	overflow sync.Pool
+	// values ends with the most recently used. Its first idleCount were not used since the last collection.
+	values    []*T
+	idleCount int
 }
 
-// NewFreeList returns an empty list, which calls create when it has no value.
+// NewFreeList returns a list that calls create when it is empty. The list itself is never freed.
 func NewFreeList[T any](create func() *T) *FreeList[T] {
-	return &FreeList[T]{overflow: sync.Pool{New: func() any { return create() }}}
+	list := &FreeList[T]{create: create}
+	list.dropIdleValues()
+	return list
 }
 
 // Get removes a value from the list.
 func (l *FreeList[T]) Get() (value *T) {
 	l.mutex.Lock()
 	if last := len(l.values) - 1; last >= 0 {
-		value, l.values = l.values[last], l.values[:last]
+		value = l.values[last]
+		l.values, l.idleCount = slices.Delete(l.values, last, last+1), min(l.idleCount, last)
 	}
 	l.mutex.Unlock()
 	if value == nil {
-		return l.overflow.Get().(*T)
+		return l.create()
 	}
 	return value
 }
@@ -36,9 +43,13 @@ func (l *FreeList[T]) Get() (value *T) {
 func (l *FreeList[T]) Put(value *T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.values) < maxFreeCount {
-		l.values = append(l.values, value)
-	} else {
-		l.overflow.Put(value)
-	}
+	l.values = append(l.values, value)
+}
+
+func (l *FreeList[T]) dropIdleValues() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.values = slices.Delete(l.values, 0, l.idleCount)
+	l.idleCount = len(l.values)
+	runtime.AddCleanup(new(*byte), (*FreeList[T]).dropIdleValues, l) // The next collection frees this object.
 }

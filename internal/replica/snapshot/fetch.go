@@ -82,13 +82,14 @@ func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class tr
 		if err != nil {
 			return err
 		}
-		var receiver rpc.ReusingReceiver
+		buffer := responseBuffers.Get()
+		defer responseBuffers.Put(buffer)
 		useErr = use(func(request *peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error) {
 			stall.Reset(timeout)
 			defer stall.Stop()
 			_ = stream.Send(request) // Recv returns the cause of a failure.
 			response := new(peerpb.ReadValuesResponse)
-			err := receiver.ReceiveMessage(stream, response)
+			err := rpc.ReceiveInto(buffer, stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())
 			return response, err
 		})

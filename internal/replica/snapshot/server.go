@@ -163,11 +163,11 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 	defer releasePermit()
 	stall := time.AfterFunc(stallTimeout, releasePermit)
 	defer stall.Stop()
-	// Garbage at the rate of a copy would make collections delay the journal. Send copies the values.
-	var buffer []byte
+	buffer := responseBuffers.Get() // Send copies the values.
+	defer responseBuffers.Put(buffer)
 	for {
 		startedAt := time.Now()
-		response, err := AnswerValuesRequest(s.reader, request, &buffer)
+		response, err := AnswerValuesRequest(s.reader, request, buffer)
 		if err != nil {
 			return err
 		}

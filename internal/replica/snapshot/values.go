@@ -4,9 +4,14 @@ import (
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
+
+// responseBuffers holds the values of one response, on either end. Garbage at
+// the rate of a copy would cause enough collections to delay the journal.
+var responseBuffers = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
 
 // BuildValuesRequest returns the request for references.
 func BuildValuesRequest(references []store.ValueRef) *peerpb.ReadValuesRequest {

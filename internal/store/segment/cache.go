@@ -95,7 +95,7 @@ func (d *Directory) loadSegment(s *Segment, readMutex *sync.Mutex) {
 		return // Compaction has removed it, or the next read will report the error.
 	}
 	defer file.Close()
-	buffer := ioBuffers.Get().(*[ioBufferSize]byte)
+	buffer := ioBuffers.Get()
 	defer ioBuffers.Put(buffer)
 	for offset := int64(0); err == nil; offset += readSize {
 		_, err = bulkReader{file, readMutex}.ReadAt(buffer[:readSize], offset)

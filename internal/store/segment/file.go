@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -40,7 +40,7 @@ const (
 // ErrCorrupt reports a file whose contents are not what was written.
 var ErrCorrupt = errors.New("corrupt file")
 
-var ioBuffers = sync.Pool{New: func() any { return (*[ioBufferSize]byte)(vfs.AllocateAligned(ioBufferSize)) }}
+var ioBuffers = syncutil.NewFreeList(func() *[ioBufferSize]byte { return (*[ioBufferSize]byte)(vfs.AllocateAligned(ioBufferSize)) })
 
 // Writer writes one file. Its first error is returned by every later call.
 type Writer struct {
@@ -60,7 +60,7 @@ func (d *Directory) Create(name Name) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{directory: d, path: path, file: file, buffer: ioBuffers.Get().(*[ioBufferSize]byte)}, nil
+	return &Writer{directory: d, path: path, file: file, buffer: ioBuffers.Get()}, nil
 }
 
 // Append adds data to the body.

@@ -208,7 +208,7 @@ func (s *Segment) VisitRange(offset, size uint32, visit func(data []byte)) {
 	if s.memory.Load() != nil {
 		return
 	}
-	buffer := ioBuffers.Get().(*[ioBufferSize]byte)
+	buffer := ioBuffers.Get()
 	defer ioBuffers.Put(buffer)
 	if data, err := s.readRange(offset, size, &Buffer{data: buffer[:]}); err == nil {
 		visit(data)

@@ -36,16 +36,15 @@ type OwningUnmarshaler interface {
 	UnmarshalOwned(data []byte) error
 }
 
-// ReusingReceiver receives large messages without garbage. The zero value is ready to use.
-type ReusingReceiver struct {
+// bufferedMessage takes the place of its message in the codec.
+type bufferedMessage struct {
 	message OwningUnmarshaler
-	buffer  []byte
+	buffer  *[]byte
 }
 
-// ReceiveMessage decodes the stream's next message, which is valid until the next call.
-func (r *ReusingReceiver) ReceiveMessage(stream grpc.ClientStream, message OwningUnmarshaler) error {
-	r.message = message
-	return stream.RecvMsg(r)
+// ReceiveInto receives message into a buffer that it grows. The message is valid until the buffer is used again.
+func ReceiveInto(buffer *[]byte, stream grpc.ClientStream, message OwningUnmarshaler) error {
+	return stream.RecvMsg(bufferedMessage{message, buffer})
 }
 
 var sharedCodec = codec{encoding.GetCodecV2(proto.Name)}
@@ -69,14 +68,14 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 	data := buffers.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*data)
-	return mem.BufferSlice{mem.NewBuffer(data, &buffers)}, err
+	return mem.BufferSlice{mem.NewBuffer(data, buffers)}, err
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
-	if receiver, ok := value.(*ReusingReceiver); ok {
-		receiver.buffer = slices.Grow(receiver.buffer[:0], data.Len())[:data.Len()]
-		data.CopyTo(receiver.buffer)
-		return receiver.message.UnmarshalOwned(receiver.buffer)
+	if target, ok := value.(bufferedMessage); ok {
+		*target.buffer = slices.Grow((*target.buffer)[:0], data.Len())[:data.Len()]
+		data.CopyTo(*target.buffer)
+		return target.message.UnmarshalOwned(*target.buffer)
 	}
 	if message, ok := value.(OwningUnmarshaler); ok {
 		return message.UnmarshalOwned(data.Materialize())
@@ -85,7 +84,7 @@ func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return c.CodecV2.Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(&buffers)
+	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }

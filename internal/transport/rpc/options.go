@@ -48,7 +48,7 @@ func NewClient(
 		grpc.WithStaticStreamWindowSize(windowSize),
 		grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithWriteBufferSize(ioBufferSize),
-		experimental.WithBufferPool(&buffers),
+		experimental.WithBufferPool(buffers),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: unacknowledgedTimeout}),
 		// gRPC's default backoff reaches 2 minutes, which would keep a restarted node out for that long.
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -67,7 +67,7 @@ func NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(windowSize),
 		grpc.StaticConnWindowSize(windowSize),
 		grpc.WriteBufferSize(ioBufferSize),
-		experimental.BufferPool(&buffers),
+		experimental.BufferPool(buffers),
 		WithMaxConnectionAge(0),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 	}, options...)...)
