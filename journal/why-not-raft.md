@@ -2,7 +2,7 @@
 
 ## Problem
 Elections, log matching and the commit rule here are Raft's. etcd-io/raft implements them, has no I/O, and has years of
-production behind it. A protocol of our own has to earn its 2,500 lines. No version on that library was built: this
+production behind it. A protocol of our own has to earn its 3,000 lines. No version on that library was built: this
 comparison is reasoned from its interface, and the latencies are computed from the topology.
 
 ## What differs

@@ -144,7 +144,7 @@ var mutations = []mutation{
 	},
 	{
 		"admit a second process beside the admitted one",
-		[]edit{{"voter/consensus/identity.go", "return offered <= current", "return false"}},
+		[]edit{{"voter/consensus/identity.go", "p.report.Last)) <= 0", "p.report.Last)) < -1"}},
 		"voter/consensus.TestSecondProcessWaitsWhileTheAdmittedOneIsPresent",
 	},
 	{

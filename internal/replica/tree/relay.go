@@ -53,6 +53,9 @@ func (s *Selector) reconcileRelay() {
 	if s.setPrimary(s.selectVoter(voters, s.primary, seniorVoter)); s.primary != s.relay.arbiter {
 		s.relay.arbiter = nil
 	}
+	if s.primary == nil {
+		return // The only voter that had answered is no longer a member.
+	}
 	if !s.isAwaitingSnapshotSource() {
 		s.followPrimary()
 	}

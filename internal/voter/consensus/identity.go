@@ -1,6 +1,9 @@
 package consensus
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
 // ErrRetired reports a voter whose data directory has lost its slot.
 var ErrRetired = errors.New("this voter was replaced")
@@ -28,7 +31,8 @@ func (s *peerSet) getClaim(report *Report) claim {
 		return claimFailed
 	case report.Incarnation == voter.Incarnation && report.Admitted:
 		return claimAdmittedIncarnation
-	case report.Admitted && report.Watermark.Index > s.log.watermark.Index:
+	case report.Admitted && report.Watermark.Index > s.log.watermark.Index,
+		report.Intact && report.Disk != voter.Disk && comparePositions(report.Last, s.log.getLast()) > 0:
 		return claimAdmittedLater
 	case report.Disk == 0:
 		return claimWithoutDiskID
@@ -47,11 +51,7 @@ func (s *peerSet) isDuplicate(p *peer, report *Report) bool {
 	if report.Incarnation == p.report.Incarnation || !s.isPresent(p) {
 		return false
 	}
-	offered, current := s.getClaim(report), s.getClaim(&p.report)
-	if offered == claimAdmittedLater && current == claimAdmittedLater {
-		return report.Watermark.Index <= p.report.Watermark.Index
-	}
-	return offered <= current
+	return cmp.Or(cmp.Compare(s.getClaim(report), s.getClaim(&p.report)), comparePositions(report.Last, p.report.Last)) <= 0
 }
 
 // holdsSlot reports whether the journal has no evidence that the disk of report lacks a batch which its slot acknowledged.
