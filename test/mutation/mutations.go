@@ -1,5 +1,7 @@
 package main
 
+var offerUnsynced = edit{"voter/consensus/extension.go", " && s.disk.authored <= s.disk.synced", ""}
+
 var mutations = []mutation{
 	{
 		"publish before the quorum",
@@ -224,8 +226,13 @@ var mutations = []mutation{
 	},
 	{
 		"offer a batch whose sync failed after its writer stepped down",
-		[]edit{{"voter/consensus/storage.go", "if m.disk.authored > m.disk.synced {", "if len(m.output.Aborted) > 0 {"}},
+		[]edit{{"voter/consensus/storage.go", "if m.disk.authored > m.disk.synced {", "if len(m.output.Aborted) > 0 {"}, offerUnsynced},
 		"voter/consensus.TestWitnessOffersNoBatchWhoseSyncFailed",
+	},
+	{
+		"offer a batch before its first sync",
+		[]edit{offerUnsynced},
+		"voter/consensus.TestDeposedWriterOffersNoUnsyncedBatch",
 	},
 	{
 		"force a quorum with any minority",

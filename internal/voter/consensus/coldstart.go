@@ -21,6 +21,11 @@ import (
 // A retired disk takes no part, even as one that has lost data. Of the retired
 // disks that try, one was retired first, and a majority of the other slots saved
 // that record. So the winner's log has it, and replaced voters form no second cluster.
+//
+// A witness is a voter that can read its log but not write to it, as with a full disk.
+// It takes part, since it may hold the only copy of a saved batch. Its vote is not
+// durable. That is safe because a quorum's are, and because the vote ends its
+// incarnation: it never joins a quorum of an earlier epoch.
 type coldStart struct {
 	// participants are the incarnations that answered the pre-vote, and must all vote.
 	participants []batch.Voter

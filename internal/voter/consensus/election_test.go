@@ -26,6 +26,16 @@ func newWideAreaCluster(t *testing.T) *testCluster {
 	return c
 }
 
+func (c *testCluster) crashVoter(name string) {
+	c.stopVoters(name)
+	c.advanceTime(45 * time.Millisecond)
+	for _, v := range c.voters {
+		if v.machine != nil {
+			v.machine.Disconnect(name)
+		}
+	}
+}
+
 // The durations are virtual. They bound the timeouts and round trips of a failover, not any machine's speed.
 func TestFailoverTakesOneElection(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -35,12 +45,12 @@ func TestFailoverTakesOneElection(t *testing.T) {
 		isPlanned      bool
 	}{
 		"sync failure": {func(c *testCluster) { c.getVoter("A").nextSyncError = errInjected; c.proposeBatch("A") }, "B", 350 * time.Millisecond, false},
-		"crash": {func(c *testCluster) {
-			c.stopVoters("A")
-			c.advanceTime(45 * time.Millisecond)
-			for _, v := range c.getVoters("BCDE") {
-				v.machine.Disconnect("A")
-			}
+		"crash":        {func(c *testCluster) { c.crashVoter("A") }, "B", 450 * time.Millisecond, false},
+		"crash before the neighbor has the last batch": {func(c *testCluster) {
+			c.dropUnless(func(p packet) bool { return !p.isAppend() || !p.isWithin("AB") })
+			c.proposeBatch("A")
+			c.advanceTime(3 * stepDuration)
+			c.crashVoter("A")
 		}, "B", 450 * time.Millisecond, false},
 		"pause":         {func(c *testCluster) { c.setPaused("A", true) }, "B", 700 * time.Millisecond, false},
 		"region loss":   {func(c *testCluster) { c.stopVoters("AB") }, "C", 1050 * time.Millisecond, false},

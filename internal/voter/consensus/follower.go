@@ -25,7 +25,7 @@ type follower struct {
 	writerReport Report
 	// witnessEpoch is the last epoch in which this voter voted as a witness, or 0.
 	witnessEpoch uint64
-	// extensionTime is when a witness next offers its batches.
+	// extensionTime is when this voter next offers its batches.
 	extensionTime time.Duration
 }
 

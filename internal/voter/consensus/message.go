@@ -134,7 +134,7 @@ type Handover struct {
 	Pinned bool
 }
 
-// NoWriterEpoch is the Epoch of an Append from a witness, which may only extend the recipient's log.
+// NoWriterEpoch is the Epoch of an Append from a follower, which may only extend the recipient's log.
 const NoWriterEpoch = 0
 
 // Append ships one batch of the log of Epoch's writer. The batch may be from an earlier epoch.

@@ -59,7 +59,7 @@ const (
 	slowTaskDuration = 50 * time.Millisecond
 	minDiskRate      = 50 << 20
 	slowDiskTimeout  = 250 * time.Millisecond
-	// extensionInterval separates a witness's attempts to extend its peers' logs.
+	// extensionInterval separates a follower's attempts to extend its peers' logs.
 	extensionInterval = 250 * time.Millisecond
 	// restartDelay separates a storage failure from each attempt to use the disk again.
 	restartDelay = time.Second

@@ -51,9 +51,13 @@ func (v *preVote) countBetterCandidates(isColdStart bool) (count int) {
 		p := v.peers.findPeer(voter.Name)
 		rival := &p.report
 		canStand := v.isPreVoting(p) && rival.canWrite() && (rival.Admitted || isColdStart && rival.Intact)
+		logOrder := comparePositions(rival.Last, own.Last)
+		if v.canExtendLog(p) {
+			logOrder = 0
+		}
 		if canStand && cmp.Or(
 			compareBools(rival.Admitted, own.Admitted),
-			comparePositions(rival.Last, own.Last),
+			logOrder,
 			v.compareRegions(voter, voters[ownIndex]),
 			ownIndex-index,
 		) > 0 {

@@ -37,8 +37,9 @@ func TestResumedWriterNeverWritesInItsOldEpoch(t *testing.T) {
 	c.getVoter("B").isDiskStalled = false
 	c.restartProcesses("B")
 	require.True(t, c.getMachine("B").GetStatus().Admitted)
-	c.startRogueElection("B")
-	require.Greater(t, c.saveBatch(c.waitForWriter("ABC").Name).GetEpoch(), epoch)
+	c.getMachine("B").becomeCandidate(nil)
+	require.Greater(t, c.getMachine("B").state.Epoch, epoch, "the votes for its previous process would count again")
+	c.saveBatch(c.waitForWriter("ABC").Name)
 }
 
 func TestResumedVoterKeepsTheVoteThatItsDiskHasLost(t *testing.T) {

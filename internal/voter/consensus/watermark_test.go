@@ -226,3 +226,16 @@ func TestWriterStopsProposingWhenWindowIsFull(t *testing.T) {
 	c.healNetwork()
 	c.saveBatch(c.waitForWriter("A").Name)
 }
+
+func TestDeposedWriterOffersNoUnsyncedBatch(t *testing.T) {
+	c := newWideAreaCluster(t)
+	_, _, err := c.getMachine("A").HandOver("E")
+	require.NoError(t, err)
+	c.waitForWriter("E").isDiskStalled = true
+	b := c.proposeBatch("E")
+	c.getMachine("E").stepDown()
+	for range time.Second / stepDuration {
+		c.runStep()
+		require.False(t, slices.ContainsFunc(c.inFlight, func(p packet) bool { return p.isAppend() && p.message.(*Append).Batch.GetPosition() == b.GetPosition() }))
+	}
+}
