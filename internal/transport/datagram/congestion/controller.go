@@ -38,7 +38,8 @@ type controller struct {
 	roundTrip              time.Duration
 	sendRate               float64
 	lossySampleCount       int
-	outageMemoryEndTime    time.Duration
+
+	outageMemoryEndTime, congestionMemoryEndTime time.Duration
 
 	// standingDelays and lossRate are the queue delay and the loss that this path does not cause.
 	standingDelays [budgetCount]time.Duration
@@ -55,9 +56,7 @@ func (p *Path) RecordFeedback(feedback Feedback, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.roundTrip = feedback.RoundTrip
-	if feedback.showsOutage() {
-		p.outageMemoryEndTime = now + outageMemory
-	}
+	p.detectOutage(feedback, now)
 	if feedback.SendTime < p.drainEndTime {
 		p.previousSample, p.sample = sample{startTime: now, minQueueDelay: feedback.QueueDelay}, sample{startTime: now}
 		return
@@ -73,6 +72,9 @@ func (p *Path) evaluateSample(now time.Duration) {
 	isLossy, isDelayed := p.detectLoss(), p.detectDelay()
 	if p.isDrained[reserved] && p.sample.minQueueDelay > delayTolerances[elastic] {
 		p.budgets[reserved].growth = maxGrowth // The queue is another flow's, which would take what the journal gives up.
+	}
+	if p.isDrained[reserved] || min(p.sample.minQueueDelay, p.previousSample.minQueueDelay) > congestedQueueDelay {
+		p.recordCongestion(now)
 	}
 	p.isDrained = [budgetCount]bool{}
 	r := measureRates(&p.previousSample, &p.sample, now)
@@ -130,15 +132,17 @@ func (p *Path) getQueueSlope(now time.Duration) float64 {
 
 // reduceBudget slows a budget to below availableRate, after a pause that drains the queue.
 func (p *Path) reduceBudget(budget Budget, sendRate, availableRate float64, now time.Duration) {
+	bucket := &p.budgets[budget]
 	// The delivery rate of a budget that is mostly unused does not show the link's capacity.
-	rate, pause := p.budgets[budget].rate/2, time.Duration(0)
-	if sendRate > rate {
-		// The queue has kept growing during the round trip by which the sample is old.
-		queueDelay := p.sample.minQueueDelay + time.Duration(max(p.getQueueSlope(now), 0)*sendRate/max(availableRate, minRate)*float64(p.roundTrip))
-		rate, pause, p.isDrained[budget] = backoffFactor*min(sendRate, availableRate), min(queueDelay, maxDrainPauses[budget]), true
+	if sendRate <= bucket.rate/2 {
+		bucket.rate, p.drainEndTime = max(bucket.rate/2, minRate), now
+		return
 	}
-	p.budgets[budget].reduceRate(rate, pause, now)
-	p.drainEndTime = now + pause
+	// The queue has kept growing during the round trip by which the sample is old.
+	growth := time.Duration(max(p.getQueueSlope(now), 0) * sendRate / max(availableRate, minRate) * float64(p.roundTrip))
+	pause := min(p.sample.minQueueDelay+growth, maxDrainPauses[budget])
+	bucket.reduceRate(backoffFactor*min(sendRate, max(availableRate, sendRate/3)), pause, now)
+	p.isDrained[budget], p.drainEndTime = true, now+pause
 }
 
 func (p *Path) growBudgets(elasticSendRate float64, now time.Duration) {

@@ -51,11 +51,6 @@ const (
 	// A blocked session retries within these bounds. The lower one lets it send several datagrams in one system call.
 	minRetryDelay = 500 * time.Microsecond
 	maxRetryDelay = 10 * time.Millisecond
-
-	// The number of repairs for each segment is minParityRatio plus parityPerLoss times the loss rate.
-	minParityRatio = 1.0 / 32
-	parityPerLoss  = 10
-	maxParityRatio = 0.5
 )
 
 // Path is the state that the sessions to one peer share. Its methods may be called concurrently.
@@ -102,21 +97,7 @@ func (p *Path) ReserveBytes(class Class, size int, now time.Duration) (budget Bu
 	return budget, 0
 }
 
-// GetParityRatio returns the number of repairs to send for each segment. Parity never feeds congestion.
-func (p *Path) GetParityRatio(class Class) float64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if class == Bulk || p.isCongested() {
-		return minParityRatio
-	}
-	return min(minParityRatio+parityPerLoss*p.lossRate, maxParityRatio)
-}
-
 func (p *Path) isJournalLimited() bool { return p.budgets[reserved].rate < maxReservedRate }
-
-func (p *Path) isCongested() bool {
-	return p.isJournalLimited() || p.previousSample.minQueueDelay > delayTolerances[elastic]
-}
 
 func (p *Path) getRate() float64 { return p.budgets[reserved].rate + p.budgets[elastic].rate }
 

@@ -2,13 +2,9 @@ package session
 
 import "time"
 
-const (
-	// When the sender has nothing more to send, tailRepairCount repairs follow: the first
-	// at once, unless there was one within repairInterval. A loss thus delays the stream by about
-	// that interval at most, and frequent small writes share their repairs.
-	tailRepairCount = 2
-	repairInterval  = 2 * time.Millisecond
-)
+// When the sender has nothing more to send, tailRepairCount repairs follow. The first is sent at once,
+// unless there was one within the path's interval, so that frequent small writes share their repairs.
+const tailRepairCount = 2
 
 // repairSchedule decides when to send repairs.
 type repairSchedule struct {
@@ -89,7 +85,8 @@ func (s *Session) appendStreamPacket(buffer []byte, number uint64, now time.Dura
 	if sequence < s.sender.next {
 		s.options.Counters.RetransmittedSegments.Add(1)
 	} else {
-		s.repairs.credit += s.path.GetParityRatio(s.options.Class)
+		ratio, _ := s.path.GetParity(s.options.Class, now)
+		s.repairs.credit += ratio
 	}
 	sent.number, sent.sendTime, s.repairs.pendingTailCount = number, now, tailRepairCount
 	return s.sender.appendSegment(buffer, sequence)
@@ -101,8 +98,9 @@ func (s *Session) appendRepair(buffer []byte, number uint64, now time.Duration) 
 		return buffer
 	}
 	s.options.Counters.ParityBytes.Add(uint64(size))
+	_, interval := s.path.GetParity(s.options.Class, now)
 	r := &s.repairs
-	r.credit, r.pendingTailCount, r.tailTime, r.row = max(r.credit-1, 0), r.pendingTailCount-1, now+repairInterval, r.row+1
+	r.credit, r.pendingTailCount, r.tailTime, r.row = max(r.credit-1, 0), r.pendingTailCount-1, now+interval, r.row+1
 	return s.sender.appendRepair(buffer, r.row)
 }
 

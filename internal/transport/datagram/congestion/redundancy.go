@@ -1,0 +1,50 @@
+package congestion
+
+import "time"
+
+const (
+	// The number of repairs for each segment is minParityRatio plus parityPerLoss times the loss rate.
+	minParityRatio = 1.0 / 32
+	parityPerLoss  = 10
+	maxParityRatio = 0.5
+	// These bound the time for which a loss delays a stream that is too slow to earn repairs by the ratio.
+	repairInterval          = 2 * time.Millisecond
+	congestedRepairInterval = 20 * time.Millisecond
+
+	// An outage loses at least minOutageLossCount packets, and half of those that one acknowledgement accounts for.
+	minOutageLossCount = 3
+	// outageMemory is how long after an outage another is expected.
+	outageMemory = 30 * time.Second
+	// congestionMemory is how long after a sign of congestion the path sends no more than it must.
+	congestionMemory = 2 * time.Second
+	// congestedQueueDelay exceeds the queue that the elastic budget builds when it probes.
+	congestedQueueDelay = 30 * time.Millisecond
+)
+
+// GetParity returns the number of repairs for each segment, and the time between further ones. Parity never feeds congestion.
+func (p *Path) GetParity(class Class, now time.Duration) (ratio float64, interval time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if class == Bulk || p.isCongested(now) {
+		return minParityRatio, congestedRepairInterval
+	}
+	return min(minParityRatio+parityPerLoss*p.lossRate, maxParityRatio), repairInterval
+}
+
+func (p *Path) detectOutage(f Feedback, now time.Duration) {
+	if f.LostCount >= minOutageLossCount && 2*f.LostCount >= f.PacketCount && !p.isCongested(now) {
+		p.outageMemoryEndTime = now + outageMemory
+	}
+}
+
+// recordCongestion turns off all redundancy that the path can do without.
+func (p *Path) recordCongestion(now time.Duration) {
+	p.congestionMemoryEndTime, p.outageMemoryEndTime = now+congestionMemory, 0
+}
+
+func (p *Path) isCongested(now time.Duration) bool { return now < p.congestionMemoryEndTime }
+
+// isFlapping excludes a path that is too busy for copies, whose bursts may be overflows.
+func (p *Path) isFlapping(now time.Duration) bool {
+	return now < p.outageMemoryEndTime && p.sendRate < p.getRate()/2
+}
