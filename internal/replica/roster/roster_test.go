@@ -94,6 +94,15 @@ func TestDelayedRegistrationCannotPromiseABoundThatWasGivenUp(t *testing.T) {
 	require.False(t, j.applyUpdate(delayed))
 }
 
+// A node that serves stale can start from a disk of any age.
+func TestUnregisteredProcessHasNoProof(t *testing.T) {
+	j := newTestJournal(t)
+	j.setBound(time.Minute)
+	member := j.newMember("a")
+	require.True(t, member.IsFenced(j.head))
+	require.False(t, j.registerMember(member).IsFenced(j.head))
+}
+
 func TestMemberWithASlowClockIsFencedBeforeItCountsAsFenced(t *testing.T) {
 	const bound = 100 * time.Second
 	j := newTestJournal(t)
