@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -45,9 +46,14 @@ func (j *testJournal) setBound(bound time.Duration) {
 }
 
 func (j *testJournal) newMember(location Location) *Member {
+	return j.startMember(location, faultfs.NewMemory(0), false)
+}
+
+func (j *testJournal) startMember(location Location, disk vfs.FS, servesStale bool) *Member {
+	require.NoError(j.t, disk.CreateDirectory("data"))
 	member, err := NewMember(MemberOptions{
-		Entry: Entry{location, &peerpb.RosterEntry{MemberId: rand.Uint64(), Name: string(location)}},
-		Clock: &j.clock, FS: faultfs.NewMemory(0), GetProofTime: func() time.Duration { return 0 },
+		Entry: Entry{location, &peerpb.RosterEntry{MemberId: rand.Uint64(), Name: string(location), ServesStale: servesStale}},
+		Clock: &j.clock, FS: disk, DataDirectory: "data", GetProofTime: func() time.Duration { return 0 },
 	})
 	require.NoError(j.t, err)
 	return member
@@ -101,6 +107,20 @@ func TestUnregisteredProcessHasNoProof(t *testing.T) {
 	member := j.newMember("a")
 	require.True(t, member.IsFenced(j.head))
 	require.False(t, j.registerMember(member).IsFenced(j.head))
+}
+
+func TestStaleStartNeedsTheFloorOfItsPredecessor(t *testing.T) {
+	j, disk := newTestJournal(t), faultfs.NewMemory(0)
+	predecessor := j.registerMember(j.startMember("a", disk, true))
+	olderHead := j.head
+	j.applyUpdate(peerpb.NewStateUpdate())
+	require.NoError(t, predecessor.floor.writeIndex(j.head.Index))
+
+	require.True(t, j.startMember("a", disk, true).IsListed(j.head))
+	require.False(t, j.startMember("a", disk, true).IsListed(olderHead), "the store has lost batches")
+	require.False(t, j.startMember("a", faultfs.NewMemory(0), true).IsListed(j.head), "the disk was wiped")
+	j.startMember("a", disk, false)
+	require.False(t, j.startMember("a", disk, true).IsListed(j.head), "a process in between confirmed without syncing")
 }
 
 func TestMemberWithASlowClockIsFencedBeforeItCountsAsFenced(t *testing.T) {

@@ -61,7 +61,8 @@ func (s *simulation) checkPublication(p *process, b batch.Batch, headEpoch uint6
 	for entry := range b.GetEntries() {
 		s.checkEntry(&entry)
 	}
-	if m := &s.journal.model; position.Cursor != m.cursor || position.Digest != m.digest {
+	s.fleet.state = s.fleet.state.ApplyChanges(b.GetStateChanges()...)
+	if m := &s.journal.model; position.Cursor != m.cursor || position.Digest != m.digest+s.fleet.state.GetDigest() {
 		s.reportViolation("P3: %v has digest %x; the model has cursor %d and digest %x", position, position.Digest, m.cursor, m.digest)
 	}
 	s.journal.positions, s.journal.publishTimes = append(s.journal.positions, position), append(s.journal.publishTimes, s.now)

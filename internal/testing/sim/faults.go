@@ -130,6 +130,9 @@ func (s *simulation) stopProcess(m *machine) {
 	if p == nil {
 		return
 	}
+	if p.fleet != nil {
+		p.runStep(p.leaveRoster)
+	}
 	if m.isVoter() {
 		p.runStep(func() { p.voter.core.Stop() })
 	}
@@ -146,7 +149,10 @@ func (s *simulation) pauseProcess(m *machine) {
 }
 
 func (s *simulation) stepClock(m *machine) {
-	if m.process != nil {
+	// Fencing relies on the rate of the elapsed time, which a real step of the clock does not change.
+	if m.process != nil && s.fleet.isEnabled {
+		m.process.wallOffset = s.drawDuration(-5*time.Second, 5*time.Second)
+	} else if m.process != nil {
 		m.process.clockOffset += s.drawDuration(0, 5*time.Second)
 	}
 }

@@ -23,6 +23,7 @@ type process struct {
 
 	// clockOffset differs for each process, and a fault can step it.
 	clockOffset time.Duration
+	wallOffset  time.Duration
 	pausedUntil time.Duration
 
 	store     *store.Store
@@ -37,6 +38,8 @@ type process struct {
 	// advancedAt is when the node last applied a batch.
 	advancedAt time.Duration
 
+	// fleet is nil unless the seed has FleetSeedBit.
+	fleet *fleetMember
 	// voter is nil on a replica.
 	voter *voterState
 	// catchUpSource is nil until a voter first catches up.
@@ -52,7 +55,7 @@ type crash struct{ cutsPower bool }
 func (p *process) GetElapsed() time.Duration { return p.sim.now + p.clockOffset }
 
 // GetWallTime implements clock.Clock.
-func (p *process) GetWallTime() time.Time { return time.Unix(0, int64(p.GetElapsed())) }
+func (p *process) GetWallTime() time.Time { return time.Unix(0, int64(p.GetElapsed()+p.wallOffset)) }
 
 func (s *simulation) startProcess(m *machine) {
 	s.writeTrace("%s starts", m.name)
@@ -86,6 +89,9 @@ func (p *process) openStorage() (err error) {
 	p.liveness, p.session = liveness.NewTracker(p), forward.NewSession(p.sessionID)
 	p.sim.checkHead(p)
 	p.checkIndex()
+	if err := p.startFleetMember(); err != nil {
+		return err
+	}
 	if p.isVoter() {
 		p.startVoter()
 	}
@@ -131,6 +137,7 @@ func (p *process) runStep(step func()) {
 	p.sim.checkHead(p)
 	p.checkLiveness()
 	p.runSession()
+	p.stepFleet()
 }
 
 func (p *process) recoverCrash() {

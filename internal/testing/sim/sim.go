@@ -23,6 +23,7 @@ type Result struct {
 	// Fingerprint is a hash of every event's time and of the journal. It is the same in every run of a seed.
 	Fingerprint uint64
 	Coverage    Coverage
+	Fleet       FleetCoverage
 }
 
 type simulation struct {
@@ -41,6 +42,7 @@ type simulation struct {
 	journal  journalChecker
 	protocol protocolChecker
 	faults   faultInjector
+	fleet    fleetChecker
 	// attempts holds every request that was submitted, by its tag in the journal.
 	attempts     attemptTable
 	requestCount int
@@ -74,11 +76,13 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		result.SimulatedTime = s.now
 	}()
 	s.writeTrace("scenario %+v", s.scenario)
+	s.startFleetChecker(seed)
 	s.startCluster()
 	s.scheduleRequests()
 	s.scheduleFaults()
 	s.runUntil(s.scenario.faultDuration)
 	s.checkRecovery()
+	s.checkFleetRecovery()
 	return result, nil
 }
 
