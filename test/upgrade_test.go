@@ -57,6 +57,7 @@ func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
 			}
 			runJSON(t, exitSuccess, &result, upgradeArguments...)
 			require.Equal(t, 2, result.FormatVersion)
+			require.Len(t, s.listNodes(), s.runFleetCommand(0, "fleet wait").ConfirmedCount)
 
 			s.waitUntilServing(s.addReplica("sa-east"))
 			s.restartNodes(s.injectAction(devcluster.ActionStop, s.findWriter())...)

@@ -42,10 +42,10 @@ On a terminal, the command asks for that.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var known []replica.FleetNode
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
-			known = fleet
-			err := checkFleetReadsLatestFormat(fleet)
+			known = slices.DeleteFunc(fleet, isUpgradePlaceholder)
+			err := checkFleetReadsLatestFormat(known)
 			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
-				err = askForAttestation(command, len(fleet))
+				err = askForAttestation(command, len(known))
 			}
 			if err != nil {
 				return exitError{status: exitRefused, err: err}
@@ -60,7 +60,7 @@ On a terminal, the command asks for that.`,
 			if err != nil {
 				return err
 			}
-			if err := flags.waitForRegistrations(ctx, known); err != nil {
+			if err := flags.completeRoster(ctx, known); err != nil {
 				return err
 			}
 			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"format_version", response.FormatVersion}, {"assumption", upgradeAssumption}})
@@ -69,19 +69,24 @@ On a terminal, the command asks for that.`,
 	return command
 }
 
-// waitForRegistrations returns once the roster holds all of known. A confirmation misses any node that it lacks.
-func (f *clientFlags) waitForRegistrations(ctx context.Context, known []replica.FleetNode) error {
-	missing := map[string]string{}
+func isUpgradePlaceholder(node replica.FleetNode) bool {
+	return node.Peer.Name == peerpb.UpgradePlaceholderName
+}
+
+// completeRoster waits until the roster holds all of known, and then removes the entry that blocks confirmations.
+func (f *clientFlags) completeRoster(ctx context.Context, known []replica.FleetNode) error {
+	missing, hasPlaceholder := map[string]string{}, false
 	for _, node := range known {
 		missing[node.Peer.Address] = node.Peer.Name
 	}
 	for len(missing) > 0 {
 		if !clock.Sleep(ctx, registrationPollInterval) {
-			return fmt.Errorf("the cluster is upgraded, but no confirmation covers these nodes until they have registered: %s",
+			return fmt.Errorf("the cluster is upgraded, but these nodes have not registered; run the command again once they are connected or stopped: %s",
 				roster.JoinNames(slices.Sorted(maps.Values(missing))))
 		}
 		// After an error, the next round tries again.
 		_ = f.runWithFleet(ctx, func(_ *transport.Pool, fleet []replica.FleetNode) error {
+			hasPlaceholder = slices.ContainsFunc(fleet, isUpgradePlaceholder)
 			for _, node := range fleet {
 				if node.Member != nil {
 					delete(missing, node.Peer.Address)
@@ -90,7 +95,13 @@ func (f *clientFlags) waitForRegistrations(ctx context.Context, known []replica.
 			return nil
 		})
 	}
-	return nil
+	if !hasPlaceholder {
+		return nil
+	}
+	return f.callFleetAdmin(ctx, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		_, err := voter.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: []string{peerpb.UpgradePlaceholderName}})
+		return err
+	})
 }
 
 func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {

@@ -54,3 +54,6 @@ func (u *StateUpdate) Validate() error {
 	}
 	return wire.CheckKnownFields("state update", u.unknownFields)
 }
+
+// UpgradePlaceholderName names the roster entry that stands for the nodes which have yet to register after the upgrade.
+const UpgradePlaceholderName = "unfinished-admin-upgrade"

@@ -24,3 +24,13 @@ func (s *Sequencer) requestReports(write *peerpb.ForwardedWrite, outcome batch.O
 		s.builder.ChangeState(clusterstate.Change{Table: clusterstate.ReportRequests, Key: string(write.ReportRecipient)})
 	}
 }
+
+// orderUpgrade starts the roster with an entry that blocks every confirmation,
+// because a node keeps serving unlisted until it has applied this batch (I13).
+func (s *Sequencer) orderUpgrade(formatVersion uint32) {
+	hadRoster := s.builder.GetCluster().FormatVersion >= batch.FormatVersion2
+	if s.builder.Upgrade(formatVersion); !hadRoster && formatVersion >= batch.FormatVersion2 {
+		entry, _ := (&peerpb.RosterEntry{MemberId: 2, Name: peerpb.UpgradePlaceholderName}).MarshalVT() // No process has an even ID, and no field can fail to encode.
+		s.builder.ChangeState(clusterstate.Change{Table: clusterstate.Roster, Key: peerpb.UpgradePlaceholderName, Value: string(entry)})
+	}
+}

@@ -27,7 +27,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	case write.GetStateUpdate() != nil:
 		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
 	case write.GetUpgradeVersion() != 0:
-		s.builder.Upgrade(write.GetUpgradeVersion())
+		s.orderUpgrade(write.GetUpgradeVersion())
 		s.seedGrants(sender)
 	case write.GetTransaction() != nil:
 		conditionsHold, err := s.executor.executeTransaction(incoming, scans, entry.Cursor+1)
