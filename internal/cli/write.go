@@ -136,6 +136,9 @@ func newTransactionCommand() *cobra.Command {
 }
 
 func (f *writeFlags) submitTransaction(command *cobra.Command, transaction client.Transaction) error {
+	if f.requestID == "" && f.retryAfterCursor != 0 {
+		return newUsageError("--retry-after-cursor needs --request-id; without it the write would be applied again")
+	}
 	transaction.RequestID, transaction.RetryAfterCursor = f.requestID, f.retryAfterCursor
 	return f.runWithClient(func(c *client.Client) error {
 		ctx, cancel := f.withTimeout(command.Context())

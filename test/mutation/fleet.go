@@ -6,6 +6,8 @@ const (
 	fleetSimulation  = "testing/sim.TestFleetSeeds"
 )
 
+func init() { mutations = append(mutations, fleetMutations...) }
+
 // fleetMutations removes each rule of I13.
 var fleetMutations = []mutation{
 	{
