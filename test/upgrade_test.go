@@ -52,6 +52,7 @@ func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
 				s.restartNodes(s.injectAction(devcluster.ActionStop, name)...)
 			}
 			s.waitUntilServing(s.addReplica("sa-east"))
+			require.NotEmpty(t, s.getStatus(names[0]).Warnings)
 			var result struct {
 				FormatVersion int `json:"format_version"`
 			}

@@ -110,6 +110,7 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 // updateSession runs update under the lock, then wakes a sender and runs the callbacks that became due.
 func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
+	f.session.ClusterID = f.options.Store.GetHead().ClusterID[:]
 	update(f.session)
 	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), f.session.sendQueues[bulkLane].GetLength() > 0
 	f.mutex.Unlock()

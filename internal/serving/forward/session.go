@@ -28,6 +28,9 @@ var resendIntervals = [laneCount]time.Duration{liveLane: 2 * time.Second, bulkLa
 // Session is the forwarding protocol as a state machine without I/O. Callbacks
 // do not run inside its methods: the caller collects them with TakeCompletions.
 type Session struct {
+	// ClusterID, if set, is the only cluster that accepts the session's messages.
+	ClusterID []byte
+
 	id uint64
 	// applied is the last batch read. No pending request is in it or before it.
 	applied batch.Position
@@ -128,7 +131,7 @@ func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequ
 	s.sendTimes[l] = now
 	message := &peerpb.ForwardRequest{
 		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
-		LowestPendingSequence: s.firstSequence, Writes: writes,
+		LowestPendingSequence: s.firstSequence, Writes: writes, ClusterId: s.ClusterID,
 	}
 	message.SetClients(clients)
 	return message

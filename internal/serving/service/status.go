@@ -77,12 +77,19 @@ type Status struct {
 	WaitingReadCount int64
 }
 
+const upgradeWarning = "the cluster has format version 1; inactive until tidemark admin upgrade: permissions in the journal, revocation, " +
+	"fleet confirmation, max-staleness, leases, increments, the 24-hour memory of request IDs and compression between regions"
+
 // GetStatus works before Run has started and after it has ended.
 func (s *Service) GetStatus() Status {
 	isServing := s.CheckServing() == nil
 	header, head := s.observeHead(s.options.Liveness.GetState())
+	node := s.options.DescribeNode()
+	if head.Index > 0 && head.FormatVersion < batch.LatestFormatVersion {
+		node.Warnings = append(node.Warnings, upgradeWarning)
+	}
 	return Status{
-		Node:             s.options.DescribeNode(),
+		Node:             node,
 		Header:           header,
 		IsServing:        isServing,
 		IsComplete:       isServing && head.IsComplete(),

@@ -75,3 +75,10 @@ func TestAuthorAndTimeAreRecordedFromTheUpgradeOn(t *testing.T) {
 	require.Equal(t, time.Unix(100, 0), sealed.GetTime())
 	require.Equal(t, time.Second, sealed.GetUptime())
 }
+
+func TestWriteForAnotherClusterIsNotOrdered(t *testing.T) {
+	writer := newTestWriter(t)
+	request := &peerpb.ForwardRequest{Epoch: 1, ClusterId: (&batch.ClusterID{9})[:], Writes: []*peerpb.ForwardedWrite{{Kind: newTransactionKind(put)}}}
+	require.ErrorContains(t, writer.Add(Request{ForwardRequest: request}, writer.emitBatch), "for cluster 09")
+	require.False(t, writer.HasEntries())
+}

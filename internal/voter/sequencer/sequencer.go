@@ -48,6 +48,7 @@ type incomingWrite struct {
 
 // Sequencer orders the writes of one epoch.
 type Sequencer struct {
+	clusterID  batch.ClusterID
 	epoch      uint64
 	builder    *batch.Builder
 	state      *pendingState
@@ -64,6 +65,7 @@ type Sequencer struct {
 func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batch.Position) *Sequencer {
 	state := newPendingState(saved, last.Index)
 	return &Sequencer{
+		clusterID:  clusterID,
 		epoch:      epoch,
 		builder:    saved.GetHead().NewBuilder(clusterID, last, epoch),
 		state:      state,
@@ -81,6 +83,9 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
 		return nil
+	}
+	if len(request.ClusterId) > 0 && string(request.ClusterId) != string(s.clusterID[:]) {
+		return fmt.Errorf("the writes are for cluster %x, but this is cluster %v", request.ClusterId, s.clusterID)
 	}
 	s.seedGrants(request.Sender)
 	for i, write := range request.Writes {
