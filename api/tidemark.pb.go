@@ -30,6 +30,11 @@ const (
 	OperationType_OPERATION_TYPE_PUT           OperationType = 1
 	OperationType_OPERATION_TYPE_DELETE        OperationType = 2
 	OperationType_OPERATION_TYPE_DELETE_PREFIX OperationType = 3
+	// A put whose key is deleted after ttl_ms, unless it is put again first.
+	OperationType_OPERATION_TYPE_PUT_WITH_TTL OperationType = 4
+	// Adds to a decimal 64-bit integer, and keeps the key's TTL. An absent key
+	// is 0. A transaction holds at most 32, and the caller must be allowed to read the key.
+	OperationType_OPERATION_TYPE_INCREMENT OperationType = 5
 )
 
 // Enum value maps for OperationType.
@@ -39,12 +44,16 @@ var (
 		1: "OPERATION_TYPE_PUT",
 		2: "OPERATION_TYPE_DELETE",
 		3: "OPERATION_TYPE_DELETE_PREFIX",
+		4: "OPERATION_TYPE_PUT_WITH_TTL",
+		5: "OPERATION_TYPE_INCREMENT",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":   0,
 		"OPERATION_TYPE_PUT":           1,
 		"OPERATION_TYPE_DELETE":        2,
 		"OPERATION_TYPE_DELETE_PREFIX": 3,
+		"OPERATION_TYPE_PUT_WITH_TTL":  4,
+		"OPERATION_TYPE_INCREMENT":     5,
 	}
 )
 
@@ -155,6 +164,10 @@ const (
 	WriteCode_WRITE_CODE_CLUSTER_CHANGED WriteCode = 10
 	// Unknown: the deadline ended first, or the node missed the result.
 	WriteCode_WRITE_CODE_RESULT_MISSED WriteCode = 11
+	// Refused: an increment found a value that is not a decimal 64-bit integer.
+	WriteCode_WRITE_CODE_NOT_INTEGER WriteCode = 12
+	// Refused: the result of an increment does not fit in a signed 64-bit integer.
+	WriteCode_WRITE_CODE_OVERFLOW WriteCode = 13
 )
 
 // Enum value maps for WriteCode.
@@ -172,6 +185,8 @@ var (
 		9:  "WRITE_CODE_REQUEST_ID_EXPIRED",
 		10: "WRITE_CODE_CLUSTER_CHANGED",
 		11: "WRITE_CODE_RESULT_MISSED",
+		12: "WRITE_CODE_NOT_INTEGER",
+		13: "WRITE_CODE_OVERFLOW",
 	}
 	WriteCode_value = map[string]int32{
 		"WRITE_CODE_UNSPECIFIED":        0,
@@ -186,6 +201,8 @@ var (
 		"WRITE_CODE_REQUEST_ID_EXPIRED": 9,
 		"WRITE_CODE_CLUSTER_CHANGED":    10,
 		"WRITE_CODE_RESULT_MISSED":      11,
+		"WRITE_CODE_NOT_INTEGER":        12,
+		"WRITE_CODE_OVERFLOW":           13,
 	}
 )
 
@@ -302,7 +319,9 @@ type Record struct {
 	// The cursor of the put that last created the key (etcd's create_revision).
 	CreateVersion uint64 `protobuf:"varint,4,opt,name=create_version,json=createVersion,proto3" json:"create_version,omitempty"`
 	// The number of puts since create_version, that one included (etcd's version).
-	PutCount      uint64 `protobuf:"varint,5,opt,name=put_count,json=putCount,proto3" json:"put_count,omitempty"`
+	PutCount uint64 `protobuf:"varint,5,opt,name=put_count,json=putCount,proto3" json:"put_count,omitempty"`
+	// Set if the key will be deleted when its TTL or its etcd lease ends. It is the lease's ID in the etcd API.
+	Lease         *int64 `protobuf:"fixed64,6,opt,name=lease,proto3,oneof" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +387,13 @@ func (x *Record) GetCreateVersion() uint64 {
 func (x *Record) GetPutCount() uint64 {
 	if x != nil {
 		return x.PutCount
+	}
+	return 0
+}
+
+func (x *Record) GetLease() int64 {
+	if x != nil && x.Lease != nil {
+		return *x.Lease
 	}
 	return 0
 }
@@ -1189,7 +1215,9 @@ type GetClusterStateResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// Permissions, revocations, settings and leases at header.cursor, in the encoding of a backup.
-	State         []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The time for which the cluster has had a writer. The deadlines of leases refer to it.
+	UptimeNs      uint64 `protobuf:"varint,3,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,13 +1266,22 @@ func (x *GetClusterStateResponse) GetState() []byte {
 	return nil
 }
 
+func (x *GetClusterStateResponse) GetUptimeNs() uint64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
+}
+
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If set, refuse the write unless the key has this version (0: is absent).
-	IfVersion     *uint64       `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Options       *WriteOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	IfVersion *uint64       `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	Options   *WriteOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// If set, the put is an OPERATION_TYPE_PUT_WITH_TTL.
+	TtlMs         *uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1344,74 @@ func (x *PutRequest) GetOptions() *WriteOptions {
 	return nil
 }
 
+func (x *PutRequest) GetTtlMs() uint64 {
+	if x != nil && x.TtlMs != nil {
+		return *x.TtlMs
+	}
+	return 0
+}
+
+type IncrementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// What to add, which may be negative. The default is 1.
+	By            *int64        `protobuf:"zigzag64,2,opt,name=by,proto3,oneof" json:"by,omitempty"`
+	Options       *WriteOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncrementRequest) Reset() {
+	*x = IncrementRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncrementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncrementRequest) ProtoMessage() {}
+
+func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
+func (*IncrementRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *IncrementRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *IncrementRequest) GetBy() int64 {
+	if x != nil && x.By != nil {
+		return *x.By
+	}
+	return 0
+}
+
+func (x *IncrementRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1319,7 +1424,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1436,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1449,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1379,7 +1484,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1496,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1509,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -1436,7 +1541,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1553,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1566,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -1496,7 +1601,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1613,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1626,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1543,15 +1648,19 @@ type Operation struct {
 	Type  OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=tidemark.v1.OperationType" json:"type,omitempty"`
 	// The key, or the prefix of OPERATION_TYPE_DELETE_PREFIX. Must not be empty.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Only for OPERATION_TYPE_PUT.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// Only for a put.
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// Only for OPERATION_TYPE_PUT_WITH_TTL. Must not be 0.
+	TtlMs uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Only for OPERATION_TYPE_INCREMENT. The default is 1.
+	By            *int64 `protobuf:"zigzag64,5,opt,name=by,proto3,oneof" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1672,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1685,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -1600,6 +1709,20 @@ func (x *Operation) GetValue() []byte {
 	return nil
 }
 
+func (x *Operation) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Operation) GetBy() int64 {
+	if x != nil && x.By != nil {
+		return *x.By
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=tidemark.v1.Outcome" json:"outcome,omitempty"`
@@ -1614,14 +1737,16 @@ type WriteResponse struct {
 	// See Header.cluster_id. Empty inside a WriteResultBatch, whose header has it.
 	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set if the write was saved and has options.wait_fleet.
-	Fleet         *FleetConfirmation `protobuf:"bytes,6,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Fleet *FleetConfirmation `protobuf:"bytes,6,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// Saved: the decimal result of each increment, in order.
+	Values        []string `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1758,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1771,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -1691,6 +1816,13 @@ func (x *WriteResponse) GetFleet() *FleetConfirmation {
 	return nil
 }
 
+func (x *WriteResponse) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1699,7 +1831,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1843,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1856,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
 }
 
 type NodeStatus struct {
@@ -1774,7 +1906,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1918,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1931,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1964,7 +2096,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2108,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2121,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -2029,7 +2161,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2173,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2186,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -2086,7 +2218,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2230,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2243,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetKey() []byte {
@@ -2157,7 +2289,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2301,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2314,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -2228,7 +2360,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2372,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2385,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -2303,7 +2435,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2447,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2460,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -2354,7 +2486,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2498,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2511,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -2413,13 +2545,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12!\n" +
-	"\fstale_reason\x18\x04 \x01(\tR\vstaleReason\"\x8e\x01\n" +
+	"\fstale_reason\x18\x04 \x01(\tR\vstaleReason\"\xb3\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
 	"\x0ecreate_version\x18\x04 \x01(\x04R\rcreateVersion\x12\x1b\n" +
-	"\tput_count\x18\x05 \x01(\x04R\bputCount\"\xec\x01\n" +
+	"\tput_count\x18\x05 \x01(\x04R\bputCount\x12\x19\n" +
+	"\x05lease\x18\x06 \x01(\x10H\x00R\x05lease\x88\x01\x01B\b\n" +
+	"\x06_lease\"\xec\x01\n" +
 	"\vReadOptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -2481,18 +2615,26 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x05 \x03(\tR\vunconfirmed\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\"L\n" +
 	"\x16GetClusterStateRequest\x122\n" +
-	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\\\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"y\n" +
 	"\x17GetClusterStateResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x01\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12\x1b\n" +
+	"\tuptime_ns\x18\x03 \x01(\x04R\buptimeNs\"\xc3\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\"\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x123\n" +
-	"\aoptions\x18\x04 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptionsB\r\n" +
-	"\v_if_version\"\x89\x01\n" +
+	"\aoptions\x18\x04 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptions\x12\x1a\n" +
+	"\x06ttl_ms\x18\x05 \x01(\x04H\x01R\x05ttlMs\x88\x01\x01B\r\n" +
+	"\v_if_versionB\t\n" +
+	"\a_ttl_ms\"u\n" +
+	"\x10IncrementRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x13\n" +
+	"\x02by\x18\x02 \x01(\x12H\x00R\x02by\x88\x01\x01\x123\n" +
+	"\aoptions\x18\x03 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptionsB\x05\n" +
+	"\x03_by\"\x89\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\n" +
@@ -2512,11 +2654,14 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\aoptions\x18\x03 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptions\"7\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"c\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\x01\n" +
 	"\tOperation\x12.\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1a.tidemark.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xf0\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x13\n" +
+	"\x02by\x18\x05 \x01(\x12H\x00R\x02by\x88\x01\x01B\x05\n" +
+	"\x03_by\"\x88\x02\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.tidemark.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12*\n" +
@@ -2524,7 +2669,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x124\n" +
-	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\"\x12\n" +
+	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
+	"\x06values\x18\a \x03(\tR\x06values\"\x12\n" +
 	"\x10GetStatusRequest\"\xbe\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -2583,16 +2729,18 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x10WriteResultBatch\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x124\n" +
-	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults*\x84\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults*\xc3\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_PUT\x10\x01\x12\x19\n" +
 	"\x15OPERATION_TYPE_DELETE\x10\x02\x12 \n" +
-	"\x1cOPERATION_TYPE_DELETE_PREFIX\x10\x03*F\n" +
+	"\x1cOPERATION_TYPE_DELETE_PREFIX\x10\x03\x12\x1f\n" +
+	"\x1bOPERATION_TYPE_PUT_WITH_TTL\x10\x04\x12\x1c\n" +
+	"\x18OPERATION_TYPE_INCREMENT\x10\x05*F\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x02*\xfa\x02\n" +
+	"\x0fOUTCOME_REFUSED\x10\x02*\xaf\x03\n" +
 	"\tWriteCode\x12\x1a\n" +
 	"\x16WRITE_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bWRITE_CODE_CONDITION_FAILED\x10\x01\x12\x16\n" +
@@ -2606,12 +2754,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x1dWRITE_CODE_REQUEST_ID_EXPIRED\x10\t\x12\x1e\n" +
 	"\x1aWRITE_CODE_CLUSTER_CHANGED\x10\n" +
 	"\x12\x1c\n" +
-	"\x18WRITE_CODE_RESULT_MISSED\x10\v2\x9f\a\n" +
+	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
+	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
+	"\x13WRITE_CODE_OVERFLOW\x10\r2\xe7\a\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
 	"\x04List\x12\x18.tidemark.v1.ListRequest\x1a\x19.tidemark.v1.ListResponse\x12:\n" +
-	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x1a.tidemark.v1.WriteResponse\x12@\n" +
+	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x1a.tidemark.v1.WriteResponse\x12F\n" +
+	"\tIncrement\x12\x1d.tidemark.v1.IncrementRequest\x1a\x1a.tidemark.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12L\n" +
 	"\fDeletePrefix\x12 .tidemark.v1.DeletePrefixRequest\x1a\x1a.tidemark.v1.WriteResponse\x12D\n" +
 	"\bTransact\x12\x1c.tidemark.v1.TransactRequest\x1a\x1a.tidemark.v1.WriteResponse\x12J\n" +
@@ -2636,7 +2787,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),              // 0: tidemark.v1.OperationType
 	(Outcome)(0),                    // 1: tidemark.v1.Outcome
@@ -2657,21 +2808,22 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*GetClusterStateRequest)(nil),  // 16: tidemark.v1.GetClusterStateRequest
 	(*GetClusterStateResponse)(nil), // 17: tidemark.v1.GetClusterStateResponse
 	(*PutRequest)(nil),              // 18: tidemark.v1.PutRequest
-	(*DeleteRequest)(nil),           // 19: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),     // 20: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),         // 21: tidemark.v1.TransactRequest
-	(*Condition)(nil),               // 22: tidemark.v1.Condition
-	(*Operation)(nil),               // 23: tidemark.v1.Operation
-	(*WriteResponse)(nil),           // 24: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),        // 25: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),              // 26: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),            // 27: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),           // 28: tidemark.v1.WatchResponse
-	(*Event)(nil),                   // 29: tidemark.v1.Event
-	(*GetBatch)(nil),                // 30: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),          // 31: tidemark.v1.GetResultBatch
-	(*WriteBatch)(nil),              // 32: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),        // 33: tidemark.v1.WriteResultBatch
+	(*IncrementRequest)(nil),        // 19: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),           // 20: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),     // 21: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),         // 22: tidemark.v1.TransactRequest
+	(*Condition)(nil),               // 23: tidemark.v1.Condition
+	(*Operation)(nil),               // 24: tidemark.v1.Operation
+	(*WriteResponse)(nil),           // 25: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),        // 26: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),              // 27: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),            // 28: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),           // 29: tidemark.v1.WatchResponse
+	(*Event)(nil),                   // 30: tidemark.v1.Event
+	(*GetBatch)(nil),                // 31: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),          // 32: tidemark.v1.GetResultBatch
+	(*WriteBatch)(nil),              // 33: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),        // 34: tidemark.v1.WriteResultBatch
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -2688,53 +2840,56 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 11: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 12: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
 	12, // 13: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	12, // 14: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	12, // 15: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	22, // 16: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	23, // 17: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	12, // 18: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	0,  // 19: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 20: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 21: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	15, // 22: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	3,  // 23: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	29, // 24: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	5,  // 25: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 26: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	21, // 27: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 28: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	24, // 29: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	6,  // 30: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 31: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 32: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	18, // 33: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	19, // 34: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	20, // 35: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	21, // 36: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	14, // 37: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	16, // 38: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	25, // 39: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	27, // 40: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	30, // 41: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	32, // 42: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 43: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 44: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 45: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	24, // 46: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	24, // 47: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	24, // 48: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	24, // 49: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	15, // 50: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	17, // 51: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	26, // 52: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	28, // 53: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	31, // 54: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	33, // 55: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	12, // 14: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	12, // 15: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	12, // 16: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 17: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	24, // 18: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	12, // 19: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	0,  // 20: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 21: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 22: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	15, // 23: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	3,  // 24: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	30, // 25: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	5,  // 26: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 27: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	22, // 28: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	3,  // 29: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	25, // 30: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	6,  // 31: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 32: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 33: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	18, // 34: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	19, // 35: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	20, // 36: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	21, // 37: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	22, // 38: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	14, // 39: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	16, // 40: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	26, // 41: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	28, // 42: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	31, // 43: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	33, // 44: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 45: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 46: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 47: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	25, // 48: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	25, // 49: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	25, // 50: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	25, // 51: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	25, // 52: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	15, // 53: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	17, // 54: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	27, // 55: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	29, // 56: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	32, // 57: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	34, // 58: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -2742,15 +2897,18 @@ func file_api_tidemark_proto_init() {
 	if File_api_tidemark_proto != nil {
 		return
 	}
+	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

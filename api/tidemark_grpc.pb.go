@@ -25,6 +25,7 @@ const (
 	Tidemark_MultiGet_FullMethodName        = "/tidemark.v1.Tidemark/MultiGet"
 	Tidemark_List_FullMethodName            = "/tidemark.v1.Tidemark/List"
 	Tidemark_Put_FullMethodName             = "/tidemark.v1.Tidemark/Put"
+	Tidemark_Increment_FullMethodName       = "/tidemark.v1.Tidemark/Increment"
 	Tidemark_Delete_FullMethodName          = "/tidemark.v1.Tidemark/Delete"
 	Tidemark_DeletePrefix_FullMethodName    = "/tidemark.v1.Tidemark/DeletePrefix"
 	Tidemark_Transact_FullMethodName        = "/tidemark.v1.Tidemark/Transact"
@@ -67,6 +68,8 @@ type TidemarkClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Put sets one key.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
+	Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Delete removes one key. Deleting an absent key is saved and changes nothing.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// DeletePrefix atomically removes every key under a prefix.
@@ -132,6 +135,16 @@ func (c *tidemarkClient) Put(ctx context.Context, in *PutRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Tidemark_Put_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidemarkClient) Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tidemark_Increment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -274,6 +287,8 @@ type TidemarkServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Put sets one key.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
+	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
+	Increment(context.Context, *IncrementRequest) (*WriteResponse, error)
 	// Delete removes one key. Deleting an absent key is saved and changes nothing.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// DeletePrefix atomically removes every key under a prefix.
@@ -316,6 +331,9 @@ func (UnimplementedTidemarkServer) List(context.Context, *ListRequest) (*ListRes
 }
 func (UnimplementedTidemarkServer) Put(context.Context, *PutRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
+}
+func (UnimplementedTidemarkServer) Increment(context.Context, *IncrementRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Increment not implemented")
 }
 func (UnimplementedTidemarkServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
@@ -433,6 +451,24 @@ func _Tidemark_Put_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TidemarkServer).Put(ctx, req.(*PutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tidemark_Increment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IncrementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidemarkServer).Increment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tidemark_Increment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidemarkServer).Increment(ctx, req.(*IncrementRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -592,6 +628,10 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Put",
 			Handler:    _Tidemark_Put_Handler,
+		},
+		{
+			MethodName: "Increment",
+			Handler:    _Tidemark_Increment_Handler,
 		},
 		{
 			MethodName: "Delete",

@@ -21,6 +21,8 @@ type Confirmation struct {
 	Fenced []string
 	// Unconfirmed names the nodes that may still answer from before Cursor.
 	Unconfirmed []string
+	// Values is Result.Values after TransactAndWaitFleet.
+	Values []int64
 }
 
 // WaitFleet returns nil once no node can answer a read from before cursor, or without a write
@@ -38,11 +40,12 @@ func (c *Client) WaitFleet(ctx context.Context, cursor uint64, regions ...string
 func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transaction, regions ...string) (Confirmation, error) {
 	request, options := encodeTransaction(transaction), &api.FleetOptions{Regions: slices.Clone(regions)}
 	request.Options.WaitFleet = options
-	cursor, err := c.sendWrite(ctx, request)
+	result, err := c.sendWrite(ctx, request)
 	if err != nil {
 		return Confirmation{}, err
 	}
-	confirmation, err := c.waitFleet(ctx, &api.WaitFleetRequest{Cursor: cursor, Options: options, CursorOnly: true})
+	confirmation, err := c.waitFleet(ctx, &api.WaitFleetRequest{Cursor: result.Cursor, Options: options, CursorOnly: true})
+	confirmation.Values = result.Values
 	if err != nil && !errors.Is(err, ErrUnconfirmed) {
 		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}

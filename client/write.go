@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strconv"
+	"time"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -34,11 +36,33 @@ type Operation struct {
 	Type  api.OperationType
 	Key   string
 	Value []byte
+	// TTL belongs to NewPutWithTTL, and Delta to NewIncrement.
+	TTL   time.Duration
+	Delta int64
+}
+
+// Result describes a saved transaction.
+type Result struct {
+	Cursor uint64
+	// Values holds the result of each increment, in order.
+	Values []int64
 }
 
 // NewPut returns the operation that sets key to value.
 func NewPut(key string, value []byte) Operation {
 	return Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: key, Value: value}
+}
+
+// NewPutWithTTL returns the operation that sets key to value, and deletes it
+// once ttl has passed, unless it is put again first. ttl must be positive.
+func NewPutWithTTL(key string, value []byte, ttl time.Duration) Operation {
+	return Operation{Type: api.OperationType_OPERATION_TYPE_PUT_WITH_TTL, Key: key, Value: value, TTL: ttl}
+}
+
+// NewIncrement returns the operation that adds delta to the decimal integer in key.
+// An absent key is 0, and an existing one keeps its TTL.
+func NewIncrement(key string, delta int64) Operation {
+	return Operation{Type: api.OperationType_OPERATION_TYPE_INCREMENT, Key: key, Delta: delta}
 }
 
 // NewDelete returns the operation that removes key.
@@ -55,6 +79,21 @@ func NewDeletePrefix(prefix string) Operation {
 // Put sets key to value and returns the key's new version. See Transact.
 func (c *Client) Put(ctx context.Context, key string, value []byte) (cursor uint64, err error) {
 	return c.Transact(ctx, Transaction{Operations: []Operation{NewPut(key, value)}})
+}
+
+// PutWithTTL is Put for a key that is deleted once ttl has passed. See NewPutWithTTL.
+func (c *Client) PutWithTTL(ctx context.Context, key string, value []byte, ttl time.Duration) (cursor uint64, err error) {
+	return c.Transact(ctx, Transaction{Operations: []Operation{NewPutWithTTL(key, value, ttl)}})
+}
+
+// Increment adds delta to key and returns the sum. It is refused if the value
+// is not a decimal integer, or the sum overflows. See NewIncrement and Transact.
+func (c *Client) Increment(ctx context.Context, key string, delta int64) (value int64, err error) {
+	result, err := c.TransactWithResult(ctx, Transaction{Operations: []Operation{NewIncrement(key, delta)}})
+	if len(result.Values) > 0 {
+		value = result.Values[0]
+	}
+	return value, err
 }
 
 // PutIfVersion sets key to value if the key has the given version (0: is
@@ -79,17 +118,23 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (cursor uint64
 // Transact returns the cursor at which the transaction was saved. Any error is a
 // *WriteError, and matches either ErrRefused or ErrUnknown.
 func (c *Client) Transact(ctx context.Context, transaction Transaction) (cursor uint64, err error) {
+	result, err := c.TransactWithResult(ctx, transaction)
+	return result.Cursor, err
+}
+
+// TransactWithResult is Transact that also returns the results of increments.
+func (c *Client) TransactWithResult(ctx context.Context, transaction Transaction) (Result, error) {
 	return c.sendWrite(ctx, encodeTransaction(transaction))
 }
 
-func (c *Client) sendWrite(ctx context.Context, request *api.TransactRequest) (cursor uint64, err error) {
+func (c *Client) sendWrite(ctx context.Context, request *api.TransactRequest) (result Result, err error) {
 	done := make(chan struct{})
-	c.writes.submitWrite(ctx, request, func(savedCursor uint64, writeError error) {
-		cursor, err = savedCursor, writeError
+	c.writes.submitWrite(ctx, request, func(saved Result, writeError error) {
+		result, err = saved, writeError
 		close(done)
 	})
 	<-done
-	return cursor, err
+	return result, err
 }
 
 // TransactAsync copies the transaction, queues it, and later passes the results
@@ -99,7 +144,7 @@ func (c *Client) sendWrite(ctx context.Context, request *api.TransactRequest) (c
 // The callback delays other results while it runs, and must not call methods of
 // the Client that wait.
 func (c *Client) TransactAsync(ctx context.Context, transaction Transaction, callback func(cursor uint64, err error)) {
-	c.writes.submitWrite(ctx, encodeTransaction(transaction), callback)
+	c.writes.submitWrite(ctx, encodeTransaction(transaction), func(result Result, err error) { callback(result.Cursor, err) })
 }
 
 // encodeTransaction returns a request that shares no memory with transaction,
@@ -122,8 +167,23 @@ func encodeTransaction(transaction Transaction) *api.TransactRequest {
 			Key:   []byte(operation.Key),
 			Value: bytes.Clone(operation.Value),
 		}
+		if operation.TTL > 0 {
+			request.Operations[i].TtlMs = uint64((operation.TTL-1)/time.Millisecond) + 1
+		}
+		if operation.Type == api.OperationType_OPERATION_TYPE_INCREMENT {
+			request.Operations[i].By = new(operation.Delta)
+		}
 	}
 	return request
+}
+
+func decodeResult(response *api.WriteResponse) Result {
+	result := Result{Cursor: response.Cursor}
+	for _, text := range response.Values {
+		value, _ := strconv.ParseInt(text, 10, 64) // The node has formatted it.
+		result.Values = append(result.Values, value)
+	}
+	return result
 }
 
 // checkLimits rejects a request that a node would reject as a whole message. That

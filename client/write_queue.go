@@ -32,7 +32,7 @@ const (
 type pendingWrite struct {
 	request  *api.TransactRequest
 	size     int
-	callback func(cursor uint64, err error)
+	callback func(Result, error)
 	// neverSent holds while no node can have seen the request ID.
 	neverSent bool
 	// unsentElement is set while the write is in writeQueue.unsent.
@@ -71,18 +71,18 @@ func newWriteQueue(c *Client) *writeQueue {
 	}
 }
 
-func (q *writeQueue) submitWrite(ctx context.Context, request *api.TransactRequest, callback func(uint64, error)) {
+func (q *writeQueue) submitWrite(ctx context.Context, request *api.TransactRequest, callback func(Result, error)) {
 	write := &pendingWrite{request: request, callback: callback, neverSent: request.Options.RequestId == ""}
 	if write.neverSent {
 		request.Options.RequestId = q.requestIDPrefix + strconv.FormatUint(q.requestIDCount.Add(1), 36)
 	}
 	if err := checkLimits(request); err != nil {
-		callback(0, write.newError(&api.WriteResponse{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: err.Error()}))
+		callback(Result{}, write.newError(&api.WriteResponse{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: err.Error()}))
 		return
 	}
 	write.size = request.SizeVT() + elementOverheadBytes*(1+len(request.Conditions)+len(request.Operations))
 	if err := q.capacity.Acquire(ctx, int64(write.size)); err != nil {
-		callback(0, write.newLocalError(err))
+		callback(Result{}, write.newLocalError(err))
 		return
 	}
 
@@ -90,7 +90,7 @@ func (q *writeQueue) submitWrite(ctx context.Context, request *api.TransactReque
 	if q.pending == nil {
 		q.mutex.Unlock()
 		q.capacity.Release(int64(write.size))
-		callback(0, write.newLocalError(context.Cause(q.client.lifetime)))
+		callback(Result{}, write.newLocalError(context.Cause(q.client.lifetime)))
 		return
 	}
 	q.pending[write] = struct{}{}
@@ -118,10 +118,10 @@ func (q *writeQueue) removeLocked(write *pendingWrite) bool {
 	return isPending
 }
 
-func (q *writeQueue) completeWrite(write *pendingWrite, cursor uint64, err error) {
+func (q *writeQueue) completeWrite(write *pendingWrite, result Result, err error) {
 	write.stopDeadline()
 	q.capacity.Release(int64(write.size))
-	write.callback(cursor, err)
+	write.callback(result, err)
 }
 
 // abandonWrite stops waiting for the outcome of a write.
@@ -130,7 +130,7 @@ func (q *writeQueue) abandonWrite(write *pendingWrite, cause error) {
 	wasPending := q.removeLocked(write)
 	q.mutex.Unlock()
 	if wasPending {
-		q.completeWrite(write, 0, write.newLocalError(cause))
+		q.completeWrite(write, Result{}, write.newLocalError(cause))
 	}
 }
 
@@ -186,9 +186,9 @@ func (q *writeQueue) handleResults(message *api.WriteResultBatch) error {
 		switch {
 		case write == nil:
 		case result.Outcome == api.Outcome_OUTCOME_SAVED:
-			q.completeWrite(write, result.Cursor, nil)
+			q.completeWrite(write, decodeResult(result), nil)
 		default:
-			q.completeWrite(write, 0, write.newError(result))
+			q.completeWrite(write, Result{}, write.newError(result))
 		}
 	}
 	return nil
@@ -245,7 +245,7 @@ func (q *writeQueue) abandonAll() {
 	q.pending = nil
 	q.mutex.Unlock()
 	for write := range writes {
-		q.completeWrite(write, 0, write.newLocalError(context.Cause(q.client.lifetime)))
+		q.completeWrite(write, Result{}, write.newLocalError(context.Cause(q.client.lifetime)))
 	}
 }
 

@@ -57,6 +57,7 @@ type confirmationReport struct {
 	ConfirmedCount int      `json:"confirmed_count"`
 	Fenced         []string `json:"fenced"`
 	Unconfirmed    []string `json:"unconfirmed"`
+	incrementReport
 }
 
 // reportConfirmation gives waitError, which is nil or client.ErrUnconfirmed, its exit status. outcome is empty without a write.
@@ -64,14 +65,15 @@ func (f *clientFlags) reportConfirmation(output io.Writer, outcome string, confi
 	if waitError != nil {
 		waitError = exitError{status: exitUnconfirmed, err: errors.New(quoteUnprintable(waitError.Error()))}
 	}
+	increments := newIncrementReport(confirmation.Values)
 	if f.isJSON() {
 		return errors.Join(waitError, jsonl.WriteLine(output, confirmationReport{
 			Outcome: outcome, Cursor: confirmation.Cursor, ConfirmedCount: confirmation.ConfirmedCount,
-			Fenced: confirmation.Fenced, Unconfirmed: confirmation.Unconfirmed,
+			Fenced: confirmation.Fenced, Unconfirmed: confirmation.Unconfirmed, incrementReport: increments,
 		}))
 	}
 	if outcome != "" {
-		fmt.Fprintln(output, outcome, "at cursor", confirmation.Cursor)
+		fmt.Fprintln(output, increments.formatValues()+outcome, "at cursor", confirmation.Cursor)
 	}
 	nodeCount := confirmation.ConfirmedCount + len(confirmation.Fenced) + len(confirmation.Unconfirmed)
 	_, err := fmt.Fprintf(output, "%d of %d nodes confirmed cursor %d\n", confirmation.ConfirmedCount, nodeCount, confirmation.Cursor)

@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Read and write:", newPutCommand(), newDeleteCommand(), newTransactionCommand(),
+	addGroup("Read and write:", newPutCommand(), newIncrementCommand(), newDeleteCommand(), newTransactionCommand(),
 		newGetCommand(), newListCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newExportEtcdCommand(), newMigrateEtcdCommand())
 	addGroup("Run nodes:", newInitCommand(), newVoterCommand(), newReplicaCommand())
 	addGroup("Operate:", newStatusCommand(), newVerifyCommand(), newFleetCommand(), newBackupCommand(), newRestoreCommand(),

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -49,13 +50,18 @@ func newPutCommand() *cobra.Command {
 		Use:   "put KEY VALUE",
 		Short: "Set a key",
 		Example: `  tidemark put policy/billing '{"allow":["checkout"]}'
-  tidemark put policy/billing --value-file policy.json --if-version 7`,
+  tidemark put policy/billing --value-file policy.json --if-version 7
+  tidemark put grants/alice admin --ttl 1h`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags, getConditions := addWriteFlags(command), addVersionFlag(command)
 	valuePath := command.Flags().String("value-file", "", "read the value from this `file` (-: standard input) instead of VALUE")
+	ttl := command.Flags().Duration("ttl", 0, "delete the key after this `duration`, unless it is put again first")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if command.Flags().Changed("ttl") && *ttl <= 0 {
+			return newUsageError("--ttl is %v, expected a positive duration", *ttl)
+		}
 		var value []byte
 		if hasValue := len(arguments) == 2; hasValue == (*valuePath != "") {
 			return newUsageError("put needs either VALUE or --value-file")
@@ -64,15 +70,31 @@ func newPutCommand() *cobra.Command {
 		} else if value, err = readValueFile(command, *valuePath); err != nil {
 			return err
 		} else if len(value) > kv.MaxValueSize {
-			return flags.reportWrite(command, 0, &client.WriteError{
+			return flags.reportWrite(command, client.Result{}, &client.WriteError{
 				Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID,
 				Reason: fmt.Sprintf("%s exceeds the limit of a value, %d bytes", *valuePath, kv.MaxValueSize),
 			})
 		}
-		return flags.submitTransaction(command, client.Transaction{
-			Conditions: getConditions(arguments[0]),
-			Operations: []client.Operation{client.NewPut(arguments[0], value)},
-		})
+		operation := client.NewPut(arguments[0], value)
+		if *ttl > 0 {
+			operation = client.NewPutWithTTL(arguments[0], value, *ttl)
+		}
+		return flags.submitTransaction(command, client.Transaction{Conditions: getConditions(arguments[0]), Operations: []client.Operation{operation}})
+	}
+	return command
+}
+
+func newIncrementCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "increment KEY",
+		Short:             "Add to the decimal integer in a key; an absent key is 0",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags := addWriteFlags(command)
+	delta := command.Flags().Int64("by", 1, "the `number` to add, which may be negative")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.submitTransaction(command, client.Transaction{Operations: []client.Operation{client.NewIncrement(arguments[0], *delta)}})
 	}
 	return command
 }
@@ -114,7 +136,8 @@ func newTransactionCommand() *cobra.Command {
 		Long: `Apply the transaction in FILE (-: standard input) atomically, if all its conditions hold:
 
   {"conditions": [{"key": "route/a", "version": 7}, {"key": "route/b", "version": 0}],
-   "operations": [{"type": "put", "key": "route/b", "value": "eu-west"},
+   "operations": [{"type": "put", "key": "route/b", "value": "eu-west", "ttl": "1h"},
+                  {"type": "increment", "key": "route-changes", "by": 2},
                   {"type": "delete", "key": "route/a"},
                   {"type": "delete_prefix", "key": "draft/"}]}`,
 		Args: cobra.ExactArgs(1),
@@ -146,18 +169,19 @@ func (f *writeFlags) submitTransaction(command *cobra.Command, transaction clien
 		if f.waitsForFleet || f.flagSet.Changed("fleet-regions") {
 			confirmation, err := c.TransactAndWaitFleet(ctx, transaction, *f.fleetRegions...)
 			if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
-				return f.reportWrite(command, 0, err)
+				return f.reportWrite(command, client.Result{}, err)
 			}
 			return f.reportConfirmation(command.OutOrStdout(), "saved", confirmation, err)
 		}
-		cursor, err := c.Transact(ctx, transaction)
-		return f.reportWrite(command, cursor, err)
+		result, err := c.TransactWithResult(ctx, transaction)
+		return f.reportWrite(command, result, err)
 	})
 }
 
 // reportWrite prints the results of client.Client.Transact, and returns an error with their exit status.
-func (f *writeFlags) reportWrite(command *cobra.Command, cursor uint64, err error) error {
-	report := newWriteReport(cursor, err)
+func (f *writeFlags) reportWrite(command *cobra.Command, result client.Result, err error) error {
+	report := newWriteReport(result.Cursor, err)
+	report.incrementReport = newIncrementReport(result.Values)
 	switch {
 	case f.isJSON():
 		return errors.Join(jsonl.WriteLine(command.OutOrStdout(), report), report.toExitError(nil))
@@ -167,7 +191,7 @@ func (f *writeFlags) reportWrite(command *cobra.Command, cursor uint64, err erro
 	case err != nil:
 		return report.toExitError(err)
 	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), "saved at cursor", cursor)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "%ssaved at cursor %d\n", report.formatValues(), result.Cursor)
 	return err
 }
 
@@ -179,8 +203,34 @@ type writeReport struct {
 	Reason           string `json:"reason,omitzero"`
 	RequestID        string `json:"request_id,omitzero"`
 	RetryAfterCursor uint64 `json:"retry_after_cursor,omitzero"`
+	incrementReport
 
 	exitStatus int
+}
+
+// incrementReport has the results of a write's increments, as text since they can exceed the precision of a JSON number.
+type incrementReport struct {
+	// Value is set if the write has one increment, and Values if it has several.
+	Value  string   `json:"value,omitzero"`
+	Values []string `json:"values,omitzero"`
+}
+
+func newIncrementReport(values []int64) (report incrementReport) {
+	for _, value := range values {
+		report.Values = append(report.Values, strconv.FormatInt(value, 10))
+	}
+	if len(values) == 1 {
+		return incrementReport{Value: report.Values[0]}
+	}
+	return report
+}
+
+// formatValues returns one line for each value.
+func (r incrementReport) formatValues() string {
+	if r.Value == "" && r.Values == nil {
+		return ""
+	}
+	return r.Value + strings.Join(r.Values, "\n") + "\n"
 }
 
 // newWriteReport describes the results of client.Client.Transact.

@@ -33,7 +33,7 @@ func RestoreVoter(settings *config.Voter, source *backup.Backup, startCursor uin
 		}
 	}
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}
-	if err := store.Restore(options, startCursor, source.State, source.ReadRecords); err != nil {
+	if err := store.Restore(options, startCursor, source.Cluster, source.ReadRecords); err != nil {
 		return errors.Join(err, os.RemoveAll(storeDirectory))
 	}
 	return voter.Format(vfs.OS{}, settings)

@@ -91,7 +91,8 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 			keyHash := xxh3.Hash128(key)
 			previousTerm, isChanged := terms[keyHash]
 			if !isChanged {
-				previousTerm = kv.HashRecord(key, a.index.Get(key, head.Cursor).Metadata)
+				previous := a.index.Get(key, head.Cursor)
+				previousTerm = kv.HashRecord(key, previous.GetMetadata(a.index.GetLease(key, &previous)))
 			}
 			term := kv.HashRecord(key, group[i].Metadata)
 			terms[keyHash] = term
@@ -105,7 +106,7 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 // the journal. Readers run between its steps and see none of it, because the head
 // moves last.
 func (a *applier) applyBatch(b batch.Batch, location index.Location) {
-	changeCount := 1 // The batch itself.
+	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
 	a.visitChanges(b, func(group []change) {
 		a.applyChanges(group, location)
 		changeCount += len(group)
@@ -121,9 +122,10 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	if b.GetIndex() != previous.position.Index+1 || location.Segment < previous.location.Segment {
 		panic(fmt.Sprintf("batch %d at %+v follows batch %d at %+v", b.GetIndex(), location, previous.position.Index, previous.location))
 	}
-	a.journal.records.Append(batchRecord{
+	a.journal.appendRecord(batchRecord{
 		position:      b.GetPosition(),
 		cluster:       cluster,
+		stateChanges:  append([]byte(nil), b.GetEncodedStateChanges()...),
 		membership:    cmp.Or(membership, previous.membership),
 		dictionaries:  addDictionaries(previous.dictionaries, dictionaries),
 		compactCursor: max(compactCursor, previous.compactCursor),
@@ -162,6 +164,9 @@ func (a *applier) applyChanges(group []change, location index.Location) {
 			hint, hints = hints[0], hints[1:]
 		}
 		a.index.Set(group[i].Key, group[i].newRevision(location), hint)
+		if group[i].Lease != 0 {
+			a.index.SetLease(group[i].Key, group[i].Lease)
+		}
 	}
 }
 
@@ -219,7 +224,7 @@ func (a *applier) visitChanges(b batch.Batch, handle func(group []change)) {
 func (c *change) isCreation() bool { return c.PutCount == 1 }
 
 func (c *change) newRevision(batchLocation index.Location) index.Revision {
-	revision := index.Revision{Metadata: c.Metadata}
+	revision := index.NewRevision(c.Metadata)
 	revision.SetSizes(c.Value.Size, len(c.Value.Data))
 	revision.Version = c.cursor // A tombstone has a version too.
 	if revision.ValueSize != 0 {

@@ -60,6 +60,7 @@ type cutEncoder struct {
 	state         *state
 	index         *index.Index
 	cut           batchRecord
+	header        chunk.Header
 	withRequests  bool
 	withLocations bool
 
@@ -77,12 +78,15 @@ func (s *state) newCutEncoder(cut *batchRecord) *cutEncoder {
 		ClusterID: s.GetHead().ClusterID, Position: cut.position, Cluster: cut.cluster,
 		Membership: cut.membership, CompactCursor: cut.compactCursor, Dictionaries: *cut.dictionaries,
 	}
-	return &cutEncoder{state: s, index: s.index, cut: *cut, output: chunk.NewEncoder(header)}
+	return &cutEncoder{state: s, index: s.index, cut: *cut, header: header}
 }
 
 func (e *cutEncoder) encodeChunk() (data []byte, err error) {
 	if e.done {
 		return nil, io.EOF
+	}
+	if e.output == nil { // Encoding a large cluster state must not hold the mutex.
+		e.output = chunk.NewEncoder(e.header)
 	}
 	s := e.state
 	runSteps(s.mutex.GetReader(), func() bool {
@@ -107,7 +111,7 @@ func (e *cutEncoder) encodeKey(key []byte, revision *index.Revision) {
 	if !e.withLocations {
 		encoded.Location = index.Location{}
 	}
-	e.output.AppendKey(key, encoded)
+	e.output.AppendKey(key, encoded, e.index.GetLease(key, revision))
 }
 
 // encodeRequests skips the requests that were evicted after the cut. The evicted
@@ -117,9 +121,11 @@ func (e *cutEncoder) encodeRequests() {
 	evictedCursor, incompleteUntil := e.cut.position.Cursor, e.cut.cluster.Uptime+requests.RetentionDuration
 	if e.withRequests {
 		e.nextRequest = recent.VisitEntries(e.nextRequest, e.cut.requestsEnd, 2*lockStepLength, func(entry *requests.Entry) {
-			e.output.AppendRequest(entry, requests.Retention{})
+			e.output.AppendRequest(entry, recent.GetNumbers(entry.ID), requests.Retention{})
 		})
-		e.nextRetained = retained.VisitEntries(e.nextRetained, e.cut.retainedEnd, 2*lockStepLength, e.output.AppendRequest)
+		e.nextRetained = retained.VisitEntries(e.nextRetained, e.cut.retainedEnd, 2*lockStepLength, func(entry *requests.Entry, retention requests.Retention) {
+			e.output.AppendRequest(entry, retained.GetNumbers(entry.ID), retention)
+		})
 		if e.nextRequest < e.cut.requestsEnd || e.nextRetained < e.cut.retainedEnd {
 			return
 		}

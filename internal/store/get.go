@@ -15,6 +15,18 @@ type keyReader struct {
 	values *valueReader
 }
 
+// recordSource is what a reader of whole records copies out of the index.
+type recordSource struct {
+	valueSource
+	leaseID int64
+}
+
+func (r *keyReader) newRecordSource(key []byte, revision *index.Revision) recordSource {
+	return recordSource{r.newSource(*revision), r.index.GetLease(key, revision)}
+}
+
+func (s *recordSource) getMetadata() kv.Metadata { return s.GetMetadata(s.leaseID) }
+
 // Get returns the record of key at cursor, with zero Metadata if the key is
 // absent. The value is a copy, which reuses buffer if that is large enough.
 func (r *keyReader) Get(key []byte, cursor uint64, buffer []byte) (kv.Record, error) {
@@ -22,23 +34,24 @@ func (r *keyReader) Get(key []byte, cursor uint64, buffer []byte) (kv.Record, er
 	if err != nil || !source.IsLive() {
 		return kv.Record{Key: key}, err
 	}
-	value, err := r.values.appendValue(buffer[:0], key, source, formDecoded)
-	return kv.Record{Key: key, Value: value, Metadata: source.Metadata}, err
+	value, err := r.values.appendValue(buffer[:0], key, source.valueSource, formDecoded)
+	return kv.Record{Key: key, Value: value, Metadata: source.getMetadata()}, err
 }
 
 // GetMetadata is Get without the value. It works while values are missing.
 func (r *keyReader) GetMetadata(key []byte, cursor uint64) (kv.Metadata, error) {
 	source, err := r.findSource(key, cursor)
-	return source.Metadata, err
+	return source.getMetadata(), err
 }
 
-func (r *keyReader) findSource(key []byte, cursor uint64) (valueSource, error) {
+func (r *keyReader) findSource(key []byte, cursor uint64) (recordSource, error) {
 	defer r.mutex.RLock().Unlock()
 	cursor, err := r.GetHead().resolveCursor(cursor)
 	if err != nil {
-		return valueSource{}, err
+		return recordSource{}, err
 	}
-	return r.newSource(r.index.Get(key, cursor)), nil
+	revision := r.index.Get(key, cursor)
+	return r.newRecordSource(key, &revision), nil
 }
 
 // PrefetchLength is the number of keys that Prefetch handles.

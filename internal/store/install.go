@@ -89,7 +89,7 @@ func (s *Store) copyLocations(target *index.Index) {
 	runSteps(s.mutex.GetReader(), func() bool {
 		return s.index.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
 			value, _ := s.index.GetValue(id)
-			if expected, found := target.FindValue(value.Key, id.Version); found && expected.Metadata == held.Metadata {
+			if expected, found := target.FindValue(value.Key, id.Version); found && expected.GetMetadata(0) == held.GetMetadata(0) {
 				target.SetLocation(expected.ID, held.Location, held.GetStoredSize())
 			}
 		})

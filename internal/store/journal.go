@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store/deque"
@@ -20,9 +21,12 @@ type batchRecord struct {
 	membership    *batch.Membership
 	dictionaries  *compression.Dictionaries // shared between records
 	position      batch.Position
-	cluster       batch.Cluster
 	compactCursor uint64
 	live          index.Usage
+	// Only the base and the newest record have cluster.State. Each version of a large table
+	// would retain kilobytes of copied nodes, so trimming rebuilds it from stateChanges.
+	cluster      batch.Cluster
+	stateChanges []byte
 
 	// No later batch is in a segment with a lower ID than location.Segment.
 	location  index.Location
@@ -45,6 +49,26 @@ type journal struct {
 func (j *journal) getBase() *batchRecord { return j.records.Get(j.records.GetStart()) }
 
 func (j *journal) getNewest() *batchRecord { return j.records.Get(j.records.GetEnd() - 1) }
+
+func (j *journal) appendRecord(record batchRecord) {
+	if previous := j.getNewest(); previous != j.getBase() {
+		previous.cluster.State = nil
+	}
+	j.records.Append(record)
+}
+
+// removeBase makes the oldest batch the base, and returns the number of state changes that it applied.
+func (j *journal) removeBase() (changeCount int) {
+	state := j.getBase().cluster.State
+	j.records.RemoveFirst()
+	base := j.getBase()
+	if base == j.getNewest() {
+		return 0
+	}
+	changes, _ := clusterstate.ParseChanges(base.stateChanges) // batch.Parse has validated them.
+	base.cluster.State = state.ApplyChanges(changes...)
+	return len(changes)
+}
 
 // getHistoryStart returns a location before which the log holds no retained batch.
 func (j *journal) getHistoryStart() index.Location {

@@ -213,7 +213,7 @@ func (m *model) verifyRequests(t require.TestingT, reader *store.Reader) {
 		case request.batchIndex > reader.GetHead().Index:
 			require.False(t, found)
 		case found:
-			require.Equal(t, request.RequestResult, result)
+			require.Equal(t, request.RequestResult, result.RequestResult)
 		default:
 			require.LessOrEqual(t, request.Cursor, reader.GetEvictedRequestCursor())
 		}

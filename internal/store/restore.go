@@ -7,39 +7,39 @@ import (
 	"iter"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// Restore creates a store that holds state and records, which must be in key order, at
+// Restore creates a store that holds cluster and records, which must be in key order, at
 // index 0 and cursor. The store has no cluster ID, so the cluster that starts
 // from it gets a new one. After an error or a crash the store is still empty.
-func Restore(options Options, cursor uint64, state *clusterstate.State, records iter.Seq2[kv.Record, error]) error {
+func Restore(options Options, cursor uint64, cluster batch.Cluster, records iter.Seq2[kv.Record, error]) error {
 	s, err := Open(options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.restoreRecords(cursor, state, records), s.Close())
+	return errors.Join(s.restoreRecords(cursor, cluster, records), s.Close())
 }
 
-func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records iter.Seq2[kv.Record, error]) error {
+func (s *Store) restoreRecords(cursor uint64, cluster batch.Cluster, records iter.Seq2[kv.Record, error]) error {
 	if position := s.GetHead().Position; position != batch.Genesis {
 		return fmt.Errorf("cannot restore into %s, which holds a store at %v", s.options.Directory, position)
 	}
 	snapshot, loader := s.newEmptySnapshot(), index.NewLoader()
-	snapshot.Position.Cursor, snapshot.Position.Digest = cursor, state.GetDigest()
-	if state != nil {
-		snapshot.Cluster = batch.Cluster{FormatVersion: batch.LatestFormatVersion, State: state}
+	snapshot.Position.Cursor, snapshot.Position.Digest = cursor, cluster.State.GetDigest()
+	if cluster.FormatVersion != 0 {
+		snapshot.Cluster = cluster
 	}
 	var previousKey []byte
 	for record, err := range records {
 		if err != nil {
 			return err
 		}
-		revision := index.Revision{Metadata: record.Metadata, ValueSize: uint32(len(record.Value))}
+		revision := index.NewRevision(record.Metadata)
+		revision.ValueSize = uint32(len(record.Value))
 		if bytes.Compare(record.Key, previousKey) <= 0 {
 			return fmt.Errorf("key %q is not greater than the previous key %q", record.Key, previousKey)
 		}
@@ -51,7 +51,7 @@ func (s *Store) restoreRecords(cursor uint64, state *clusterstate.State, records
 			group.AddValue(record.Key, record.Version, record.Value)
 			revision.Location = s.buffers.bufferValues(&group) // The store is not shared.
 		}
-		loader.AppendKey(record.Key, revision)
+		loader.AppendKey(record.Key, revision, record.Lease)
 		snapshot.Position.Digest += kv.HashRecord(record.Key, record.Metadata)
 		previousKey = append(previousKey[:0], record.Key...)
 		if err := s.buffers.flushSegments(s.buffers.sealed); err != nil {

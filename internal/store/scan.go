@@ -27,7 +27,7 @@ type scanPage struct {
 
 type scanEntry struct {
 	key    []byte
-	source valueSource
+	source recordSource
 }
 
 // Scan calls visit for each record in keys, in key order, until it returns
@@ -50,9 +50,9 @@ func (r *keyReader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func
 			return err
 		}
 		for _, entry := range page.entries {
-			record := kv.Record{Key: entry.key, Metadata: entry.source.Metadata}
+			record := kv.Record{Key: entry.key, Metadata: entry.source.getMetadata()}
 			if options.WithValues {
-				if buffer, err = r.values.appendValue(buffer[:0], entry.key, entry.source, formDecoded); err != nil {
+				if buffer, err = r.values.appendValue(buffer[:0], entry.key, entry.source.valueSource, formDecoded); err != nil {
 					return err
 				}
 				record.Value = buffer
@@ -68,9 +68,9 @@ func (r *keyReader) ScanWithSizes(keys kv.Range, options ScanOptions, visit func
 // scanSingleKey uses the hash table, which is several times faster than the ordered search.
 func (r *keyReader) scanSingleKey(key []byte, options ScanOptions, visit func(kv.Record, int) bool) error {
 	source, err := r.findSource(key, options.Cursor)
-	record := kv.Record{Key: key, Metadata: source.Metadata}
+	record := kv.Record{Key: key, Metadata: source.getMetadata()}
 	if err == nil && source.IsLive() && options.WithValues {
-		record.Value, err = r.values.appendValue(nil, key, source, formDecoded)
+		record.Value, err = r.values.appendValue(nil, key, source.valueSource, formDecoded)
 	}
 	if err == nil && source.IsLive() {
 		visit(record, int(source.ValueSize))
@@ -89,8 +89,28 @@ func (r *keyReader) readPage(page *scanPage, interval *index.Interval, options *
 	return r.index.Scan(interval, options.Cursor, options.Descending, length, func(key []byte, revision *index.Revision) {
 		start := len(page.keys)
 		page.keys = append(page.keys, key...)
-		page.entries = append(page.entries, scanEntry{key: slices.Clip(page.keys[start:]), source: r.newSource(*revision)})
+		page.entries = append(page.entries, scanEntry{key: slices.Clip(page.keys[start:]), source: r.newRecordSource(key, revision)})
 	}), nil
+}
+
+// ScanLeased calls visit for each key at the head whose lease is from firstID through lastID, in order
+// of lease, until it returns false. The head may move meanwhile. Records have no value, and stay valid.
+func (r *keyReader) ScanLeased(firstID, lastID int64, visit func(kv.Record) bool) {
+	var page []kv.Record
+	next := index.Attachment{LeaseID: firstID}
+	for length, done := firstScanStepLength, false; !done; length = min(2*length, lockStepLength) {
+		page = page[:0]
+		readLock := r.mutex.RLock()
+		done = r.index.ScanLeased(&next, lastID, length, func(key []byte, metadata kv.Metadata) {
+			page = append(page, kv.Record{Key: slices.Clone(key), Metadata: metadata})
+		})
+		readLock.Unlock()
+		for _, record := range page {
+			if !visit(record) {
+				return
+			}
+		}
+	}
 }
 
 // Count returns the number of records in keys at cursor. It takes time in

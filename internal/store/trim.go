@@ -19,7 +19,7 @@ func (t *trimmer) trimHistory() (hasPassedCorruptBatch bool) {
 	runSteps(t.mutex, func() bool {
 		pinnedIndex, count := t.getPinnedIndex(), 0
 		for ; count < lockStepLength && t.shouldTrimOldestBatch(now, pinnedIndex); count++ {
-			t.journal.records.RemoveFirst()
+			count += t.journal.removeBase()
 		}
 		if count > 0 {
 			t.refreshHead()

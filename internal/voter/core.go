@@ -133,13 +133,20 @@ func (c *Core) Tick(now time.Duration) {
 
 // GetDeadline returns the time by which the caller must begin the next cycle.
 func (c *Core) GetDeadline() time.Duration {
-	if c.CanPropose() && c.sequencer.HasCompletedScanTask() {
+	deadline := c.machine.GetDeadline()
+	if !c.CanPropose() {
+		return deadline
+	}
+	if c.sequencer.HasCompletedScanTask() {
 		return c.now
 	}
-	if c.canSeal() {
-		return min(c.machine.GetDeadline(), c.getNextSealTime())
+	if delay, hasWork := c.sequencer.GetExpiryDelay(); hasWork {
+		deadline = min(deadline, c.now+delay)
 	}
-	return c.machine.GetDeadline()
+	if c.canSeal() {
+		deadline = min(deadline, c.getNextSealTime())
+	}
+	return deadline
 }
 
 // Forward orders the writes of request. It returns consensus.ErrNotWriter if
@@ -178,6 +185,7 @@ func (c *Core) Flush() Output {
 	var scanTasks []*sequencer.ScanTask
 	if c.CanPropose() {
 		c.sequencer.OrderDeferred(c.proposeBatch)
+		c.sequencer.ExpireLeases(c.proposeBatch)
 		scanTasks = c.sequencer.TakeScanTasks()
 	}
 	if c.canSeal() {

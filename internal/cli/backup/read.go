@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
@@ -22,8 +23,9 @@ const maxStartCursor = 1 << 52
 // Backup is a backup file whose checksums are verified.
 type Backup struct {
 	Summary
-	// State holds permissions, revocations, settings and leases.
-	State      *clusterstate.State
+	// Cluster holds permissions, revocations, settings and leases, and the uptime that
+	// the deadlines of leases refer to. It is zero in a backup of format version 1.
+	Cluster    batch.Cluster
 	baseCursor uint64
 	// base and final are positioned at the start of each section.
 	base, final frameReader
@@ -50,18 +52,19 @@ func Open(file io.ReaderAt) (*Backup, error) {
 		b.Summary = Summary{Header: page.Header, RecordCount: b.RecordCount + len(page.Records)}
 	}
 	if hasClusterState {
-		b.State, err = readClusterState(&frames)
+		b.Cluster, err = readClusterState(&frames)
 	}
 	return b, err
 }
 
-func readClusterState(frames *frameReader) (*clusterstate.State, error) {
+func readClusterState(frames *frameReader) (batch.Cluster, error) {
 	var response api.GetClusterStateResponse
 	if err := frames.readFrame(&response); err != nil {
-		return nil, err
+		return batch.Cluster{}, err
 	}
 	changes, err := clusterstate.ParseChanges(response.State)
-	return new(clusterstate.State).ApplyChanges(changes...), err
+	state := new(clusterstate.State).ApplyChanges(changes...)
+	return batch.Cluster{FormatVersion: batch.FormatVersion2, Uptime: time.Duration(response.UptimeNs), State: state}, err
 }
 
 // ChooseStartCursor returns the cursor at which a cluster restored from b starts:
@@ -97,7 +100,7 @@ func (b *Backup) ReadRecords(yield func(kv.Record, error) bool) {
 		}
 		metadata := kv.Metadata{
 			Version: record.Version, CreateVersion: record.CreateVersion, PutCount: record.PutCount,
-			ValueHash: kv.HashValue(record.Value),
+			ValueHash: kv.HashValue(record.Value), Lease: record.GetLease(),
 		}
 		if !yield(kv.Record{Key: record.Key, Value: record.Value, Metadata: metadata}, nil) {
 			return

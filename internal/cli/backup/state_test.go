@@ -31,7 +31,7 @@ func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
 	require.NoError(t, err)
 	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
 	require.NoError(t, err)
-	require.Equal(t, expected, slices.Collect(opened.State.ListChanges()))
+	require.Equal(t, expected, slices.Collect(opened.Cluster.State.ListChanges()))
 
 	_, err = opened.ChooseStartCursor(0, time.Unix(1e6, 0))
 	require.ErrorContains(t, err, "set the clock")

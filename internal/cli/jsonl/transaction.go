@@ -1,10 +1,12 @@
 package jsonl
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -24,6 +26,8 @@ type transactionFile struct {
 type operation struct {
 	Type string `json:"type"`
 	Record
+	TTL *string `json:"ttl"`
+	By  *int64  `json:"by"`
 }
 
 // ReadTransaction decodes a file that holds one transaction.
@@ -67,19 +71,36 @@ func (o operation) decodeOperation() (decoded client.Operation, err error) {
 	if err != nil {
 		return decoded, err
 	}
-	switch strings.ToLower(o.Type) {
+	operationType := strings.ToLower(o.Type)
+	if o.TTL != nil && operationType != "put" || o.By != nil && operationType != "increment" {
+		return decoded, fmt.Errorf(`"type" is %q, but only put takes "ttl" and only increment takes "by"`, o.Type)
+	}
+	switch operationType {
 	case "put":
-		value, err := o.DecodeValue()
-		return client.NewPut(key, value), err
+		return o.decodePut(key)
+	case "increment":
+		decoded = client.NewIncrement(key, *cmp.Or(o.By, new(int64(1))))
 	case "delete":
 		decoded = client.NewDelete(key)
 	case "delete_prefix":
 		decoded = client.NewDeletePrefix(key)
 	default:
-		return decoded, fmt.Errorf(`"type" is %q, expected put, delete or delete_prefix`, o.Type)
+		return decoded, fmt.Errorf(`"type" is %q, expected put, increment, delete or delete_prefix`, o.Type)
 	}
 	if o.IsSet() {
 		return decoded, fmt.Errorf("%s takes no value", o.Type)
 	}
 	return decoded, nil
+}
+
+func (o operation) decodePut(key string) (client.Operation, error) {
+	value, err := o.DecodeValue()
+	if err != nil || o.TTL == nil {
+		return client.NewPut(key, value), err
+	}
+	ttl, err := time.ParseDuration(*o.TTL)
+	if err != nil || ttl <= 0 {
+		return client.Operation{}, fmt.Errorf(`"ttl" is %q, expected a positive duration such as "90s" or "1h"`, *o.TTL)
+	}
+	return client.NewPutWithTTL(key, value, ttl), nil
 }

@@ -143,7 +143,19 @@ func (r *Rights) checkOperation(operation *txn.Operation) error {
 	if operation.Kind == txn.Kind_KIND_NESTED {
 		return r.CheckTransaction(operation.Nested)
 	}
+	if operation.Kind == txn.Kind_KIND_INCREMENT { // It returns the value.
+		return cmp.Or(r.CheckWrite(operation.GetRange()), r.CheckRead(operation.GetRange()))
+	}
 	return r.CheckWrite(operation.GetRange())
+}
+
+// CheckLeaseOwner returns an error unless the caller may use a lease of owner.
+// Administrators may use any, and anyone may use one that was granted without TLS.
+func (r *Rights) CheckLeaseOwner(owner identity.Client) error {
+	if r.revocation != nil || r.writesAll || owner.Role == "" || owner.Role == r.caller.Role && owner.Name == r.caller.Name {
+		return r.revocation
+	}
+	return fmt.Errorf("%w: the lease does not belong to %v", ErrDenied, r.caller)
 }
 
 func (r *Rights) newDenial(action string, keys kv.Range) error {
@@ -169,6 +181,14 @@ func (e *MissingGrantError) Error() string {
 }
 
 func (e *MissingGrantError) Unwrap() error { return ErrDenied }
+
+// HideKeys returns denial with description in place of the keys that it names.
+func HideKeys(denial error, description string) error {
+	if missing, isMissing := errors.AsType[*MissingGrantError](denial); isMissing {
+		return &MissingGrantError{Caller: missing.Caller, Action: missing.Action, Keys: description}
+	}
+	return denial
+}
 
 // NewMembershipError returns the denial of a voter certificate whose name has no slot.
 func NewMembershipError(caller identity.Client) error {

@@ -134,7 +134,7 @@ func (b Batch) validateBody() error {
 	if _, err := ParseMembership(b.data[b.getMembershipOffset():b.getStateOffset()]); err != nil {
 		return err
 	}
-	if _, err := clusterstate.ParseChanges(b.data[b.getStateOffset():b.getEntriesOffset()]); err != nil {
+	if _, err := clusterstate.ParseChanges(b.GetEncodedStateChanges()); err != nil {
 		return err
 	}
 	return b.validateEntries()
@@ -202,8 +202,13 @@ func (b Batch) GetMembership() *Membership {
 
 // GetStateChanges decodes the batch's changes of the cluster state.
 func (b Batch) GetStateChanges() []clusterstate.Change {
-	changes, _ := clusterstate.ParseChanges(b.data[b.getStateOffset():b.getEntriesOffset()]) // Parse has validated them.
+	changes, _ := clusterstate.ParseChanges(b.GetEncodedStateChanges()) // Parse has validated them.
 	return changes
+}
+
+// GetEncodedStateChanges returns the input of clusterstate.ParseChanges, which refers to the batch.
+func (b Batch) GetEncodedStateChanges() []byte {
+	return b.data[b.getStateOffset():b.getEntriesOffset()]
 }
 
 // CheckFollows returns ErrChainMismatch unless b is the batch right after previous.

@@ -150,6 +150,10 @@ func appendEntryHeader(buffer []byte, entry *Entry) []byte {
 		buffer[flagsOffset] |= flagReason
 		buffer = wire.AppendSized(buffer, entry.Reason)
 	}
+	if len(entry.Numbers) > 0 {
+		buffer[flagsOffset] |= flagNumbers
+		buffer = wire.AppendSized(buffer, []byte(entry.Numbers))
+	}
 	return buffer
 }
 
@@ -159,7 +163,7 @@ func appendMutation(buffer []byte, change *Change) []byte {
 	if !change.Exists() {
 		return buffer
 	}
-	buffer = binary.AppendUvarint(buffer, change.PutCount)
+	buffer = AppendPutCount(buffer, change.PutCount, change.Lease)
 	buffer = binary.LittleEndian.AppendUint64(buffer, change.ValueHash)
 	buffer = binary.AppendUvarint(buffer, uint64(len(change.Value)))
 	if change.CompressedValue != nil {

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -23,13 +24,14 @@ import (
 //	v   size of the dictionary, then the dictionary, with flagDictionary
 //	v   size of the author, then the author, with flagAuthor
 //	v   size of the reason, then the reason, with flagReason
+//	v   size of the numbers, then the numbers, with flagNumbers
 //	4   size of the mutations that follow
 //
 // A mutation is encoded as follows. A delete ends after the create version.
 //
 //	v   key size, then the key
 //	v   create version; 0 for a delete
-//	v   put count
+//	v   put count and lease (see AppendPutCount)
 //	8   value hash
 //	v   value size
 //	v   size of the stored value, then the stored value (see compression.StoredValue)
@@ -40,6 +42,7 @@ const (
 	flagAuthor
 	flagReason
 	flagRetained
+	flagNumbers
 )
 
 // entryFormats says which flags and outcomes each format version has.
@@ -48,10 +51,11 @@ var entryFormats = [LatestFormatVersion + 1]struct {
 	outcomeCount Outcome
 }{
 	FormatVersion1: {flagRequestID | flagCompact | flagDictionary, OutcomeInvalid},
-	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained, outcomeCount},
+	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
 }
 
 // Origin identifies a forwarded request, so that its forwarder finds it in the journal.
+// It is zero in the entry with which the writer deletes the keys of a lease that has ended.
 type Origin struct {
 	Session  uint64
 	Sequence uint64
@@ -75,6 +79,8 @@ type Entry struct {
 	// Author names the client of an entry with mutations or a retained ID. Reason, if not empty, explains a
 	// refusal; it must not quote the refused keys or values (P2). FormatVersion1 omits both.
 	Author, Reason []byte
+	// Numbers is empty in FormatVersion1.
+	Numbers Numbers
 
 	flags uint8
 	// mutations spans the batch up to the end of this entry, so that offsets are batch offsets.
@@ -139,6 +145,9 @@ func (b Batch) readEntry(decoder *wire.Decoder) (entry Entry) {
 	if flags&flagReason != 0 {
 		entry.Reason = decoder.ReadSized()
 	}
+	if flags&flagNumbers != 0 {
+		entry.Numbers = decoder.ReadSized()
+	}
 	size := len(decoder.ReadBytes(uint64(decoder.ReadUint32())))
 	end := decoder.GetOffset()
 	entry.mutations = wire.NewDecoder(b.data[:end], end-size)
@@ -151,12 +160,29 @@ func readMutation(decoder *wire.Decoder, version uint64) (mutation Mutation) {
 		return mutation
 	}
 	mutation.Version = version
-	mutation.PutCount = decoder.ReadUvarint()
+	mutation.PutCount, mutation.Lease = ReadPutCount(decoder)
 	mutation.ValueHash = decoder.ReadUint64()
 	mutation.Value.Size = int(min(decoder.ReadUvarint(), math.MaxInt32))
 	mutation.Value.Data = decoder.ReadSized()
 	mutation.ValueOffset = decoder.GetOffset() - len(mutation.Value.Data)
 	return mutation
+}
+
+// AppendPutCount appends the put count of a live key. A lease precedes it, in 8 bytes after
+// a zero, which is no put count. So a key without a lease is encoded as in FormatVersion1.
+func AppendPutCount(buffer []byte, putCount uint64, leaseID int64) []byte {
+	if leaseID != 0 {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, 0), uint64(leaseID))
+	}
+	return binary.AppendUvarint(buffer, putCount)
+}
+
+// ReadPutCount decodes what AppendPutCount appended.
+func ReadPutCount(decoder *wire.Decoder) (putCount uint64, leaseID int64) {
+	if putCount = decoder.ReadUvarint(); putCount == 0 {
+		leaseID, putCount = int64(decoder.ReadUint64()), decoder.ReadUvarint()
+	}
+	return putCount, leaseID
 }
 
 func (b Batch) validateEntries() error {

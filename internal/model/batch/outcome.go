@@ -1,5 +1,7 @@
 package batch
 
+import "encoding/binary"
+
 // Outcome is the writer's decision on a request. Its values are part of the format.
 type Outcome uint8
 
@@ -32,6 +34,16 @@ const (
 	OutcomeInvalid
 	// OutcomeTooManyIDs means that the client has used up its quota of retained request IDs. Otherwise it is like OutcomeExpired.
 	OutcomeTooManyIDs
+	// OutcomeLeaseNotFound means that the request named a lease that was never granted, or has ended.
+	OutcomeLeaseNotFound
+	// OutcomeLeaseExists means that a grant asked for an ID that is in use.
+	OutcomeLeaseExists
+	// OutcomeTooManyLeases means that the client has used up its share of lease.Capacity.
+	OutcomeTooManyLeases
+	// OutcomeNotInteger means that an increment found a value that is not a decimal 64-bit integer.
+	OutcomeNotInteger
+	// OutcomeOverflow means that the result of an increment does not fit in 64 bits.
+	OutcomeOverflow
 
 	outcomeCount
 )
@@ -53,4 +65,19 @@ type RequestResult struct {
 	// Fingerprint is a hash of the transaction, which detects the reuse of an ID.
 	Fingerprint uint32
 	Outcome     Outcome
+}
+
+// Numbers holds what a request returns besides its outcome, as variable-length integers:
+// the result of each increment, or the ID or TTL of a lease.
+type Numbers []byte
+
+// AppendNumber returns n followed by number.
+func (n Numbers) AppendNumber(number int64) Numbers { return binary.AppendVarint(n, number) }
+
+// Decode returns the numbers before the first malformed one.
+func (n Numbers) Decode() (numbers []int64) {
+	for number, size := binary.Varint(n); size > 0; number, size = binary.Varint(n) {
+		numbers, n = append(numbers, number), n[size:]
+	}
+	return numbers
 }

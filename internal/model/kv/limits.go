@@ -13,6 +13,8 @@ const (
 	MaxTransactionSize = 4 << 20
 	// MaxOperationCount bounds a transaction's operations, and separately its conditions.
 	MaxOperationCount = 1000
+	// MaxIncrementCount bounds a transaction's increments, whose results the voters keep with its request ID.
+	MaxIncrementCount = 32
 	// MaxTransactionDepth bounds nesting; a transaction without nesting has depth 1.
 	MaxTransactionDepth = 16
 	// MaxEffectSize bounds the keys and values of a transaction after its range deletes are expanded to keys.

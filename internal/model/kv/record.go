@@ -19,12 +19,14 @@ type Metadata struct {
 	PutCount uint64
 	// ValueHash is HashValue of the value.
 	ValueHash uint64
+	// Lease is the ID of the lease whose end deletes the key, or 0.
+	Lease int64
 }
 
 // Exists reports whether the key is present.
 func (m Metadata) Exists() bool { return m.Version != 0 }
 
-// ApplyPut returns the key's metadata after a put of value at the cursor version.
+// ApplyPut returns the key's metadata after a put of value at the cursor version, without a lease.
 func (m Metadata) ApplyPut(version uint64, value []byte) Metadata {
 	return Metadata{
 		Version:       version,
@@ -56,5 +58,8 @@ func HashRecord(key []byte, metadata Metadata) uint64 {
 	binary.LittleEndian.PutUint64(fields[16:], metadata.CreateVersion)
 	binary.LittleEndian.PutUint64(fields[24:], metadata.PutCount)
 	binary.LittleEndian.PutUint64(fields[32:], metadata.ValueHash)
+	if metadata.Lease != 0 {
+		return xxh3.HashSeed(fields[:], uint64(metadata.Lease))
+	}
 	return xxh3.Hash(fields[:])
 }

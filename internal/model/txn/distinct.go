@@ -46,7 +46,7 @@ func collectWrites(transaction *Transaction) (writeSet, error) {
 
 func (s *writeSet) addOperation(operation *Operation) error {
 	switch operation.Kind {
-	case Kind_KIND_PUT:
+	case Kind_KIND_PUT, Kind_KIND_INCREMENT:
 		return s.addWrites(writeSet{puts: map[string]bool{string(operation.Key): true}})
 	case Kind_KIND_DELETE:
 		return s.addWrites(writeSet{deletes: []kv.Range{operation.GetRange()}})

@@ -30,7 +30,7 @@ func EvaluateConditions(state State, conditions []*Condition) (bool, error) {
 	return true, nil
 }
 
-// AppendSelectedOperations appends the puts and deletes of the branches that
+// AppendSelectedOperations appends the writes of the branches that
 // evaluate selects, in order. It also reports whether the outermost conditions hold.
 func AppendSelectedOperations(selected []*Operation, transaction *Transaction, evaluate func(*Condition) (bool, error)) (_ []*Operation, holds bool, err error) {
 	branch, holds := transaction.GetThen(), true
@@ -82,6 +82,6 @@ func (c *Condition) compareWithOperand(record kv.Record) int {
 	case Field_FIELD_VALUE:
 		return bytes.Compare(record.Value, c.Value)
 	default:
-		return cmp.Compare(0, c.Number)
+		return cmp.Compare(record.Lease, c.Number)
 	}
 }

@@ -1,6 +1,11 @@
 package txn
 
-import "github.com/zeebo/xxh3"
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // ComputeFingerprint returns a hash that tells a retry from a different
 // transaction with the same request ID. Journals store it, so it must not change.
@@ -18,6 +23,9 @@ func hashTransaction(hash uint64, transaction *Transaction) uint64 {
 			if hash = hashFields(hash+uint64(o.Kind), o.Key, o.End, o.Value); o.KeepValue {
 				hash++
 			}
+			if o.NeedsFormatVersion2() {
+				hash = hashNumbers(hash, uint64(o.Lease), protowire.EncodeBool(o.KeepLease), o.TtlMs, uint64(o.Delta))
+			}
 			if o.Nested != nil {
 				hash = hashTransaction(hash, o.Nested)
 			}
@@ -31,4 +39,12 @@ func hashFields(hash uint64, fields ...[]byte) uint64 {
 		hash = xxh3.HashSeed(field, hash)
 	}
 	return hash
+}
+
+func hashNumbers(hash uint64, numbers ...uint64) uint64 {
+	buffer := make([]byte, 0, 32)
+	for _, number := range numbers {
+		buffer = binary.LittleEndian.AppendUint64(buffer, number)
+	}
+	return xxh3.HashSeed(buffer, hash)
 }

@@ -17,6 +17,11 @@ func NewDelete(keys kv.Range) *Operation {
 	return &Operation{Kind: Kind_KIND_DELETE, Key: keys.Key, End: keys.End}
 }
 
+// NewIncrement returns an operation that adds delta to the value of key.
+func NewIncrement(key []byte, delta int64) *Operation {
+	return &Operation{Kind: Kind_KIND_INCREMENT, Key: key, Delta: delta}
+}
+
 // NewVersionCondition returns a condition that holds if key has version; 0 means absent.
 func NewVersionCondition(key []byte, version uint64) *Condition {
 	return &Condition{Key: key, Number: int64(version)}
@@ -25,10 +30,15 @@ func NewVersionCondition(key []byte, version uint64) *Condition {
 // GetRange returns the keys that the operation writes.
 func (o *Operation) GetRange() kv.Range { return kv.Range{Key: o.Key, End: o.End} }
 
+// NeedsFormatVersion2 reports whether the operation is an increment, or says what lease its key gets.
+func (o *Operation) NeedsFormatVersion2() bool {
+	return o.Kind == Kind_KIND_INCREMENT || o.Lease != 0 || o.KeepLease || o.TtlMs != 0
+}
+
 // GetRange returns the keys that the condition reads.
 func (c *Condition) GetRange() kv.Range { return kv.Range{Key: c.Key, End: c.End} }
 
-// VisitOperations calls visit for each put and delete in any branch of transaction, which may be nil.
+// VisitOperations calls visit for each put, increment and delete in any branch of transaction, which may be nil.
 func VisitOperations(transaction *Transaction, visit func(*Operation)) {
 	for _, branch := range [...][]*Operation{transaction.GetThen(), transaction.GetElse()} {
 		for _, operation := range branch {

@@ -29,8 +29,7 @@ const (
 	Field_FIELD_CREATE_VERSION Field = 1
 	Field_FIELD_PUT_COUNT      Field = 2
 	Field_FIELD_VALUE          Field = 3
-	// Always 0: the lease of a key, for etcd clients that compare it.
-	Field_FIELD_LEASE Field = 4
+	Field_FIELD_LEASE          Field = 4
 )
 
 // Enum value maps for Field.
@@ -138,6 +137,8 @@ const (
 	Kind_KIND_PUT    Kind = 0
 	Kind_KIND_DELETE Kind = 1
 	Kind_KIND_NESTED Kind = 2
+	// Adds to a decimal integer, and keeps the lease. An absent key is 0.
+	Kind_KIND_INCREMENT Kind = 3
 )
 
 // Enum value maps for Kind.
@@ -146,11 +147,13 @@ var (
 		0: "KIND_PUT",
 		1: "KIND_DELETE",
 		2: "KIND_NESTED",
+		3: "KIND_INCREMENT",
 	}
 	Kind_value = map[string]int32{
-		"KIND_PUT":    0,
-		"KIND_DELETE": 1,
-		"KIND_NESTED": 2,
+		"KIND_PUT":       0,
+		"KIND_DELETE":    1,
+		"KIND_NESTED":    2,
+		"KIND_INCREMENT": 3,
 	}
 )
 
@@ -346,7 +349,16 @@ type Operation struct {
 	// Makes a put keep the current value. The key must exist.
 	KeepValue bool `protobuf:"varint,5,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
 	// The transaction of KIND_NESTED.
-	Nested        *Transaction `protobuf:"bytes,6,opt,name=nested,proto3" json:"nested,omitempty"`
+	Nested *Transaction `protobuf:"bytes,6,opt,name=nested,proto3" json:"nested,omitempty"`
+	// A put has at most one of the next three fields. With none, the key has no lease afterwards.
+	// The ID of an active lease.
+	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Keeps the current lease. The key must exist.
+	KeepLease bool `protobuf:"varint,8,opt,name=keep_lease,json=keepLease,proto3" json:"keep_lease,omitempty"`
+	// Gives the key a fixed lease that ends after this many milliseconds.
+	TtlMs uint64 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// What KIND_INCREMENT adds.
+	Delta         int64 `protobuf:"zigzag64,10,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +435,34 @@ func (x *Operation) GetNested() *Transaction {
 	return nil
 }
 
+func (x *Operation) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Operation) GetKeepLease() bool {
+	if x != nil {
+		return x.KeepLease
+	}
+	return false
+}
+
+func (x *Operation) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Operation) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
 var File_internal_model_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_model_txn_txn_proto_rawDesc = "" +
@@ -440,7 +480,7 @@ const file_internal_model_txn_txn_proto_rawDesc = "" +
 	"\x05field\x18\x03 \x01(\x0e2\x16.tidemark.txn.v1.FieldR\x05field\x125\n" +
 	"\brelation\x18\x04 \x01(\x0e2\x19.tidemark.txn.v1.RelationR\brelation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x03R\x06number\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\fR\x05value\"\xc5\x01\n" +
+	"\x05value\x18\x06 \x01(\fR\x05value\"\xa7\x02\n" +
 	"\tOperation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tidemark.txn.v1.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -448,7 +488,13 @@ const file_internal_model_txn_txn_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"keep_value\x18\x05 \x01(\bR\tkeepValue\x124\n" +
-	"\x06nested\x18\x06 \x01(\v2\x1c.tidemark.txn.v1.TransactionR\x06nested*k\n" +
+	"\x06nested\x18\x06 \x01(\v2\x1c.tidemark.txn.v1.TransactionR\x06nested\x12\x14\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\x12\x1d\n" +
+	"\n" +
+	"keep_lease\x18\b \x01(\bR\tkeepLease\x12\x15\n" +
+	"\x06ttl_ms\x18\t \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05delta\x18\n" +
+	" \x01(\x12R\x05delta*k\n" +
 	"\x05Field\x12\x11\n" +
 	"\rFIELD_VERSION\x10\x00\x12\x18\n" +
 	"\x14FIELD_CREATE_VERSION\x10\x01\x12\x13\n" +
@@ -459,11 +505,12 @@ const file_internal_model_txn_txn_proto_rawDesc = "" +
 	"\x0eRELATION_EQUAL\x10\x00\x12\x16\n" +
 	"\x12RELATION_NOT_EQUAL\x10\x01\x12\x11\n" +
 	"\rRELATION_LESS\x10\x02\x12\x14\n" +
-	"\x10RELATION_GREATER\x10\x03*6\n" +
+	"\x10RELATION_GREATER\x10\x03*J\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_PUT\x10\x00\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x01\x12\x0f\n" +
-	"\vKIND_NESTED\x10\x02B0Z.github.com/dosmark/tidemark/internal/model/txnb\x06proto3"
+	"\vKIND_NESTED\x10\x02\x12\x12\n" +
+	"\x0eKIND_INCREMENT\x10\x03B0Z.github.com/dosmark/tidemark/internal/model/txnb\x06proto3"
 
 var (
 	file_internal_model_txn_txn_proto_rawDescOnce sync.Once

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
@@ -20,6 +21,8 @@ func Validate(transaction *Transaction) error {
 		return fmt.Errorf("transaction has %d operations; the limit is %d", totals.operationCount, kv.MaxOperationCount)
 	case totals.conditionCount > kv.MaxOperationCount:
 		return fmt.Errorf("transaction has %d conditions; the limit is %d", totals.conditionCount, kv.MaxOperationCount)
+	case totals.incrementCount > kv.MaxIncrementCount:
+		return fmt.Errorf("transaction has %d increments; the limit is %d", totals.incrementCount, kv.MaxIncrementCount)
 	case totals.size > kv.MaxTransactionSize:
 		return fmt.Errorf("transaction has %d bytes; the limit is %d", totals.size, kv.MaxTransactionSize)
 	}
@@ -30,6 +33,7 @@ func Validate(transaction *Transaction) error {
 type validationTotals struct {
 	operationCount int
 	conditionCount int
+	incrementCount int
 	size           int
 }
 
@@ -66,14 +70,20 @@ func (t *validationTotals) addCondition(condition *Condition) error {
 
 func (t *validationTotals) addOperation(operation *Operation, depth int) error {
 	t.operationCount++
+	if operation.Kind == Kind_KIND_INCREMENT {
+		t.incrementCount++
+	}
 	t.size += len(operation.Key) + len(operation.End) + len(operation.Value)
 	if err := wire.CheckKnownFields("transaction's operation", operation.unknownFields); err != nil {
 		return err
 	}
 	switch operation.Kind {
-	case Kind_KIND_PUT:
+	case Kind_KIND_PUT, Kind_KIND_INCREMENT:
 		if len(operation.End) > 0 {
-			return errors.New("put has a range end")
+			return errors.New("put or increment has a range end")
+		}
+		if operation.TtlMs > uint64(lease.MaxTTL) {
+			return fmt.Errorf("TTL is %d ms; the limit is %d", operation.TtlMs, lease.MaxTTL)
 		}
 		return cmp.Or(kv.ValidateKey(operation.Key), kv.ValidateValue(operation.Value))
 	case Kind_KIND_DELETE:

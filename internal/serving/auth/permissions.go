@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -178,6 +179,26 @@ func (a Access) CheckAnyWrite() error {
 // CheckTransaction is access.Rights.CheckTransaction.
 func (a Access) CheckTransaction(transaction *txn.Transaction) error {
 	return a.checkForwarded(func(rights *access.Rights) error { return rights.CheckTransaction(transaction) })
+}
+
+// OwnsLease reports whether access.Rights.CheckLeaseOwner allows the caller. It records no denial.
+func (a Access) OwnsLease(owner identity.Client) bool {
+	return a.caller == nil || a.caller.getRights(a.caller.permissions.GetPolicy()).CheckLeaseOwner(owner) == nil
+}
+
+// CheckLeasedKeys returns an error unless the caller may write each of the records of a lease.
+func (a Access) CheckLeasedKeys(records iter.Seq[kv.Record]) error {
+	return a.checkForwarded(func(rights *access.Rights) error {
+		if rights.CheckCompact() == nil {
+			return nil
+		}
+		for record := range records {
+			if err := rights.CheckWrite(kv.Range{Key: record.Key}); err != nil {
+				return access.HideKeys(err, "a key of the lease")
+			}
+		}
+		return nil
+	})
 }
 
 // checkForwarded applies check to the caller and to this node, as the writer

@@ -48,7 +48,7 @@ func TestDifferential(t *testing.T) {
 			}
 			run.compareWatches()
 			t.Log(run.outcomes)
-			for _, outcome := range []string{"OK", "InvalidArgument", "OutOfRange", "watch event", "compacted watch", "rejected watch"} {
+			for _, outcome := range []string{"OK", "InvalidArgument", "OutOfRange", "NotFound", "FailedPrecondition", "leased key", "streamed record", "watch event", "compacted watch", "rejected watch"} {
 				require.Positive(t, run.outcomes[outcome], "the run never produced the outcome %q", outcome)
 			}
 		})
@@ -63,15 +63,15 @@ type differentialRun struct {
 }
 
 func (r *differentialRun) sendRandomRequest() {
-	switch choice := r.IntN(1000); {
+	switch choice := r.IntN(1200); {
+	case choice >= 1100:
+		r.sendLeaseRequest()
+	case choice >= 1000:
+		r.compareRangeStream(r.drawRange())
 	case choice < 250:
 		r.compareCall(pb.KV_Range_FullMethodName, r.drawRange(), &pb.RangeResponse{})
 	case choice < 500:
-		request := r.drawPut()
-		if r.drawPercent(3) {
-			request.Lease = 7
-		}
-		r.compareCall(pb.KV_Put_FullMethodName, request, &pb.PutResponse{})
+		r.compareCall(pb.KV_Put_FullMethodName, r.drawPut(), &pb.PutResponse{})
 	case choice < 560:
 		r.compareCall(pb.KV_DeleteRange_FullMethodName, r.drawDelete(), &pb.DeleteRangeResponse{})
 	case choice < 960:
@@ -98,10 +98,14 @@ func (r *differentialRun) compareCall(method string, request proto.Message, resp
 	actual := proto.CloneOf(response)
 	expectedError := r.reference.connection.Invoke(r.t.Context(), method, request, response)
 	actualError := r.subject.connection.Invoke(r.t.Context(), method, request, actual)
-	require.Equal(r.t, fmt.Sprint(expectedError), fmt.Sprint(actualError), "%s %v", method, request)
+	return r.compareResults(request, response, expectedError, actual, actualError)
+}
+
+func (r *differentialRun) compareResults(request proto.Message, response responseWithHeader, expectedError error, actual responseWithHeader, actualError error) bool {
+	require.Equal(r.t, fmt.Sprint(expectedError), fmt.Sprint(actualError), "%T %v", request, request)
 	r.outcomes[status.Code(expectedError).String()]++
 	if expectedError == nil {
-		r.requireSameResponse(request, response, actual)
+		r.requireSameResponse(request, normalizeLeases(response), normalizeLeases(actual))
 		r.revision = response.GetHeader().Revision
 	}
 	return expectedError == nil

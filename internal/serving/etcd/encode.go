@@ -15,9 +15,10 @@ const (
 
 	clusterIDField, memberIDField, revisionField, raftTermField = 1, 2, 3, 4
 
-	keyField, createRevisionField, modRevisionField, versionField, valueField = 1, 2, 3, 4, 5
+	keyField, createRevisionField, modRevisionField, versionField, valueField, leaseField = 1, 2, 3, 4, 5, 6
 
 	rangeRecordsField, rangeMoreField, rangeCountField = 2, 3, 4
+	streamedRangeField                                 = 1
 	putPreviousField                                   = 2
 	deleteCountField, deletePreviousField              = 2, 3
 	txnSucceededField, txnResponsesField               = 2, 3
@@ -47,6 +48,7 @@ func measureRecord(record *kv.Record, valueSize int) int {
 		wire.MeasureVarintField(createRevisionField, record.CreateVersion) +
 		wire.MeasureVarintField(modRevisionField, record.Version) +
 		wire.MeasureVarintField(versionField, record.PutCount) +
+		wire.MeasureVarintField(leaseField, uint64(record.Lease)) +
 		wire.MeasureBytesField(valueField, valueSize)
 }
 
@@ -56,6 +58,7 @@ func appendRecord(buffer []byte, field protowire.Number, record *kv.Record) []by
 	buffer = wire.AppendVarintField(buffer, createRevisionField, record.CreateVersion)
 	buffer = wire.AppendVarintField(buffer, modRevisionField, record.Version)
 	buffer = wire.AppendVarintField(buffer, versionField, record.PutCount)
+	buffer = wire.AppendVarintField(buffer, leaseField, uint64(record.Lease))
 	return wire.AppendBytesField(buffer, valueField, record.Value)
 }
 

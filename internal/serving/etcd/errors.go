@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -27,6 +28,8 @@ var etcdErrors = []struct{ cause, status error }{
 	{forward.ErrFutureCursor, rpctypes.ErrGRPCFutureRev},
 	{forward.ErrAlreadyCompacted, rpctypes.ErrGRPCCompacted},
 	{forward.ErrKeyNotFound, rpctypes.ErrGRPCKeyNotFound},
+	{forward.ErrLeaseNotFound, rpctypes.ErrGRPCLeaseNotFound},
+	{forward.ErrLeaseExists, rpctypes.ErrGRPCLeaseExist},
 	{txn.ErrDuplicateKey, rpctypes.ErrGRPCDuplicateKey},
 }
 
@@ -66,6 +69,14 @@ func convertWriteError(result forward.Result) error {
 		return rpctypes.ErrGRPCRequestTooLarge // The translation has ruled out everything but sizes.
 	}
 	return newRefusal(result.Err.Error())
+}
+
+// convertRepeatableError returns the status of a request that the client may send again, whatever its outcome.
+func convertRepeatableError(err error) error {
+	if errors.Is(err, forward.ErrNotUpgraded) {
+		return newRefusal(err.Error())
+	}
+	return cmp.Or(findEtcdError(err), status.Error(codes.Unavailable, err.Error()))
 }
 
 func newRefusal(reason string) error {

@@ -215,9 +215,8 @@ func TestLimitAppliesAfterSorting(t *testing.T) {
 
 func TestUnsupportedServicesSayWhy(t *testing.T) {
 	_, client, ctx := startClient(t)
-	_, leaseError := client.Grant(ctx, 60)
 	_, authError := client.UserList(ctx)
-	for reason, err := range map[string]error{"etcd leases": leaseError, "Auth service": authError} {
+	for reason, err := range map[string]error{"Auth service": authError} {
 		require.Equal(t, codes.Unimplemented, status.Code(err))
 		require.ErrorContains(t, err, reason)
 	}

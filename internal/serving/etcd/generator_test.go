@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"math"
 	"math/rand/v2"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -8,8 +9,9 @@ import (
 
 // etcd's sort is stable only up to 12 records, so more keys would make ties differ.
 var (
-	generatedKeys   = []string{"a", "a/1", "a/2", "a/3", "a0", "b", "b/1", "b/2", "c", "\x00", "\xff", "\xff\xff"}
-	generatedValues = []string{"", "x", "y", "yy", "\x00\xff"}
+	generatedKeys     = []string{"a", "a/1", "a/2", "a/3", "a0", "b", "b/1", "b/2", "c", "\x00", "\xff", "\xff\xff"}
+	generatedLeaseIDs = []int64{1, 2, -1, math.MaxInt64}
+	generatedValues   = []string{"", "x", "y", "yy", "\x00\xff"}
 )
 
 // maxRevisionLead is how far past the current revision a generated one can be.
@@ -89,8 +91,13 @@ func (g *generator) drawPut() *pb.PutRequest {
 	if !request.IgnoreValue || g.drawPercent(10) {
 		request.Value = g.drawValue()
 	}
+	if g.drawPercent(30) {
+		request.Lease = g.drawLeaseID()
+	}
 	return request
 }
+
+func (g *generator) drawLeaseID() int64 { return generatedLeaseIDs[g.IntN(len(generatedLeaseIDs))] }
 
 func (g *generator) drawDelete() *pb.DeleteRangeRequest {
 	request := &pb.DeleteRangeRequest{Key: g.drawKey(), PrevKv: g.drawPercent(50)}
@@ -117,7 +124,7 @@ func (g *generator) drawCompare() *pb.Compare {
 	case pb.Compare_VALUE:
 		compare.TargetUnion = &pb.Compare_Value{Value: g.drawValue()}
 	default:
-		compare.TargetUnion = &pb.Compare_Lease{Lease: g.Int64N(2)}
+		compare.TargetUnion = &pb.Compare_Lease{Lease: g.Int64N(4) - 1}
 	}
 	return compare
 }

@@ -55,7 +55,7 @@ func (a *adapter) handleTxn(ctx context.Context, request *pb.TxnRequest) (*serve
 }
 
 func (a *adapter) runTxn(ctx context.Context, request *pb.TxnRequest, build appendResponse) (*server.Response, error) {
-	plan, err := translateTxn(request)
+	plan, err := translateTxn(request, a.service.SupportsLeases())
 	switch {
 	case err != nil:
 		return nil, err
@@ -98,7 +98,11 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendRespo
 	// A transaction that reads a compacted or future revision must have no effect,
 	// but the writer does not see its reads.
 	if plan.readsPastRevision {
-		if err := a.service.PreviewWrite(ctx, request, replay); err != nil {
+		preview := appendResponse(func(r *responder, response *server.Response) error {
+			r.isPreview = true
+			return build(r, response)
+		})
+		if err := a.service.PreviewWrite(ctx, request, preview.bindTo(response)); err != nil {
 			return nil, convertWriteError(forward.Result{Outcome: forward.Refused, Err: err})
 		}
 	}

@@ -118,9 +118,18 @@ func isWithin(version uint64, lowerBound, upperBound int64) bool {
 
 func (s *selection) measureField(record *kv.Record, valueSize int) int {
 	if s.request.KeysOnly {
-		valueSize = 0
+		record, valueSize = s.selectKeyFields(record), 0
 	}
 	return wire.MeasureBytesField(s.field, measureRecord(record, valueSize))
+}
+
+// selectKeyFields returns what a keys-only response shows of record. etcd omits the lease too, unless it sorts by value.
+func (s *selection) selectKeyFields(record *kv.Record) *kv.Record {
+	selected := &kv.Record{Key: record.Key, Metadata: record.Metadata}
+	if s.request.SortTarget != pb.RangeRequest_VALUE {
+		selected.Lease = 0
+	}
+	return selected
 }
 
 var recordLists = sync.Pool{New: func() any { return new(service.RecordList) }}
@@ -156,7 +165,7 @@ func (s *selection) newListedSegment(records []kv.Record, size int) server.Recor
 func (s *selection) appendRecords(view service.View, buffer []byte, records []kv.Record) ([]byte, error) {
 	if s.request.KeysOnly {
 		for _, record := range records {
-			buffer = appendRecord(buffer, s.field, &kv.Record{Key: record.Key, Metadata: record.Metadata})
+			buffer = appendRecord(buffer, s.field, s.selectKeyFields(&record))
 		}
 		return buffer, nil
 	}

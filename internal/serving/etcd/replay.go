@@ -15,6 +15,8 @@ import (
 type responder struct {
 	snapshot
 	writer server.RecordWriter
+	// isPreview is true before the writer has accepted the transaction, and so its leases.
+	isPreview bool
 }
 
 // appendTxn appends the response that request has if r is the state before
@@ -73,6 +75,8 @@ func (r *responder) appendPut(response *server.Response, request *pb.PutRequest)
 	switch {
 	case err != nil:
 		return err
+	case r.isPreview && request.Lease != 0 && !r.view.HasActiveLease(request.Lease):
+		return forward.ErrLeaseNotFound
 	case !previous.Exists() && (request.IgnoreValue || request.IgnoreLease):
 		return forward.ErrKeyNotFound
 	case request.PrevKv:
@@ -86,7 +90,11 @@ func (r *responder) appendPut(response *server.Response, request *pb.PutRequest)
 		value = previous.Value
 	}
 	// A response has no hash, so none is computed.
-	r.puts = append(r.puts, kv.Record{Key: request.Key, Value: value, Metadata: previous.ApplyPut(r.view.GetCursor()+1, nil)})
+	metadata := previous.ApplyPut(r.view.GetCursor()+1, nil)
+	if metadata.Lease = request.Lease; request.IgnoreLease {
+		metadata.Lease = previous.Lease
+	}
+	r.puts = append(r.puts, kv.Record{Key: request.Key, Value: value, Metadata: metadata})
 	return err
 }
 

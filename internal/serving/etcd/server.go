@@ -21,10 +21,11 @@ import (
 // minCursorKey is the gRPC metadata key that asks for at least a given cursor.
 const minCursorKey = "min-cursor"
 
-// adapter implements the KV, Watch, Cluster and Maintenance services.
+// adapter implements the KV, Watch, Lease, Cluster and Maintenance services.
 type adapter struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
+	pb.UnimplementedLeaseServer
 	pb.UnimplementedClusterServer
 	pb.UnimplementedMaintenanceServer
 	service  *service.Service
@@ -36,9 +37,9 @@ func Register(registrar grpc.ServiceRegistrar, backend *service.Service) {
 	adapter := &adapter{service: backend, memberID: computeID(backend.GetStatus().Name)}
 	registrar.RegisterService(adapter.describeKVService(), adapter)
 	pb.RegisterWatchServer(registrar, adapter)
+	pb.RegisterLeaseServer(registrar, adapter)
 	pb.RegisterClusterServer(registrar, adapter)
 	pb.RegisterMaintenanceServer(registrar, adapter)
-	registerUnsupported(registrar, pb.Lease_ServiceDesc, "Tidemark does not support etcd leases, or the locks and elections built on them")
 	registerUnsupported(registrar, pb.Auth_ServiceDesc, "Tidemark does not support etcd's Auth service; it identifies clients by their TLS certificates")
 }
 

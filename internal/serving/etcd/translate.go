@@ -21,6 +21,7 @@ type txnPlan struct {
 	// reads holds the keys whose records the response may show.
 	reads []kv.Range
 
+	supportsLeases       bool
 	hasWrites            bool
 	hasLinearizableRange bool
 	readsPastRevision    bool
@@ -28,8 +29,8 @@ type txnPlan struct {
 	conditionCount       int
 }
 
-func translateTxn(request *pb.TxnRequest) (plan *txnPlan, err error) {
-	plan = &txnPlan{request: request}
+func translateTxn(request *pb.TxnRequest, supportsLeases bool) (plan *txnPlan, err error) {
+	plan = &txnPlan{request: request, supportsLeases: supportsLeases}
 	plan.transaction, err = plan.translateLevel(request, 1)
 	return plan, err
 }
@@ -78,7 +79,7 @@ func (p *txnPlan) translateOperation(request *pb.RequestOp, depth int) (*txn.Ope
 		return nil, checkRangeRequest(request.RequestRange)
 	case *pb.RequestOp_RequestPut:
 		p.addWrite(kv.Range{Key: request.RequestPut.Key}, request.RequestPut.PrevKv)
-		return translatePut(request.RequestPut)
+		return p.translatePut(request.RequestPut)
 	case *pb.RequestOp_RequestDeleteRange:
 		keys := getRange(request.RequestDeleteRange)
 		p.addWrite(keys, request.RequestDeleteRange.PrevKv)
@@ -98,7 +99,7 @@ func (p *txnPlan) addWrite(keys kv.Range, returnsPrevious bool) {
 	}
 }
 
-func translatePut(request *pb.PutRequest) (*txn.Operation, error) {
+func (p *txnPlan) translatePut(request *pb.PutRequest) (*txn.Operation, error) {
 	switch {
 	case len(request.Key) == 0:
 		return nil, rpctypes.ErrGRPCEmptyKey
@@ -106,23 +107,17 @@ func translatePut(request *pb.PutRequest) (*txn.Operation, error) {
 		return nil, rpctypes.ErrGRPCValueProvided
 	case request.IgnoreLease && request.Lease != 0:
 		return nil, rpctypes.ErrGRPCLeaseProvided
-	case request.Lease != 0:
-		return nil, rpctypes.ErrGRPCLeaseNotFound
 	}
-	keepValue := &txn.Operation{Kind: txn.Kind_KIND_PUT, Key: request.Key, KeepValue: true}
-	switch {
-	case request.IgnoreValue:
-		return keepValue, nil
-	case request.IgnoreLease:
-		// The key must exist. If it does not, keepValue fails the whole transaction, as etcd does.
-		return &txn.Operation{Kind: txn.Kind_KIND_NESTED, Nested: &txn.Transaction{
-			Conditions: []*txn.Condition{txn.NewVersionCondition(request.Key, 0)},
-			Then:       []*txn.Operation{keepValue},
-			Else:       []*txn.Operation{txn.NewPut(request.Key, request.Value)},
-		}}, nil
-	default:
-		return txn.NewPut(request.Key, request.Value), nil
+	put := &txn.Operation{Key: request.Key, Value: request.Value, KeepValue: request.IgnoreValue, Lease: request.Lease}
+	if put.KeepLease = request.IgnoreLease && p.supportsLeases; put.KeepLease == request.IgnoreLease {
+		return put, nil
 	}
+	// Format version 1 has no lease to keep, but the key must exist. If it does not, KeepValue fails the whole transaction.
+	return &txn.Operation{Kind: txn.Kind_KIND_NESTED, Nested: &txn.Transaction{
+		Conditions: []*txn.Condition{txn.NewVersionCondition(request.Key, 0)},
+		Then:       []*txn.Operation{{Key: request.Key, KeepValue: true}},
+		Else:       []*txn.Operation{put},
+	}}, nil
 }
 
 var (

@@ -13,6 +13,8 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	switch {
 	case request.Transaction != nil:
 		write.Kind = &peerpb.ForwardedWrite_Transaction{Transaction: request.Transaction}
+	case request.Lease != nil:
+		write.Kind = &peerpb.ForwardedWrite_Lease{Lease: request.Lease}
 	case request.CompactCursor != 0:
 		write.Kind = &peerpb.ForwardedWrite_CompactCursor{CompactCursor: request.CompactCursor}
 	case request.StateUpdate != nil:

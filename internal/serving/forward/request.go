@@ -16,10 +16,12 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// Request has at most one of Transaction, CompactCursor, StateUpdate and UpgradeVersion. With none it is a read barrier.
+// Request has at most one of Transaction, Lease, CompactCursor, StateUpdate and UpgradeVersion. With none it is a read barrier.
 type Request struct {
 	// Transaction must have passed txn.Validate, and must not change afterwards.
 	Transaction *txn.Transaction
+	// Lease must be valid.
+	Lease *peerpb.LeaseRequest
 	// CompactCursor, if not 0, moves the trim point of the whole cluster.
 	CompactCursor uint64
 	// StateUpdate must be valid. It ends with ErrConditionFailed if an expected row differs.
@@ -74,6 +76,8 @@ type Result struct {
 	ReportIndex uint64
 	// HasMutations reports whether this attempt changed data, and so was evaluated at Cursor - 1.
 	HasMutations bool
+	// Numbers holds the result of each increment, or what a peerpb.LeaseAction returns.
+	Numbers []int64
 }
 
 // Causes that the writer records in the journal.
@@ -90,6 +94,11 @@ var (
 	ErrFutureCursor      = errors.New("the journal has not reached the cursor")
 	ErrForbidden         = errors.New("the writer does not allow it")
 	ErrInvalid           = errors.New("the writer does not accept the request")
+	ErrLeaseNotFound     = errors.New("the lease was never granted, or has ended")
+	ErrLeaseExists       = errors.New("the lease ID is in use")
+	ErrTooManyLeases     = errors.New("this client holds too many leases")
+	ErrNotInteger        = errors.New("the value to increment is not a decimal 64-bit integer")
+	ErrOverflow          = errors.New("the result of the increment does not fit in a signed 64-bit integer")
 )
 
 // Causes that the forwarding node determines.
@@ -114,11 +123,16 @@ var errorsByOutcome = [...]error{
 	batch.OutcomeForbidden:        ErrForbidden,
 	batch.OutcomeInvalid:          ErrInvalid,
 	batch.OutcomeTooManyIDs:       ErrTooManyRequestIDs,
+	batch.OutcomeLeaseNotFound:    ErrLeaseNotFound,
+	batch.OutcomeLeaseExists:      ErrLeaseExists,
+	batch.OutcomeTooManyLeases:    ErrTooManyLeases,
+	batch.OutcomeNotInteger:       ErrNotInteger,
+	batch.OutcomeOverflow:         ErrOverflow,
 }
 
 // newRecordedResult returns the result that entry gives request.
 func newRecordedResult(request *Request, entry *batch.Entry) Result {
-	result := Result{Outcome: Refused, Err: errorsByOutcome[entry.Outcome], Cursor: entry.Cursor, HasMutations: entry.HasMutations()}
+	result := Result{Outcome: Refused, Err: errorsByOutcome[entry.Outcome], Cursor: entry.Cursor, HasMutations: entry.HasMutations(), Numbers: entry.Numbers.Decode()}
 	if len(entry.Reason) > 0 {
 		result.Err = fmt.Errorf("%w: %s", result.Err, entry.Reason)
 	}

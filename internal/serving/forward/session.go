@@ -62,6 +62,11 @@ type pendingRequest struct {
 	isSent bool
 }
 
+// isRepeatable reports whether the request writes no key, and so is sent again after a failure of the writer.
+func (p *pendingRequest) isRepeatable() bool {
+	return p.write.IsBarrier() || p.Lease != nil && p.Lease.Action != peerpb.LeaseAction_LEASE_ACTION_REVOKE
+}
+
 // Completion is a result that is ready for its callback.
 type Completion struct {
 	Callback func(Result)
@@ -176,7 +181,7 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 		}
 		pending.isSent = false
 		// After a failure a write is not resent, since its sync may be what failed (I3).
-		if !cause.Planned && !pending.write.IsBarrier() {
+		if !cause.Planned && !pending.isRepeatable() {
 			if pending.isOnlyAttempt() {
 				s.abandonRequest(pending, fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason))
 				return
@@ -198,14 +203,14 @@ func (s *Session) SkipTo(head batch.Position) {
 	})
 }
 
-// ObserveRefusal handles a writer's report that its sync failed. Barriers and
-// requests with other attempts wait for the next epoch instead.
+// ObserveRefusal handles a writer's report that its sync failed. Repeatable requests and
+// those with other attempts wait for the next epoch instead.
 func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
 	if refusal.Session != s.id || refusal.Epoch != s.applied.Epoch {
 		return
 	}
 	for _, sequence := range refusal.Sequences {
-		if pending := s.findRequest(sequence); pending != nil && !pending.write.IsBarrier() && pending.isOnlyAttempt() {
+		if pending := s.findRequest(sequence); pending != nil && !pending.isRepeatable() && pending.isOnlyAttempt() {
 			s.completeRequest(pending, Result{Outcome: Refused, Err: fmt.Errorf("%w: %s", ErrStorageFailed, refusal.Reason)})
 		}
 	}

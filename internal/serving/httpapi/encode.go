@@ -34,11 +34,11 @@ func (e *messageEncoder) writeTokens(tokens ...jsontext.Token) {
 	}
 }
 
-// writeMessage writes every field of message except unset submessages and unspecified enums.
+// writeMessage writes every field of message except unset submessages, unset optional fields and unspecified enums.
 func (e *messageEncoder) writeMessage(message protoreflect.Message) {
 	e.writeTokens(jsontext.BeginObject)
 	for _, field := range getSortedFields(message.Descriptor()) {
-		if field.IsList() || field.Kind() != protoreflect.MessageKind || message.Has(field) {
+		if !field.HasPresence() || message.Has(field) {
 			e.writeField(field, message.Get(field))
 		}
 	}
@@ -66,6 +66,8 @@ func (e *messageEncoder) writeField(field protoreflect.FieldDescriptor, value pr
 		if enumName := getShortName(field.Enum().Values().ByNumber(value.Enum())); enumName != "unspecified" {
 			e.writeTokens(name, jsontext.String(enumName))
 		}
+	case kind == protoreflect.Sfixed64Kind: // A lease ID exceeds the precision of a JavaScript number.
+		e.writeTokens(name, jsontext.String(value.String()))
 	case kind == protoreflect.Uint64Kind:
 		e.writeTokens(name, jsontext.Uint(value.Uint()))
 	case kind == protoreflect.BytesKind && utf8.Valid(value.Bytes()):

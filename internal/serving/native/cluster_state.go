@@ -14,11 +14,11 @@ import (
 
 // GetClusterState implements api.TidemarkServer. Before the upgrade it answers as a node of format version 1 does.
 func (s *Server) GetClusterState(ctx context.Context, request *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
-	header, state, err := s.service.ExportClusterState(ctx, convertReadOptions(request.Options))
+	header, uptime, state, err := s.service.ExportClusterState(ctx, convertReadOptions(request.Options))
 	if errors.Is(err, forward.ErrNotUpgraded) {
 		return nil, status.Error(codes.Unimplemented, err.Error())
 	} else if err != nil {
 		return nil, server.ConvertReadError(err)
 	}
-	return &api.GetClusterStateResponse{Header: convertHeader(header), State: state}, nil
+	return &api.GetClusterStateResponse{Header: convertHeader(header), State: state, UptimeNs: uint64(uptime)}, nil
 }

@@ -107,14 +107,14 @@ func TestInvalidWritesNameTheCauseAndChangeNothing(t *testing.T) {
 		tooLarge = append(tooLarge, newPut(fmt.Sprint(i), largestValue))
 	}
 	for reason, request := range map[string]*api.TransactRequest{
-		"key is empty":               newWrite(newPut("valid", ""), newPut("", "")),
-		"key has 4097 bytes":         newWrite(newPut(strings.Repeat("k", kv.MaxKeySize+1), "")),
-		"value has 1048577 bytes":    newWrite(newPut("key", largestValue+"v")),
-		"has 1001 operations":        newWrite(tooMany...),
-		"has 4194308 bytes":          newWrite(tooLarge...),
-		"prefix is empty":            newWrite(&api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE_PREFIX}),
-		"is not a put or a delete":   newWrite(&api.Operation{Key: []byte("key")}),
-		"TYPE_DELETE takes no value": newWrite(&api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE, Key: []byte("key"), Value: []byte("v")}),
+		"key is empty":                           newWrite(newPut("valid", ""), newPut("", "")),
+		"key has 4097 bytes":                     newWrite(newPut(strings.Repeat("k", kv.MaxKeySize+1), "")),
+		"value has 1048577 bytes":                newWrite(newPut("key", largestValue+"v")),
+		"has 1001 operations":                    newWrite(tooMany...),
+		"has 4194308 bytes":                      newWrite(tooLarge...),
+		"prefix is empty":                        newWrite(&api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE_PREFIX}),
+		"is not a put, an increment or a delete": newWrite(&api.Operation{Key: []byte("key")}),
+		"TYPE_DELETE takes no value":             newWrite(&api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE, Key: []byte("key"), Value: []byte("v")}),
 	} {
 		response, err := client.Transact(testnode.NewContext(t), request)
 		require.NoError(t, err)

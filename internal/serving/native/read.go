@@ -72,13 +72,17 @@ func convertReadOptions(options *api.ReadOptions) service.ReadOptions {
 }
 
 func convertRecord(record kv.Record) *api.Record {
-	return &api.Record{
+	converted := &api.Record{
 		Key:           record.Key,
 		Value:         record.Value,
 		Version:       record.Version,
 		CreateVersion: record.CreateVersion,
 		PutCount:      record.PutCount,
 	}
+	if record.Lease != 0 {
+		converted.Lease = new(record.Lease)
+	}
+	return converted
 }
 
 func convertRecords(records []kv.Record) []*api.Record {

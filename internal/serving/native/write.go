@@ -1,9 +1,11 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -16,7 +18,16 @@ import (
 // Put implements api.TidemarkServer.
 func (s *Server) Put(ctx context.Context, request *api.PutRequest) (*api.WriteResponse, error) {
 	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value}
+	if request.TtlMs != nil {
+		operation.Type, operation.TtlMs = api.OperationType_OPERATION_TYPE_PUT_WITH_TTL, *request.TtlMs
+	}
 	return s.Transact(ctx, newSingleWrite(operation, request.IfVersion, request.Options))
+}
+
+// Increment implements api.TidemarkServer.
+func (s *Server) Increment(ctx context.Context, request *api.IncrementRequest) (*api.WriteResponse, error) {
+	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_INCREMENT, Key: request.Key, By: request.By}
+	return s.Transact(ctx, newSingleWrite(operation, nil, request.Options))
 }
 
 // Delete implements api.TidemarkServer.
@@ -86,14 +97,22 @@ func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
 
 func convertOperation(operation *api.Operation) (*txn.Operation, error) {
 	switch {
+	case (operation.TtlMs != 0) != (operation.Type == api.OperationType_OPERATION_TYPE_PUT_WITH_TTL):
+		return nil, fmt.Errorf("ttl_ms is %d and type is %v; a put_with_ttl needs a positive ttl_ms, and no other type takes one", operation.TtlMs, operation.Type)
+	case operation.By != nil && operation.Type != api.OperationType_OPERATION_TYPE_INCREMENT:
+		return nil, fmt.Errorf(`type %v takes no "by"`, operation.Type)
+	case operation.TtlMs != 0:
+		return &txn.Operation{Key: operation.Key, Value: operation.Value, TtlMs: operation.TtlMs}, nil
 	case operation.Type == api.OperationType_OPERATION_TYPE_PUT:
 		return txn.NewPut(operation.Key, operation.Value), nil
 	case len(operation.Value) > 0:
 		return nil, fmt.Errorf("type %v takes no value", operation.Type)
+	case operation.Type == api.OperationType_OPERATION_TYPE_INCREMENT:
+		return txn.NewIncrement(operation.Key, *cmp.Or(operation.By, new(int64(1)))), nil
 	case operation.Type == api.OperationType_OPERATION_TYPE_DELETE:
 		return txn.NewDelete(kv.Range{Key: operation.Key}), nil
 	case operation.Type != api.OperationType_OPERATION_TYPE_DELETE_PREFIX:
-		return nil, fmt.Errorf("type %v is not a put or a delete", operation.Type)
+		return nil, fmt.Errorf("type %v is not a put, an increment or a delete", operation.Type)
 	case len(operation.Key) == 0:
 		return nil, errors.New("prefix is empty, which would delete every key")
 	default:
@@ -103,7 +122,11 @@ func convertOperation(operation *api.Operation) (*txn.Operation, error) {
 
 func convertResult(result forward.Result) *api.WriteResponse {
 	if result.Outcome == forward.Saved {
-		return &api.WriteResponse{Outcome: api.Outcome_OUTCOME_SAVED, Cursor: result.Cursor}
+		response := &api.WriteResponse{Outcome: api.Outcome_OUTCOME_SAVED, Cursor: result.Cursor}
+		for _, number := range result.Numbers {
+			response.Values = append(response.Values, strconv.FormatInt(number, 10))
+		}
+		return response
 	}
 	response := &api.WriteResponse{Code: getWriteCode(result), Reason: result.Err.Error()}
 	if result.Outcome == forward.Refused {
@@ -127,6 +150,8 @@ var writeCodes = []struct {
 	{forward.ErrFutureCursor, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooManyRequestIDs, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooLarge, api.WriteCode_WRITE_CODE_INVALID},
+	{forward.ErrNotInteger, api.WriteCode_WRITE_CODE_NOT_INTEGER},
+	{forward.ErrOverflow, api.WriteCode_WRITE_CODE_OVERFLOW},
 	{auth.ErrPermissionDenied, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
 	{forward.ErrForbidden, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
 	{forward.ErrStorageFailed, api.WriteCode_WRITE_CODE_STORAGE_FAILED},

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -11,18 +12,18 @@ import (
 
 // ExportClusterState encodes the part of the newest cluster state that a backup
 // holds. It returns forward.ErrNotUpgraded in a cluster of format version 1.
-func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ Header, encoded []byte, err error) {
+func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ Header, uptime time.Duration, encoded []byte, err error) {
 	if _, err := s.Read(ctx, options, func(view View) error { return checkReadable(view.access, kv.NewPrefixRange(nil)) }); err != nil {
-		return Header{}, nil, err
+		return Header{}, 0, nil, err
 	}
 	header, head := s.observeHead(s.options.Liveness.GetState())
 	if head.FormatVersion < batch.FormatVersion2 {
-		return Header{}, nil, forward.ErrNotUpgraded
+		return Header{}, 0, nil, forward.ErrNotUpgraded
 	}
 	for change := range head.State.ListChanges() {
 		if change.Table != clusterstate.Roster { // A restored cluster has other nodes.
 			encoded = clusterstate.AppendChange(encoded, change)
 		}
 	}
-	return header, encoded, nil
+	return header, head.Uptime, encoded, nil
 }

@@ -21,7 +21,7 @@ const (
 	minPendingWriteSize = 1 << 10
 )
 
-// WriteRequest is a transaction or a compaction, as a client sent it.
+// WriteRequest is a transaction, a lease request or a compaction, as a client sent it.
 type WriteRequest struct {
 	forward.Request
 	// ClusterID, if set, must be the node's.
@@ -124,6 +124,9 @@ func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) (err er
 			return err
 		}
 	}
+	if request.Lease != nil {
+		return s.checkLeaseRequest(access, request.Lease)
+	}
 	if request.Transaction == nil {
 		return access.CheckCompact()
 	}
@@ -138,6 +141,9 @@ func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) (err er
 func validateWrite(request *WriteRequest) error {
 	if len(request.ID) > MaxRequestIDSize {
 		return fmt.Errorf("request ID has %d bytes; the limit is %d", len(request.ID), MaxRequestIDSize)
+	}
+	if request.Lease != nil {
+		return request.Lease.Validate()
 	}
 	if request.Transaction == nil {
 		return nil

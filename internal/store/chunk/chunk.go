@@ -15,10 +15,10 @@
 //	         v size and membership record, v number of dictionaries, and v size and bytes of each;
 //	         from version 2 on, v uptime, and v size and rows of the cluster state
 //	key      v size of the prefix shared with the previous key, v size and rest
-//	         of the key, v version, v version minus create version, v put count,
-//	         8 value hash, v value size, v bytes saved by compression, v segment,
+//	         of the key, v version, v version minus create version, v put count and lease
+//	         (see batch.AppendPutCount), 8 value hash, v value size, v bytes saved by compression, v segment,
 //	         and v offset unless segment is 0
-//	request  16 ID, v cursor, 4 fingerprint, 1 outcome; from version 2 on,
+//	request  16 ID, v cursor, 4 fingerprint, 1 outcome; from version 2 on, v size and numbers,
 //	         v expiry, which is 0 unless the ID is retained, and then 4 author hash
 //	end      v cursor of the newest request that is left out; from version 2 on,
 //	         v uptime until which retained IDs may be left out
@@ -111,7 +111,7 @@ func NewEncoder(header Header) *Encoder {
 func (e *Encoder) GetSize() int { return len(e.buffer) }
 
 // AppendKey adds a live key, which must be greater than the previous one.
-func (e *Encoder) AppendKey(key []byte, revision index.Revision) {
+func (e *Encoder) AppendKey(key []byte, revision index.Revision, leaseID int64) {
 	shared := 0
 	for shared < min(len(key), len(e.previousKey)) && key[shared] == e.previousKey[shared] {
 		shared++
@@ -122,7 +122,7 @@ func (e *Encoder) AppendKey(key []byte, revision index.Revision) {
 	buffer = wire.AppendSized(buffer, key[shared:])
 	buffer = binary.AppendUvarint(buffer, revision.Version)
 	buffer = binary.AppendUvarint(buffer, revision.Version-revision.CreateVersion)
-	buffer = binary.AppendUvarint(buffer, revision.PutCount)
+	buffer = batch.AppendPutCount(buffer, revision.PutCount, leaseID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, revision.ValueHash)
 	buffer = binary.AppendUvarint(buffer, uint64(revision.ValueSize))
 	buffer = binary.AppendUvarint(buffer, uint64(revision.ValueSize-revision.GetStoredSize()))
@@ -134,7 +134,7 @@ func (e *Encoder) AppendKey(key []byte, revision index.Revision) {
 }
 
 // AppendRequest adds an entry of a request table. retention is zero unless the ID is retained.
-func (e *Encoder) AppendRequest(entry *requests.Entry, retention requests.Retention) {
+func (e *Encoder) AppendRequest(entry *requests.Entry, numbers batch.Numbers, retention requests.Retention) {
 	e.buffer = append(append(e.buffer, tagRequest), entry.ID[:]...)
 	e.buffer = binary.AppendUvarint(e.buffer, entry.Cursor)
 	e.buffer = binary.LittleEndian.AppendUint32(e.buffer, entry.Fingerprint)
@@ -142,6 +142,7 @@ func (e *Encoder) AppendRequest(entry *requests.Entry, retention requests.Retent
 	if e.formatVersion < batch.FormatVersion2 {
 		return
 	}
+	e.buffer = wire.AppendSized(e.buffer, []byte(numbers))
 	if e.buffer = binary.AppendUvarint(e.buffer, uint64(retention.Expiry)); retention.Expiry != 0 {
 		e.buffer = binary.LittleEndian.AppendUint32(e.buffer, retention.AuthorHash)
 	}

@@ -17,7 +17,7 @@ import (
 
 var (
 	sampleRevision = index.Revision{
-		Metadata:  kv.Metadata{}.ApplyPut(3, nil).ApplyPut(5, []byte("value")),
+		Version: 5, CreateVersion: 3, PutCount: 2, ValueHash: kv.HashValue([]byte("value")),
 		Location:  index.Location{Segment: 7, Offset: 100},
 		ValueSize: 5,
 	}
@@ -30,13 +30,13 @@ func encodeSample(keys, digestKeys []string) []byte {
 	state := new(clusterstate.State).ApplyChanges(clusterstate.Change{Table: clusterstate.Roster, Key: "r", Value: "1"})
 	header.Cluster, header.Position.Digest = batch.Cluster{FormatVersion: batch.LatestFormatVersion, State: state}, state.GetDigest()
 	for _, key := range digestKeys {
-		header.Position.Digest += kv.HashRecord([]byte(key), sampleRevision.Metadata)
+		header.Position.Digest += kv.HashRecord([]byte(key), sampleRevision.GetMetadata(0))
 	}
 	encoder := NewEncoder(header)
 	for _, key := range keys {
-		encoder.AppendKey([]byte(key), sampleRevision)
+		encoder.AppendKey([]byte(key), sampleRevision, 0)
 	}
-	encoder.AppendRequest(&sampleRequest, requests.Retention{})
+	encoder.AppendRequest(&sampleRequest, nil, requests.Retention{})
 	encoder.AppendEnd(4, 0)
 	return encoder.SealChunk()
 }
@@ -93,7 +93,7 @@ func FuzzDecoder(f *testing.F) {
 		digest := snapshot.Cluster.State.GetDigest()
 		snapshot.Index.Scan(&index.Interval{}, snapshot.Position.Cursor, false, len(items), func(key []byte, revision *index.Revision) {
 			require.Equal(t, *revision, snapshot.Index.Get(key, snapshot.Position.Cursor))
-			digest += kv.HashRecord(key, revision.Metadata)
+			digest += kv.HashRecord(key, revision.GetMetadata(0))
 		})
 		require.Equal(t, snapshot.Position.Digest, digest)
 	})

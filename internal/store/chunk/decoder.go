@@ -149,7 +149,8 @@ func (d *Decoder) decodeKey(input *wire.Decoder) error {
 	var revision index.Revision
 	revision.Version = input.ReadUvarint()
 	revision.CreateVersion = revision.Version - input.ReadUvarint()
-	revision.PutCount = input.ReadUvarint()
+	var leaseID int64
+	revision.PutCount, leaseID = batch.ReadPutCount(input)
 	revision.ValueHash = input.ReadUint64()
 	size, savedSize := int(min(input.ReadUvarint(), math.MaxInt32)), int(min(input.ReadUvarint(), math.MaxInt32))
 	revision.SetSizes(size, size-savedSize)
@@ -161,8 +162,8 @@ func (d *Decoder) decodeKey(input *wire.Decoder) error {
 			revision.Location = index.Location{Segment: segment, Offset: offset}
 		}
 	}
-	d.digest += kv.HashRecord(d.key, revision.Metadata)
-	d.keys.AppendKey(d.key, revision)
+	d.digest += kv.HashRecord(d.key, revision.GetMetadata(leaseID))
+	d.keys.AppendKey(d.key, revision, leaseID)
 	return nil
 }
 
@@ -170,7 +171,7 @@ func (d *Decoder) decodeKey(input *wire.Decoder) error {
 func ValidateKey(key []byte, revision *index.Revision, cursor uint64) error {
 	isOrdered := 0 < revision.CreateVersion && revision.CreateVersion <= revision.Version && revision.Version <= cursor
 	if !isOrdered || !revision.IsLive() || revision.ValueSize > kv.MaxValueSize {
-		return fmt.Errorf("key %q has metadata %+v and value size %d at cursor %d", key, revision.Metadata, revision.ValueSize, cursor)
+		return fmt.Errorf("key %q has metadata %+v and value size %d at cursor %d", key, revision.GetMetadata(0), revision.ValueSize, cursor)
 	}
 	return kv.ValidateKey(key)
 }
@@ -182,10 +183,13 @@ func (d *Decoder) decodeRequest(input *wire.Decoder) {
 	entry.Fingerprint = input.ReadUint32()
 	entry.Outcome = batch.Outcome(input.ReadUint8())
 	if d.snapshot.Cluster.FormatVersion >= batch.FormatVersion2 {
+		numbers := input.ReadSized()
 		if expiry := time.Duration(input.ReadUvarint()); expiry != 0 {
 			d.snapshot.RetainedRequests.Add(entry, requests.Retention{Expiry: expiry, AuthorHash: input.ReadUint32()})
+			d.snapshot.RetainedRequests.SetNumbers(entry.ID, numbers)
 			return
 		}
+		d.snapshot.Requests.SetNumbers(entry.ID, numbers)
 	}
 	if d.pendingRequests = append(d.pendingRequests, entry); len(d.pendingRequests) == index.GroupLength {
 		d.addPendingRequests()

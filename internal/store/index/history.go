@@ -34,7 +34,11 @@ func (x *Index) TrimHistory(end uint64) (done bool) {
 	x.prefetchItems(group)
 	for i, id := range group {
 		s, sequence := x.items.getItem(id), start+uint64(i)
-		x.addSegmentUsage(int(s.keySize), &x.history.Get(sequence).revision, -1)
+		revision := &x.history.Get(sequence).revision
+		x.addSegmentUsage(int(s.keySize), revision, -1)
+		if revision.hasLease {
+			delete(x.leases.byRevision, revisionID{id, revision.Version})
+		}
 		if s.previous == historyID(sequence) && !s.revision.IsLive() {
 			x.removeItem(id)
 		}

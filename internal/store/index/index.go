@@ -35,7 +35,9 @@ type Location struct {
 // Revision is the state of a key from Version until its next change. A
 // tombstone has a Version and no other field set.
 type Revision struct {
-	kv.Metadata
+	// These are the fields of kv.Metadata, without the lease.
+	Version, CreateVersion, PutCount, ValueHash uint64
+
 	Location  Location
 	ValueSize uint32
 	// CompressedSize is the size at Location if the value is compressed, and otherwise 0.
@@ -43,6 +45,13 @@ type Revision struct {
 	// IsUnreadable is set if the last read at Location failed. The location is kept
 	// until another copy replaces it: the failure may pass, and may have hit every node.
 	IsUnreadable bool
+	// hasLease is true if the leaseIndex lists the revision.
+	hasLease bool
+}
+
+// NewRevision returns a revision without a value or a lease.
+func NewRevision(metadata kv.Metadata) Revision {
+	return Revision{Version: metadata.Version, CreateVersion: metadata.CreateVersion, PutCount: metadata.PutCount, ValueHash: metadata.ValueHash}
 }
 
 // GetStoredSize returns the size of the value at Location.
@@ -71,6 +80,7 @@ type Index struct {
 	seed    maphash.Seed
 	leaves  []*leaf // never empty; leaves[0].lowerBound is the empty key
 	history deque.Deque[historyEntry]
+	leases  leaseIndex
 	// afterInsertion was the position after the newest item, when that was added.
 	afterInsertion Position
 
@@ -81,6 +91,7 @@ type Index struct {
 // New returns an empty index.
 func New() *Index {
 	x := &Index{items: newItemArena(), seed: maphash.MakeSeed(), leaves: []*leaf{newLeaf(nil)}, segments: map[uint32]SegmentUsage{}}
+	x.leases = newLeaseIndex()
 	x.history.Append(historyEntry{})
 	x.history.RemoveFirst() // historyID 0 is now below the start, like any trimmed entry.
 	return x
@@ -114,6 +125,9 @@ func (x *Index) Set(key []byte, revision Revision, hint Position) {
 	superseded := s.revision
 	if revision.Version < superseded.Version {
 		panic(fmt.Sprintf("version %d follows version %d of a key", revision.Version, superseded.Version))
+	}
+	if superseded.hasLease {
+		x.leases.detachItem(revisionID{id, superseded.Version})
 	}
 	s.previous = x.appendHistory(id, s)
 	s.revision = revision

@@ -30,13 +30,13 @@ func (n naiveIndex) getRevision(key string, cursor uint64) Revision {
 
 func newPut(version uint64) Revision {
 	return Revision{
-		Metadata:  kv.Metadata{Version: version, CreateVersion: version, PutCount: 1},
+		Version: version, CreateVersion: version, PutCount: 1,
 		Location:  Location{Segment: 1, Offset: uint32(version)},
 		ValueSize: 10,
 	}
 }
 
-func newTombstone(version uint64) Revision { return Revision{Metadata: kv.Metadata{Version: version}} }
+func newTombstone(version uint64) Revision { return Revision{Version: version} }
 
 func trimFully(x *Index, end uint64) {
 	for done := false; !done; {
@@ -165,7 +165,7 @@ func TestMemoryIsReusedForLongerKeys(t *testing.T) {
 		}
 		require.Less(t, int(x.items.getEnd())*wordSize, 3*roundSize)
 		for _, key := range survivors {
-			require.True(t, x.Get(key, cursor).Exists())
+			require.True(t, x.Get(key, cursor).Version != 0)
 		}
 		if len(survivors) == 0 {
 			require.Len(t, slices.Compact(slices.Clone(x.items.chunks)), 2, "expected the chunk of item 0, and emptyChunk")
@@ -205,7 +205,7 @@ func TestValueIDDoesNotFollowReusedItem(t *testing.T) {
 func TestSweepSeesKeysOfEverySize(t *testing.T) {
 	loader := NewLoader()
 	for size := 1; size <= kv.MaxKeySize; size++ {
-		loader.AppendKey(bytes.Repeat([]byte("k"), size), newPut(uint64(size)))
+		loader.AppendKey(bytes.Repeat([]byte("k"), size), newPut(uint64(size)), 0)
 	}
 	x, count := loader.GetIndex(), 0
 	require.True(t, x.SweepValues(&Sweep{}, 2*kv.MaxKeySize, func(id ValueID, _ *Revision) {

@@ -12,10 +12,13 @@ type Loader struct {
 func NewLoader() *Loader { return &Loader{index: New()} }
 
 // AppendKey adds a live key that is greater than all earlier ones.
-func (l *Loader) AppendKey(key []byte, revision Revision) {
+func (l *Loader) AppendKey(key []byte, revision Revision, leaseID int64) {
 	x := l.index
 	id, last := x.addItem(key, revision), len(x.leaves)-1
 	x.insertAt(last, len(x.leaves[last].items), id)
+	if leaseID != 0 {
+		x.attachItem(id, leaseID)
+	}
 	l.pendingItems, l.pendingHashes = append(l.pendingItems, id), append(l.pendingHashes, x.hashKey(key))
 	if len(l.pendingItems) == GroupLength {
 		l.insertPending()

@@ -73,6 +73,14 @@ func (r *Retained) RemoveExpired(uptime time.Duration) {
 // Lookup returns the result of id, if the table holds it.
 func (r *Retained) Lookup(id batch.RequestID) (batch.RequestResult, bool) { return r.table.Lookup(id) }
 
+// SetNumbers is Table.SetNumbers.
+func (r *Retained) SetNumbers(id batch.RequestID, numbers batch.Numbers) {
+	r.table.SetNumbers(id, numbers)
+}
+
+// GetNumbers is Table.GetNumbers.
+func (r *Retained) GetNumbers(id batch.RequestID) batch.Numbers { return r.table.GetNumbers(id) }
+
 // GetUsage returns the table's usage by all authors and by one.
 func (r *Retained) GetUsage(author []byte) Usage {
 	return Usage{TotalCount: r.table.GetLength(), AuthorCount: r.countByAuthor[hashAuthor(author)], IncompleteUntil: r.IncompleteUntil}

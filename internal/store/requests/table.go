@@ -32,10 +32,14 @@ type Table struct {
 	refs          hashtable.Table[ref]
 	seed          maphash.Seed
 	evictedCursor uint64
+	// numbers is apart from entries, since only increments have any.
+	numbers map[batch.RequestID]string
 }
 
 // NewTable returns an empty table. With capacity 0 it keeps nothing.
-func NewTable(capacity int) *Table { return &Table{capacity: capacity, seed: maphash.MakeSeed()} }
+func NewTable(capacity int) *Table {
+	return &Table{capacity: capacity, seed: maphash.MakeSeed(), numbers: map[batch.RequestID]string{}}
+}
 
 func (t *Table) addEntry(entry Entry) {
 	if t.capacity == 0 {
@@ -53,6 +57,7 @@ func (t *Table) removeOldest() {
 	oldest := t.entries.Get(sequence)
 	t.MarkEvicted(oldest.Cursor)
 	t.refs.Remove(t.hashID(oldest.ID), newRef(sequence))
+	delete(t.numbers, oldest.ID)
 	t.entries.RemoveFirst()
 }
 
@@ -87,6 +92,16 @@ func (t *Table) Lookup(id batch.RequestID) (batch.RequestResult, bool) {
 	}
 	return t.getEntry(found).RequestResult, true
 }
+
+// SetNumbers keeps a copy of numbers until the entry of id, which may be added afterwards, is evicted.
+func (t *Table) SetNumbers(id batch.RequestID, numbers batch.Numbers) {
+	if len(numbers) > 0 && t.capacity > 0 {
+		t.numbers[id] = string(numbers)
+	}
+}
+
+// GetNumbers returns what SetNumbers kept for id.
+func (t *Table) GetNumbers(id batch.RequestID) batch.Numbers { return batch.Numbers(t.numbers[id]) }
 
 // MarkEvicted records that results up to cursor may be absent.
 func (t *Table) MarkEvicted(cursor uint64) { t.evictedCursor = max(t.evictedCursor, cursor) }

@@ -31,7 +31,7 @@ func (s *simulation) restoreCluster() {
 		}
 	}
 	for _, voter := range s.listVoters() {
-		s.requireNoError(store.Restore(s.getStoreOptions(voter, &clock.Manual{}), m.cursor, nil, readRecords), "restore "+voter.name)
+		s.requireNoError(store.Restore(s.getStoreOptions(voter, &clock.Manual{}), m.cursor, batch.Cluster{}, readRecords), "restore "+voter.name)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -66,7 +67,21 @@ func (w *Writer) orderHeldRequests() {
 	}
 	w.held = nil
 	w.sequencer.RunScansNow(w.applyBatch)
+	w.sequencer.ExpireLeases(w.applyBatch)
+	for delay, hasWork := w.sequencer.GetExpiryDelay(); hasWork; delay, hasWork = w.sequencer.GetExpiryDelay() {
+		w.applyBatch(w.sequencer.Seal(nil))
+		w.sequencer.AdvanceTime(delay, time.Now())
+		w.sequencer.ExpireLeases(w.applyBatch)
+	}
 	w.applyBatch(w.sequencer.Seal(nil))
+}
+
+// AdvanceTime adds elapsed to the cluster's uptime, which otherwise stands still, and expires the leases that are due.
+func (w *Writer) AdvanceTime(elapsed time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sequencer.AdvanceTime(elapsed, time.Now())
+	w.orderHeldRequests()
 }
 
 // SetPaused stops or resumes the ordering of requests, barriers included.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
@@ -82,7 +83,9 @@ func (w *ForwardedWrite) IsBarrier() bool {
 
 // GetRequiredFormatVersion returns the lowest format version in which the journal can record the write.
 func (w *ForwardedWrite) GetRequiredFormatVersion() uint32 {
-	if w.GetStateUpdate() != nil || len(w.ReportRecipient) > 0 {
+	needsVersion2 := w.GetStateUpdate() != nil || w.GetLease() != nil || len(w.ReportRecipient) > 0
+	txn.VisitOperations(w.GetTransaction(), func(operation *txn.Operation) { needsVersion2 = needsVersion2 || operation.NeedsFormatVersion2() })
+	if needsVersion2 {
 		return batch.FormatVersion2
 	}
 	return batch.FormatVersion1

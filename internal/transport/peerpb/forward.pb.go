@@ -22,6 +22,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LeaseAction also determines the number that the request's entry returns.
+type LeaseAction int32
+
+const (
+	// Returns the remaining milliseconds, and then the TTL.
+	LeaseAction_LEASE_ACTION_INSPECT LeaseAction = 0
+	// Returns the ID.
+	LeaseAction_LEASE_ACTION_GRANT LeaseAction = 1
+	// Returns the TTL.
+	LeaseAction_LEASE_ACTION_RENEW  LeaseAction = 2
+	LeaseAction_LEASE_ACTION_REVOKE LeaseAction = 3
+)
+
+// Enum value maps for LeaseAction.
+var (
+	LeaseAction_name = map[int32]string{
+		0: "LEASE_ACTION_INSPECT",
+		1: "LEASE_ACTION_GRANT",
+		2: "LEASE_ACTION_RENEW",
+		3: "LEASE_ACTION_REVOKE",
+	}
+	LeaseAction_value = map[string]int32{
+		"LEASE_ACTION_INSPECT": 0,
+		"LEASE_ACTION_GRANT":   1,
+		"LEASE_ACTION_RENEW":   2,
+		"LEASE_ACTION_REVOKE":  3,
+	}
+)
+
+func (x LeaseAction) Enum() *LeaseAction {
+	p := new(LeaseAction)
+	*p = x
+	return p
+}
+
+func (x LeaseAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LeaseAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_peerpb_forward_proto_enumTypes[0].Descriptor()
+}
+
+func (LeaseAction) Type() protoreflect.EnumType {
+	return &file_internal_transport_peerpb_forward_proto_enumTypes[0]
+}
+
+func (x LeaseAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LeaseAction.Descriptor instead.
+func (LeaseAction) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{0}
+}
+
 // ForwardRequest is a group of writes from one forwarder. It may be lost,
 // duplicated or reordered.
 type ForwardRequest struct {
@@ -224,6 +280,7 @@ type ForwardedWrite struct {
 	//	*ForwardedWrite_Barrier
 	//	*ForwardedWrite_StateUpdate
 	//	*ForwardedWrite_UpgradeVersion
+	//	*ForwardedWrite_Lease
 	Kind isForwardedWrite_Kind `protobuf_oneof:"kind"`
 	// Empty, or the 16 bytes of a batch.RequestID.
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -335,6 +392,15 @@ func (x *ForwardedWrite) GetUpgradeVersion() uint32 {
 	return 0
 }
 
+func (x *ForwardedWrite) GetLease() *LeaseRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*ForwardedWrite_Lease); ok {
+			return x.Lease
+		}
+	}
+	return nil
+}
+
 func (x *ForwardedWrite) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
@@ -394,6 +460,10 @@ type ForwardedWrite_UpgradeVersion struct {
 	UpgradeVersion uint32 `protobuf:"varint,11,opt,name=upgrade_version,json=upgradeVersion,proto3,oneof"`
 }
 
+type ForwardedWrite_Lease struct {
+	Lease *LeaseRequest `protobuf:"bytes,12,opt,name=lease,proto3,oneof"`
+}
+
 func (*ForwardedWrite_Transaction) isForwardedWrite_Kind() {}
 
 func (*ForwardedWrite_CompactCursor) isForwardedWrite_Kind() {}
@@ -406,6 +476,71 @@ func (*ForwardedWrite_StateUpdate) isForwardedWrite_Kind() {}
 
 func (*ForwardedWrite_UpgradeVersion) isForwardedWrite_Kind() {}
 
+func (*ForwardedWrite_Lease) isForwardedWrite_Kind() {}
+
+// LeaseRequest acts on one lease.
+type LeaseRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action LeaseAction            `protobuf:"varint,1,opt,name=action,proto3,enum=tidemark.peer.v1.LeaseAction" json:"action,omitempty"`
+	// For a grant, 0 lets the writer choose.
+	Id int64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Only for a grant.
+	TtlMs         int64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseRequest) Reset() {
+	*x = LeaseRequest{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRequest) ProtoMessage() {}
+
+func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseRequest) GetAction() LeaseAction {
+	if x != nil {
+		return x.Action
+	}
+	return LeaseAction_LEASE_ACTION_INSPECT
+}
+
+func (x *LeaseRequest) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // StateUpdate changes the cluster state atomically, if every expected row has its value.
 type StateUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +552,7 @@ type StateUpdate struct {
 
 func (x *StateUpdate) Reset() {
 	*x = StateUpdate{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +564,7 @@ func (x *StateUpdate) String() string {
 func (*StateUpdate) ProtoMessage() {}
 
 func (x *StateUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +577,7 @@ func (x *StateUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateUpdate.ProtoReflect.Descriptor instead.
 func (*StateUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StateUpdate) GetExpected() []*StateRow {
@@ -471,7 +606,7 @@ type StateRow struct {
 
 func (x *StateRow) Reset() {
 	*x = StateRow{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +618,7 @@ func (x *StateRow) String() string {
 func (*StateRow) ProtoMessage() {}
 
 func (x *StateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +631,7 @@ func (x *StateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRow.ProtoReflect.Descriptor instead.
 func (*StateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateRow) GetTable() uint32 {
@@ -535,7 +670,7 @@ type ForwardRefusal struct {
 
 func (x *ForwardRefusal) Reset() {
 	*x = ForwardRefusal{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +682,7 @@ func (x *ForwardRefusal) String() string {
 func (*ForwardRefusal) ProtoMessage() {}
 
 func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +695,7 @@ func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRefusal.ProtoReflect.Descriptor instead.
 func (*ForwardRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardRefusal) GetEpoch() uint64 {
@@ -613,7 +748,7 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x04 \x01(\x04R\n" +
-	"connection\"\xf1\x03\n" +
+	"connection\"\xa9\x04\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
@@ -622,13 +757,18 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\abarrier\x18\t \x01(\bH\x00R\abarrier\x12B\n" +
 	"\fstate_update\x18\n" +
 	" \x01(\v2\x1d.tidemark.peer.v1.StateUpdateH\x00R\vstateUpdate\x12)\n" +
-	"\x0fupgrade_version\x18\v \x01(\rH\x00R\x0eupgradeVersion\x12\x1d\n" +
+	"\x0fupgrade_version\x18\v \x01(\rH\x00R\x0eupgradeVersion\x126\n" +
+	"\x05lease\x18\f \x01(\v2\x1e.tidemark.peer.v1.LeaseRequestH\x00R\x05lease\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12,\n" +
 	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12)\n" +
 	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipientB\x06\n" +
-	"\x04kindJ\x04\b\b\x10\t\"{\n" +
+	"\x04kindJ\x04\b\b\x10\t\"l\n" +
+	"\fLeaseRequest\x125\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x1d.tidemark.peer.v1.LeaseActionR\x06action\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x10R\x02id\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"{\n" +
 	"\vStateUpdate\x126\n" +
 	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
 	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\"H\n" +
@@ -640,7 +780,12 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason2_\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason*p\n" +
+	"\vLeaseAction\x12\x18\n" +
+	"\x14LEASE_ACTION_INSPECT\x10\x00\x12\x16\n" +
+	"\x12LEASE_ACTION_GRANT\x10\x01\x12\x16\n" +
+	"\x12LEASE_ACTION_RENEW\x10\x02\x12\x17\n" +
+	"\x13LEASE_ACTION_REVOKE\x10\x032_\n" +
 	"\n" +
 	"Forwarding\x12Q\n" +
 	"\aForward\x12 .tidemark.peer.v1.ForwardRequest\x1a .tidemark.peer.v1.ForwardRefusal(\x010\x01B7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
@@ -657,30 +802,35 @@ func file_internal_transport_peerpb_forward_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_forward_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_transport_peerpb_forward_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_transport_peerpb_forward_proto_goTypes = []any{
-	(*ForwardRequest)(nil),  // 0: tidemark.peer.v1.ForwardRequest
-	(*Client)(nil),          // 1: tidemark.peer.v1.Client
-	(*ForwardedWrite)(nil),  // 2: tidemark.peer.v1.ForwardedWrite
-	(*StateUpdate)(nil),     // 3: tidemark.peer.v1.StateUpdate
-	(*StateRow)(nil),        // 4: tidemark.peer.v1.StateRow
-	(*ForwardRefusal)(nil),  // 5: tidemark.peer.v1.ForwardRefusal
-	(*txn.Transaction)(nil), // 6: tidemark.txn.v1.Transaction
+	(LeaseAction)(0),        // 0: tidemark.peer.v1.LeaseAction
+	(*ForwardRequest)(nil),  // 1: tidemark.peer.v1.ForwardRequest
+	(*Client)(nil),          // 2: tidemark.peer.v1.Client
+	(*ForwardedWrite)(nil),  // 3: tidemark.peer.v1.ForwardedWrite
+	(*LeaseRequest)(nil),    // 4: tidemark.peer.v1.LeaseRequest
+	(*StateUpdate)(nil),     // 5: tidemark.peer.v1.StateUpdate
+	(*StateRow)(nil),        // 6: tidemark.peer.v1.StateRow
+	(*ForwardRefusal)(nil),  // 7: tidemark.peer.v1.ForwardRefusal
+	(*txn.Transaction)(nil), // 8: tidemark.txn.v1.Transaction
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
-	2, // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
-	1, // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
-	6, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
-	3, // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
-	4, // 4: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
-	4, // 5: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
-	0, // 6: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	5, // 7: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
+	2, // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
+	8, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	5, // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
+	4, // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
+	0, // 5: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
+	6, // 6: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
+	6, // 7: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
+	1, // 8: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	7, // 9: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -695,19 +845,21 @@ func file_internal_transport_peerpb_forward_proto_init() {
 		(*ForwardedWrite_Barrier)(nil),
 		(*ForwardedWrite_StateUpdate)(nil),
 		(*ForwardedWrite_UpgradeVersion)(nil),
+		(*ForwardedWrite_Lease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_forward_proto_rawDesc), len(file_internal_transport_peerpb_forward_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_transport_peerpb_forward_proto_goTypes,
 		DependencyIndexes: file_internal_transport_peerpb_forward_proto_depIdxs,
+		EnumInfos:         file_internal_transport_peerpb_forward_proto_enumTypes,
 		MessageInfos:      file_internal_transport_peerpb_forward_proto_msgTypes,
 	}.Build()
 	File_internal_transport_peerpb_forward_proto = out.File

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,8 +9,14 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
+
+// maxCheckedKeyCount bounds the keys of a lease that the writer authorizes (I12). The forwarding node checks them all.
+const maxCheckedKeyCount = 16
 
 // Sender is the node that forwarded a request over TLS. It vouches for the identities of its
 // clients, and its own rights bound them: replica certificates are on thousands of machines.
@@ -54,13 +59,14 @@ func (s *Sequencer) authorizeWrite(entry *batch.Entry, write *peerpb.ForwardedWr
 	s.authorizer.selectRights(s.builder.GetCluster().State, sender, client)
 	err := s.authorizer.checkWrite(write)
 	if err == nil {
+		err = s.authorizeLeases(write)
+	}
+	if err == nil {
 		return true
 	}
 	sender.RecordDenial(cmp.Or(client.Decode(), sender.Identity), err)
-	if missing, isMissing := errors.AsType[*access.MissingGrantError](err); isMissing {
-		// The journal reaches every replica, so it must not hold a key of a refused write (I2).
-		err = &access.MissingGrantError{Caller: missing.Caller, Action: missing.Action, Keys: "a key of the request"}
-	}
+	// The journal reaches every replica, so it must not hold a key of a refused write (I2).
+	err = access.HideKeys(err, "a key of the request")
 	entry.Outcome, entry.Reason = batch.OutcomeForbidden, []byte(err.Error())
 	return false
 }
@@ -87,15 +93,43 @@ func (a *authorizer) checkWrite(write *peerpb.ForwardedWrite) error {
 	case isAdministrative(write) && (!isVoter || clientRole != "" && clientRole != identity.RoleAdministrator):
 		return fmt.Errorf("%w: only an administrator may change the cluster, and only through a voter", access.ErrDenied)
 	}
-	if err := checkRights(&a.senderRights, write); err != nil {
+	return cmp.Or(checkRights(&a.senderRights, write), checkRights(a.getCallerRights(), write))
+}
+
+// getCallerRights returns the rights of the client, or those of the sender for a request of its own.
+// A node of format version 1 names no client, so such a replica cannot write once the cluster is upgraded.
+func (a *authorizer) getCallerRights() *access.Rights {
+	if a.client.GetRole() == "" && (a.sender.Identity.Role == identity.RoleVoter || !a.policy.IsInJournal) {
+		return &a.senderRights
+	}
+	return &a.clientRights
+}
+
+// authorizeLeases returns an error unless the caller owns each lease that write names, and may write the keys that it affects.
+func (s *Sequencer) authorizeLeases(write *peerpb.ForwardedWrite) (err error) {
+	rights := s.authorizer.getCallerRights()
+	checkOwner := func(id int64) error {
+		granted, _ := lease.FindGranted(s.builder.GetCluster().State, id)
+		return rights.CheckLeaseOwner(granted.Owner)
+	}
+	txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
+		if operation.Lease != 0 && err == nil {
+			err = checkOwner(operation.Lease)
+		}
+	})
+	request := write.GetLease()
+	if request == nil || !request.AffectsKeys() {
 		return err
 	}
-	// A node names no client for a request of its own. Nor does a node of format
-	// version 1 for any, so such a replica cannot write once the cluster is upgraded.
-	if clientRole == "" && (isVoter || !a.policy.IsInJournal) {
-		return nil
-	}
-	return checkRights(&a.clientRights, write)
+	err = checkOwner(request.Id)
+	checkedCount := 0
+	s.state.visitLeased(request.Id, request.Id, func(record kv.Record) bool {
+		key := kv.Range{Key: record.Key}
+		err = cmp.Or(err, s.authorizer.senderRights.CheckWrite(key), rights.CheckWrite(key))
+		checkedCount++
+		return err == nil && checkedCount < maxCheckedKeyCount
+	})
+	return err
 }
 
 func (a *authorizer) lacksSlot(voterName string) bool {
@@ -113,6 +147,11 @@ func checkRights(rights *access.Rights, write *peerpb.ForwardedWrite) error {
 	switch kind := write.Kind.(type) {
 	case *peerpb.ForwardedWrite_Transaction:
 		return rights.CheckTransaction(kind.Transaction)
+	case *peerpb.ForwardedWrite_Lease:
+		if kind.Lease.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT {
+			return rights.CheckCertificate()
+		}
+		return rights.CheckAnyWrite()
 	case *peerpb.ForwardedWrite_CompactCursor:
 		return rights.CheckCompact()
 	case *peerpb.ForwardedWrite_CloseRequest, *peerpb.ForwardedWrite_StateUpdate, *peerpb.ForwardedWrite_UpgradeVersion:

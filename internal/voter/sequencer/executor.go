@@ -6,14 +6,16 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
 )
 
 var (
-	errTooLarge     = errors.New("transaction covers too many keys")
-	errKeyNotFound  = errors.New("key is absent")
-	errScanMissing  = errors.New("transaction needs a scan")
-	errScanOutdated = errors.New("a scan must be repeated")
+	errTooLarge      = errors.New("transaction covers too many keys")
+	errKeyNotFound   = errors.New("key is absent")
+	errLeaseNotFound = errors.New("lease is not active")
+	errScanMissing   = errors.New("transaction needs a scan")
+	errScanOutdated  = errors.New("a scan must be repeated")
 )
 
 // executor computes the effects of one transaction at a time. It does not
@@ -21,6 +23,8 @@ var (
 // From the store it reads only the metadata of single keys; all else comes from scans.
 type executor struct {
 	state *pendingState
+	// builder supplies the leases and the uptime.
+	builder *batch.Builder
 
 	// The remaining fields belong to the current transaction.
 	compressedValues map[*txn.Operation][]byte
@@ -37,13 +41,15 @@ type executor struct {
 	// putIndexes are the changes that a later delete may have to undo.
 	putIndexes []int
 	deleted    kv.RangeSet
+	// numbers has the result of each increment.
+	numbers batch.Numbers
 }
 
 // executeTransaction computes the changes of write at the cursor version, which are valid
 // until the next call. If it returns errScanMissing, it has added requests to scans.
 func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64) (conditionsHold bool, err error) {
 	*e = executor{
-		state: e.state, compressedValues: write.compressedValues, scans: scans, version: version,
+		state: e.state, builder: e.builder, compressedValues: write.compressedValues, scans: scans, version: version,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],
 	}
 	if scans.changeBuffer != nil || cap(e.changes) > 2*maxTaskKeyCount {
@@ -80,13 +86,31 @@ func (e *executor) evaluateCondition(condition *txn.Condition) (bool, error) {
 
 func (e *executor) checkOperationScans() error {
 	for _, operation := range e.operations {
-		if keys := operation.GetRange(); operation.KeepValue || !keys.IsSingleKey() {
-			if _, err := e.useScan(operation, scan{keys: keys, withValues: operation.KeepValue}); err != nil {
+		if keys, needsValue := operation.GetRange(), e.needsSavedValue(operation); needsValue || !keys.IsSingleKey() {
+			if _, err := e.useScan(operation, scan{keys: keys, withValues: needsValue}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// needsSavedValue reports whether operation reads a value that only the store has. That of a hot key is pending.
+func (e *executor) needsSavedValue(operation *txn.Operation) bool {
+	if !operation.KeepValue && operation.Kind != txn.Kind_KIND_INCREMENT || e.state.findRecord(operation.Key) != nil {
+		return false
+	}
+	metadata, err := e.state.getMetadata(operation.Key)
+	return err != nil || metadata.Exists()
+}
+
+// getPreviousValue returns the value that the key of operation, which exists, had before the transaction.
+func (e *executor) getPreviousValue(operation *txn.Operation) []byte {
+	if pending := e.state.findRecord(operation.Key); pending != nil {
+		return pending.Value
+	}
+	saved, _ := e.scans.byElement[operation].passing.Min()
+	return saved.Value
 }
 
 // useScan returns the scan of element. If there is none, it requests one like template and returns nil.
@@ -109,14 +133,14 @@ func (e *executor) executeOperations() error {
 	if len(e.operations) > 1 {
 		e.indexByKey = make(map[string]int, len(e.operations))
 		for _, operation := range e.operations {
-			if operation.Kind == txn.Kind_KIND_PUT {
+			if operation.Kind != txn.Kind_KIND_DELETE {
 				e.indexByKey[string(operation.Key)] = -1
 			}
 		}
 	}
 	for _, operation := range e.operations {
 		execute := e.executeDelete
-		if operation.Kind == txn.Kind_KIND_PUT {
+		if operation.Kind != txn.Kind_KIND_DELETE {
 			execute = e.executePut
 		}
 		if err := execute(operation); err != nil {
@@ -138,6 +162,7 @@ func (e *executor) executeOperations() error {
 	return nil
 }
 
+// executePut executes a put or an increment.
 func (e *executor) executePut(put *txn.Operation) error {
 	index, isListed := e.indexByKey[string(put.Key)]
 	isWritten := isListed && index >= 0
@@ -151,17 +176,40 @@ func (e *executor) executePut(put *txn.Operation) error {
 	}
 	e.putIndexes = append(e.putIndexes, index)
 	change := &e.changes[index]
-	switch {
-	case !put.KeepValue:
-		change.Value, change.CompressedValue = put.Value, e.compressedValues[put]
-	case !change.Exists():
+	leaseID, err := e.selectLease(put, change.Lease)
+	if err != nil {
+		return err
+	}
+	if (put.KeepValue || put.KeepLease) && !change.Exists() {
 		return errKeyNotFound
-	case !isWritten:
-		current, _ := e.scans.byElement[put].passing.Min()
-		change.Value = current.Value
+	}
+	isIncrement := put.Kind == txn.Kind_KIND_INCREMENT
+	if !put.KeepValue && !isIncrement {
+		change.Value, change.CompressedValue = put.Value, e.compressedValues[put]
+	} else if !isWritten && change.Exists() {
+		change.Value = e.getPreviousValue(put)
+	}
+	if isIncrement {
+		err = e.incrementValue(change, put.Delta)
 	}
 	change.Metadata = change.ApplyPut(e.version, change.Value)
-	return nil
+	change.Lease = leaseID
+	return err
+}
+
+// selectLease returns the lease that a key with currentID has after put.
+func (e *executor) selectLease(put *txn.Operation, currentID int64) (int64, error) {
+	switch {
+	case put.KeepLease || put.Kind == txn.Kind_KIND_INCREMENT:
+		return currentID, nil
+	case put.TtlMs != 0:
+		return lease.GetFixedID(lease.ComputeDeadline(e.builder.GetCluster().Uptime, lease.Milliseconds(put.TtlMs))), nil
+	case put.Lease != 0:
+		if granted, _ := lease.FindGranted(e.builder.GetCluster().State, put.Lease); !granted.IsActive() {
+			return 0, errLeaseNotFound
+		}
+	}
+	return put.Lease, nil
 }
 
 func (e *executor) executeDelete(operation *txn.Operation) error {
@@ -173,7 +221,7 @@ func (e *executor) executeDelete(operation *txn.Operation) error {
 	}
 	deleteRecord := func(record kv.Record) bool {
 		if record.Exists() && !e.deleted.ContainsKey(record.Key) {
-			e.addFirstChange(batch.Change{Record: kv.Record{Key: record.Key}, Previous: record.Metadata})
+			e.addFirstChange(newDelete(record))
 		}
 		return true
 	}

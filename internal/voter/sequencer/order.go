@@ -22,6 +22,8 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		// entry has the refusal.
 	case write.GetCloseRequest():
 		entry.Outcome = batch.OutcomeClosed
+	case write.GetLease() != nil:
+		entry.Outcome, entry.Numbers = s.orderLeaseRequest(write.GetLease(), client)
 	case write.GetCompactCursor() != 0:
 		s.orderCompaction(&entry, write.GetCompactCursor())
 	case write.GetStateUpdate() != nil:
@@ -35,7 +37,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 			return err
 		}
 		if entry.Outcome, entry.Reason = getTransactionOutcome(conditionsHold, err); err == nil && len(s.executor.changes) > 0 {
-			changes = s.executor.changes
+			changes, entry.Numbers = s.executor.changes, s.executor.numbers
 			entry.Cursor, entry.Author = entry.Cursor+1, []byte(client.GetName())
 		}
 	}
@@ -46,7 +48,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	}
 	s.builder.AppendEntry(entry, changes)
 	s.requestReports(write, entry.Outcome)
-	s.state.addEntry(s.getOpenIndex(), &entry, changes, s.executor.deleted)
+	s.state.addEntry(s.getOpenIndex(), &entry, changes, &s.executor.deleted)
 	return nil
 }
 
@@ -56,6 +58,12 @@ func getTransactionOutcome(conditionsHold bool, err error) (outcome batch.Outcom
 		return batch.OutcomeTooLarge, nil
 	case errors.Is(err, errKeyNotFound):
 		return batch.OutcomeKeyNotFound, nil
+	case errors.Is(err, errLeaseNotFound):
+		return batch.OutcomeLeaseNotFound, nil
+	case errors.Is(err, errNotInteger):
+		return batch.OutcomeNotInteger, nil
+	case errors.Is(err, errOverflow):
+		return batch.OutcomeOverflow, nil
 	case err != nil:
 		return batch.OutcomeUnreadable, []byte(err.Error())
 	case conditionsHold:

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lease"
 )
 
 // overlay holds the effects of consecutive batches.
@@ -11,6 +12,12 @@ type overlay struct {
 	records    []kv.Record
 	indexByKey map[string]int
 	requests   map[batch.RequestID]batch.RequestResult
+	// numbers has those of requests, if they are not empty.
+	numbers map[batch.RequestID]batch.Numbers
+	// indexesByLease lists the records that have had each granted lease, some of them repeatedly.
+	indexesByLease map[int64][]int
+	// expiryCost counts the keys and leases that were removed because a lease ended.
+	expiryCost int
 	// These count the requests whose IDs are retained.
 	retainedCount         int
 	retainedCountByAuthor map[string]int
@@ -31,6 +38,8 @@ func newOverlay(previous *overlay) overlay {
 		requests:   make(map[batch.RequestID]batch.RequestResult, len(previous.requests)),
 
 		retainedCountByAuthor: map[string]int{},
+		numbers:               map[batch.RequestID]batch.Numbers{},
+		indexesByLease:        map[int64][]int{},
 	}
 }
 
@@ -58,10 +67,13 @@ func (o *overlay) deleteRanges(batchIndex uint64, deleted kv.RangeSet) {
 
 func (o *overlay) setRecord(record kv.Record) {
 	o.valuesSize += len(record.Value)
-	if index, found := o.indexByKey[string(record.Key)]; found {
-		o.records[index] = record
-		return
+	index, found := o.indexByKey[string(record.Key)]
+	if !found {
+		index = len(o.records)
+		o.indexByKey[string(record.Key)], o.records = index, append(o.records, kv.Record{})
 	}
-	o.indexByKey[string(record.Key)] = len(o.records)
-	o.records = append(o.records, record)
+	if _, isFixed := lease.ParseFixedID(record.Lease); record.Lease != 0 && !isFixed && record.Lease != o.records[index].Lease {
+		o.indexesByLease[record.Lease] = append(o.indexesByLease[record.Lease], index)
+	}
+	o.records[index] = record
 }

@@ -38,11 +38,12 @@ func newPendingState(saved *store.Reader, lastIndex uint64) *pendingState {
 	return state
 }
 
-func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes []batch.Change, deleted kv.RangeSet) {
+// addEntry records the effects of entry. deleted, if not nil, holds the ranges that its deletes have emptied.
+func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes []batch.Change, deleted *kv.RangeSet) {
 	p.newer.lastIndex = batchIndex
-	isLargeDelete := len(changes) > p.largeDeleteCount
+	isLargeDelete := deleted != nil && len(changes) > p.largeDeleteCount
 	if isLargeDelete {
-		p.newer.deleteRanges(batchIndex, deleted)
+		p.newer.deleteRanges(batchIndex, *deleted)
 	}
 	for i := range changes {
 		if !isLargeDelete || changes[i].Exists() {
@@ -53,6 +54,9 @@ func (p *pendingState) addEntry(batchIndex uint64, entry *batch.Entry, changes [
 		p.currentRequestCount = 0
 	}
 	if !entry.RequestID.IsZero() {
+		if len(entry.Numbers) > 0 {
+			p.newer.numbers[entry.RequestID] = entry.Numbers
+		}
 		if p.newer.requests[entry.RequestID] = entry.RequestResult; entry.IsRetained {
 			p.newer.retainedCount++
 			p.newer.retainedCountByAuthor[string(entry.Author)]++
@@ -93,14 +97,14 @@ func (p *pendingState) isFullAtCursor() bool { return p.currentRequestCount >= p
 
 // lookupRequest returns the first result of id. If that is not known, only a
 // result at or below evictedCursor can have been forgotten.
-func (p *pendingState) lookupRequest(id batch.RequestID) (result batch.RequestResult, isKnown bool, evictedCursor uint64) {
+func (p *pendingState) lookupRequest(id batch.RequestID) (result store.RequestResult, isKnown bool, evictedCursor uint64) {
 	for _, effects := range [...]*overlay{&p.newer, &p.older} {
-		if result, isKnown = effects.requests[id]; isKnown {
-			return result, true, 0
+		if first, isPending := effects.requests[id]; isPending {
+			return store.RequestResult{RequestResult: first, Numbers: effects.numbers[id]}, true, 0
 		}
 	}
 	if p.lookup.isNewRequest {
-		return batch.RequestResult{}, false, p.lookup.evictedCursor
+		return store.RequestResult{}, false, p.lookup.evictedCursor
 	}
 	result, isKnown = p.saved.LookupRequest(id)
 	return result, isKnown, p.saved.GetEvictedRequestCursor()
@@ -136,4 +140,23 @@ func (p *pendingState) visitRecords(keys *kv.RangeSet, visit func(kv.Record)) {
 			}
 		}
 	}
+}
+
+// visitLeased calls visit for each key whose lease is from firstID through lastID, until it returns false.
+// It may repeat a key. It finds every key of one granted lease, but those of fixed leases only once they are saved.
+func (p *pendingState) visitLeased(firstID, lastID int64, visit func(kv.Record) bool) {
+	visitLatest := func(record kv.Record) bool {
+		if pending := p.findRecord(record.Key); pending != nil {
+			record = *pending
+		}
+		return record.Lease < firstID || record.Lease > lastID || visit(record)
+	}
+	for _, effects := range [...]*overlay{&p.older, &p.newer} {
+		for _, index := range effects.indexesByLease[firstID] {
+			if !visitLatest(effects.records[index]) {
+				return
+			}
+		}
+	}
+	p.saved.ScanLeased(firstID, lastID, visitLatest)
 }

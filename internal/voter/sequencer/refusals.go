@@ -12,6 +12,9 @@ func BuildRefusals(batches []batch.Batch, reason string) []*peerpb.ForwardRefusa
 	bySession := map[uint64]*peerpb.ForwardRefusal{}
 	for _, failed := range batches {
 		for entry := range failed.GetEntries() {
+			if entry.Origin == (batch.Origin{}) {
+				continue
+			}
 			refusal := bySession[entry.Session]
 			if refusal == nil {
 				refusal = &peerpb.ForwardRefusal{Epoch: failed.GetEpoch(), Session: entry.Session, Reason: reason}

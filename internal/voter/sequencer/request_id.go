@@ -15,7 +15,7 @@ func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWr
 	first, isKnown, evictedCursor := s.state.lookupRequest(id)
 	switch {
 	case isKnown && first.Fingerprint == write.Fingerprint:
-		entry.Outcome, entry.Cursor = first.Outcome, first.Cursor
+		entry.Outcome, entry.Cursor, entry.Numbers = first.Outcome, first.Cursor, first.Numbers
 	case isKnown:
 		entry.Outcome = batch.OutcomeIDReused
 	case write.RetryAfterCursor != 0 && write.RetryAfterCursor <= evictedCursor:

@@ -56,6 +56,8 @@ type Sequencer struct {
 	duplicates duplicateFilter
 	authorizer authorizer
 	scanQueue  scanQueue
+	leases     leaseTimers
+	expiry     expiryPacer
 	// noScans collects the scan requests of a new write.
 	noScans scanSet
 }
@@ -63,13 +65,14 @@ type Sequencer struct {
 // New returns a sequencer whose first batch follows last. saved must hold every
 // entry up to last, and from then on must receive only this sequencer's batches.
 func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batch.Position) *Sequencer {
-	state := newPendingState(saved, last.Index)
+	state, builder := newPendingState(saved, last.Index), saved.GetHead().NewBuilder(clusterID, last, epoch)
 	return &Sequencer{
 		clusterID:  clusterID,
 		epoch:      epoch,
-		builder:    saved.GetHead().NewBuilder(clusterID, last, epoch),
+		builder:    builder,
+		leases:     newLeaseTimers(builder.GetCluster(), clusterID, epoch),
 		state:      state,
-		executor:   executor{state: state},
+		executor:   executor{state: state, builder: builder},
 		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
 		scanQueue:  scanQueue{clients: map[clientKey]*clientQueue{}},
 		authorizer: authorizer{membership: saved.GetHead().Membership},

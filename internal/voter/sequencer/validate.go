@@ -23,6 +23,8 @@ func validateWrite(write *peerpb.ForwardedWrite, formatVersion uint32) error {
 	switch kind := write.Kind.(type) {
 	case *peerpb.ForwardedWrite_Transaction:
 		return txn.Validate(kind.Transaction)
+	case *peerpb.ForwardedWrite_Lease:
+		return kind.Lease.Validate()
 	case *peerpb.ForwardedWrite_StateUpdate:
 		return kind.StateUpdate.Validate()
 	case *peerpb.ForwardedWrite_UpgradeVersion:

@@ -12,5 +12,6 @@ http:
     - {selector: tidemark.v1.Tidemark.Put, post: /v1/put, body: "*"}
     - {selector: tidemark.v1.Tidemark.Delete, post: /v1/delete, body: "*"}
     - {selector: tidemark.v1.Tidemark.DeletePrefix, post: /v1/delete-prefix, body: "*"}
+    - {selector: tidemark.v1.Tidemark.Increment, post: /v1/increment, body: "*"}
     - {selector: tidemark.v1.Tidemark.Transact, post: /v1/transact, body: "*"}
     - {selector: tidemark.v1.Tidemark.WaitFleet, post: /v1/wait-fleet, body: "*"}

@@ -1,0 +1,76 @@
+package etcd
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+const (
+	// maxPendingRenewalCount lets one stream renew 16,000 leases a second at a commit latency of 250 ms.
+	maxPendingRenewalCount = 4096
+	leaderCheckInterval    = 200 * time.Millisecond
+)
+
+type pendingRenewal struct {
+	id     int64
+	result chan forward.Result
+}
+
+// LeaseKeepAlive answers in order, each renewal once it is saved: a writer that has been replaced could not keep its promise.
+func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
+	ctx, requests := stream.Context(), server.StartReceiving(stream)
+	var leaderChecks <-chan time.Time
+	if isLeaderRequired(ctx) {
+		leaderChecks = time.Tick(leaderCheckInterval)
+	}
+	var pending []pendingRenewal
+	for err == nil && (requests != nil || len(pending) > 0) {
+		if a.lacksRequiredLeader(ctx) {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		admitted, oldest := requests, pendingRenewal{}
+		if len(pending) > 0 {
+			oldest = pending[0]
+		}
+		if len(pending) == maxPendingRenewalCount {
+			admitted = nil
+		}
+		select {
+		case request := <-admitted:
+			if errors.Is(request.Err, io.EOF) {
+				requests = nil
+			} else if err = request.Err; err == nil {
+				renewal := pendingRenewal{request.Message.ID, make(chan forward.Result, 1)}
+				pending = append(pending, renewal)
+				a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) { renewal.result <- result })
+			}
+		case result := <-oldest.result:
+			pending, err = pending[1:], a.sendRenewal(stream, oldest.id, result)
+		case <-leaderChecks:
+		case <-a.service.GetStopChannel():
+			err = convertReadError(a.service.CheckServing())
+		case <-ctx.Done():
+			err = convertReadError(ctx.Err())
+		}
+	}
+	return err
+}
+
+// sendRenewal reports a lease that has ended as one with a TTL of 0.
+func (a *adapter) sendRenewal(stream pb.Lease_LeaseKeepAliveServer, id int64, result forward.Result) error {
+	response := &pb.LeaseKeepAliveResponse{Header: a.convertHeader(a.getHeaderAt(result.Cursor)), ID: id}
+	if result.Err == nil {
+		response.TTL = result.Numbers[0] / second
+	} else if !errors.Is(result.Err, forward.ErrLeaseNotFound) {
+		return convertRepeatableError(result.Err)
+	}
+	return stream.Send(response)
+}

@@ -1,0 +1,58 @@
+package sequencer
+
+import (
+	"github.com/tidwall/btree"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/lease"
+)
+
+// leaseTimers holds the exact deadline of each lease that has a row. The row has only an upper bound.
+type leaseTimers struct {
+	deadlines    map[int64]lease.Milliseconds
+	byDeadline   *btree.BTreeG[leaseTimer]
+	countByOwner map[identity.Client]int
+	// lastID is the last ID that this writer chose. Consecutive IDs share the nodes of the table that a batch copies.
+	lastID int64
+}
+
+type leaseTimer struct {
+	deadline lease.Milliseconds
+	id       int64
+}
+
+// newLeaseTimers assumes that each lease was renewed just now, as far as its row allows.
+func newLeaseTimers(cluster batch.Cluster, clusterID batch.ClusterID, epoch uint64) leaseTimers {
+	isLess := func(a, b leaseTimer) bool { return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id }
+	timers := leaseTimers{
+		deadlines:    map[int64]lease.Milliseconds{},
+		byDeadline:   btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+		countByOwner: map[identity.Client]int{},
+		lastID:       int64(xxh3.HashSeed(clusterID[:], epoch) >> 2),
+	}
+	for granted := range lease.ListGranted(cluster.State) {
+		timers.addLease(granted, min(granted.MaxDeadline, lease.ComputeDeadline(cluster.Uptime, granted.TTL)))
+	}
+	return timers
+}
+
+func (t *leaseTimers) addLease(granted lease.Lease, deadline lease.Milliseconds) {
+	t.countByOwner[granted.Owner]++
+	t.setDeadline(granted.ID, deadline)
+}
+
+func (t *leaseTimers) setDeadline(id int64, deadline lease.Milliseconds) {
+	t.byDeadline.Delete(leaseTimer{t.deadlines[id], id})
+	t.byDeadline.Set(leaseTimer{deadline, id})
+	t.deadlines[id] = deadline
+}
+
+func (t *leaseTimers) removeLease(granted lease.Lease) {
+	t.byDeadline.Delete(leaseTimer{t.deadlines[granted.ID], granted.ID})
+	delete(t.deadlines, granted.ID)
+	if t.countByOwner[granted.Owner]--; t.countByOwner[granted.Owner] == 0 {
+		delete(t.countByOwner, granted.Owner)
+	}
+}
