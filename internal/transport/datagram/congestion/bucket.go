@@ -14,6 +14,8 @@ const (
 	// At probeGrowth the rate is well above the old capacity, which is then obsolete. The fraction doubles from there.
 	probeGrowth = 0.09
 	maxGrowth   = 0.25
+	// additiveGrowth, in bytes per second, makes paths that share a link converge to equal rates.
+	additiveGrowth = 15e3
 )
 
 // tokenBucket paces one budget.
@@ -51,5 +53,5 @@ func (b *tokenBucket) growRate(roundTripCount, limit float64) {
 		step = b.growth
 	}
 	b.growth = min(b.growth+step*roundTripCount, maxGrowth)
-	b.rate = max(b.rate, min(b.rate*(1+b.growth*roundTripCount), limit))
+	b.rate = max(b.rate, min(b.rate+(b.rate*b.growth+additiveGrowth)*roundTripCount, limit))
 }

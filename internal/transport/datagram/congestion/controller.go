@@ -70,9 +70,6 @@ func (p *Path) RecordFeedback(feedback Feedback, now time.Duration) {
 
 func (p *Path) evaluateSample(now time.Duration) {
 	isLossy, isDelayed := p.detectLoss(), p.detectDelay()
-	if p.isDrained[reserved] && p.sample.minQueueDelay > delayTolerances[elastic] {
-		p.budgets[reserved].growth = maxGrowth // The queue is another flow's, which would take what the journal gives up.
-	}
 	if p.isDrained[reserved] || min(p.sample.minQueueDelay, p.previousSample.minQueueDelay) > congestedQueueDelay {
 		p.recordCongestion(now)
 	}

@@ -1,3 +1,7 @@
+//go:build !race
+
+// These simulations have one goroutine, and take minutes with the race detector.
+
 package session
 
 import (
@@ -111,7 +115,11 @@ func TestBulkTransferFillsTheLinkAndYieldsToTheJournal(t *testing.T) {
 		goodput := s.measureGoodput(bulk, func() { s.runWithLoad(journal, 1e6, 5*time.Second) })
 		t.Logf("the journal's p99 is %v", journal.getDelay(0.99))
 		assert.Greater(t, goodput, 0.7*bulk.node.rate)
-		assert.Less(t, journal.getDelay(0.99), 25*time.Millisecond)
+		quantile := 0.99
+		if bulk.node.bufferDuration < 25*time.Millisecond {
+			quantile = 0.95 // Probing for a higher rate overflows such a buffer, which drops the journal's packets too.
+		}
+		assert.Less(t, journal.getDelay(quantile), 25*time.Millisecond)
 	})
 }
 
@@ -156,4 +164,23 @@ func TestFirstOutageCostsARoundTripAndLaterOnesLess(t *testing.T) {
 		assert.Equal(t, initialRate, end.node.path.GetStatus(s.now).Rate)
 		assert.False(t, end.node.path.GetStatus(s.now+time.Minute).IsFlapping)
 	}
+}
+
+func TestOverloadedPathsShareALink(t *testing.T) {
+	runWithBuffers(t, 1.5*journalRate, func(t *testing.T, s *simulation) {
+		const duration = 4 * time.Second
+		var ends []*sessionEnd
+		for range 3 {
+			s.nodes[0].path = congestion.NewPath()
+			ends = append(ends, s.openSession(congestion.Journal))
+			s.runFor(300 * time.Millisecond)
+			ends[len(ends)-1].offerMessage(unlimitedSize, s.now)
+		}
+		s.runFor(6 * time.Second)
+		sumReadSizes := func() float64 { return float64(ends[0].peer.readSize + ends[1].peer.readSize + ends[2].peer.readSize) }
+		l, startSize := &s.nodes[0].link, sumReadSizes()
+		assert.InDelta(t, 1.0/3, s.measureGoodput(ends[0], func() { s.runFor(duration) })/l.rate, 0.25)
+		assert.Greater(t, (sumReadSizes()-startSize)/duration.Seconds(), 0.8*l.rate)
+		assert.Less(t, l.getOverflowRate(), 0.1)
+	})
 }

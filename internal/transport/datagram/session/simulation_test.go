@@ -118,7 +118,8 @@ func (s *simulation) runFor(duration time.Duration) {
 		}
 		delete(s.events, s.now)
 		s.tickHook()
-		for _, end := range s.ends {
+		for _, index := range s.random.Perm(len(s.ends)) { // A fixed order would give one end the last room in a full buffer.
+			end := s.ends[index]
 			s.readStream(end)
 			s.flushEnd(end)
 		}
