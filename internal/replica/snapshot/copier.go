@@ -229,10 +229,15 @@ func (c *Copier) copyValues(ctx context.Context, assignment Assignment, remainin
 			c.mutex.Lock()
 			c.yieldDuration += yielded / copyWorkerCount
 			references := c.schedule.LimitRequest(assignment, remaining)
+			weight := assignment.source.getRequestWeight(references)
 			c.mutex.Unlock()
 			remaining = remaining[len(references):]
+			if err := assignment.source.window.Acquire(ctx, weight); err != nil {
+				return err
+			}
 			sentAt := c.options.Clock.GetElapsed()
 			response, err := readValues(BuildValuesRequest(references))
+			assignment.source.window.Release(weight)
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -201,7 +203,7 @@ func (s *Schedule) listUsableSources(now time.Duration) (usable []*source, prefe
 
 func (s *Schedule) addSource(peer *peerpb.Peer, limit int) {
 	if peer.Address != s.self.Address && len(s.sources) < limit && s.findSource(peer.Address) == nil {
-		s.sources = append(s.sources, &source{peer: peer, requestSize: 2 * minRequestSize})
+		s.sources = append(s.sources, &source{peer: peer, requestSize: 2 * minRequestSize, window: semaphore.NewWeighted(copyWorkerCount)})
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -40,6 +43,8 @@ type source struct {
 	activeCount int
 	busyUntil   time.Duration
 	requestSize int64
+	// window has room for copyWorkerCount requests of requestSize.
+	window *semaphore.Weighted
 	// minDuration, the duration of the fastest request, estimates the round trip without queueing.
 	minDuration time.Duration
 }
@@ -85,4 +90,14 @@ func (s *source) adaptRequestSize(duration time.Duration) {
 	} else {
 		s.requestSize = min(maxRequestSize, s.requestSize*5/4, int64(maxRequestRate*(s.minDuration+queueingTarget).Seconds()))
 	}
+}
+
+// getRequestWeight returns the part of the window that a request takes. A request that ends with a
+// whole transaction can be many times requestSize. Two always fit, so that the link does not idle.
+func (s *source) getRequestWeight(references []store.ValueRef) int64 {
+	var size int64
+	for _, reference := range references {
+		size += int64(reference.Size)
+	}
+	return min(max(size/s.requestSize, 1), copyWorkerCount/2)
 }
