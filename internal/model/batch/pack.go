@@ -30,6 +30,7 @@ type Packer struct {
 		hash      Hash
 		getPacked func() []byte
 	}
+	newest    ID
 	totalSize atomic.Int64
 }
 
@@ -44,9 +45,15 @@ func (p *Packer) PackLazily(b Batch) (getPacked func() []byte) {
 	if cached.hash == Hash(b.data) {
 		return cached.getPacked
 	}
+	isNew := p.newest.IsBefore(b.GetPosition().GetID())
+	if isNew {
+		p.newest = b.GetPosition().GetID()
+	}
 	getPacked = sync.OnceValue(func() []byte {
 		packed := b.pack()
-		p.totalSize.Add(int64(len(packed)))
+		if isNew {
+			p.totalSize.Add(int64(len(packed)))
+		}
 		return packed
 	})
 	if b.GetSize() <= maxCachedSize {
@@ -55,7 +62,7 @@ func (p *Packer) PackLazily(b Batch) (getPacked func() []byte) {
 	return getPacked
 }
 
-// GetTotalSize returns the sum of the sizes of the packed batches.
+// GetTotalSize returns the sum of the sizes of the packed batches, without retransmissions.
 func (p *Packer) GetTotalSize() int64 { return p.totalSize.Load() }
 
 func (b Batch) pack() []byte {

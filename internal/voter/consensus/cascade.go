@@ -53,7 +53,7 @@ func (w *Writer) updateCascades(recipients []recipient) {
 	for _, source := range recipients {
 		for _, target := range recipients {
 			if source != target && isUnpaired(source) && isUnpaired(target) && w.now >= target.directUntil &&
-				w.canCascade(source.followerProgress) && w.isOnPath(source, target, recipients) {
+				source.matched >= target.matched && w.canCascade(source.followerProgress) && w.isOnPath(source, target, recipients) {
 				source.cascadeTarget = target.name
 			}
 		}
