@@ -20,9 +20,19 @@ Both passes are in key order, so the restore is a streaming merge with constant 
 The first plan was to start the new cluster at the backup's cursor N, and rely on the new cluster ID. But the etcd API
 and `watch --from-cursor` carry no cluster ID, and the old cluster may have gone on to N+500. A watcher at N+500 would
 wait, then silently continue in a different history, and a conditional write could match an unrelated version N+300.
-The restored cluster therefore starts at N + 10^12 with no history, so each old cursor reads as trimmed. At 100,000
-writes/s the old cluster needs 115 days to cross that gap; at peak load, 19 months. Cursors stay below 2^53, and so
-exact in JSON, for 9,000 restores. Two restores of the same backup share a cursor range; only the cluster ID tells them apart.
+The first release therefore started at N + 10^12 with no history, so that each old cursor read as trimmed. We noted that two
+restores of one backup would share a range, and wrongly left it: both gave version 1000000000003 to different values.
+
+| Start of a restored cluster | Result |
+|---|---|
+| Random | Unique, but a lost cursor can lie in the future, where a watch waits for it and skips everything before |
+| N plus the time | A backup of a restored cluster doubles it, and the fifth generation passes 2^53 |
+| The greater of N + 10^12 and the time | Constant again for 11 days after each restore |
+| **The time in microseconds** | Chosen. No history assigns a million cursors a second, so it is ahead of all of them |
+
+Each voter restores by itself, so their cursors differ. That needed no new protocol: the election prefers the greatest
+cursor, and the others catch up by copying the index, keeping their values. With 500,000 keys in six regions the
+cluster served after 8 and 9 s. The greatest of five clocks also hides a slow one.
 
 ## Known limit
 The API does not expose the state digest, so a backup is checked by its own checksums and not against the writer's

@@ -110,7 +110,7 @@ func TestIsolatedReplicaIsNamedByEveryInterface(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err = etcd.Put(metadata.AppendToOutgoingContext(ctx, "wait-fleet", "true"), put)
-	require.ErrorContains(t, err, "not confirmed by "+remoteReplica)
+	require.ErrorContains(t, err, remoteReplica+" may still answer")
 	_, err = pb.NewKVClient(s.connectNode(remoteReplica)).Range(s.newContext(), &pb.RangeRequest{Key: []byte("a"), Serializable: true}, grpc.Header(&header))
 	require.NoError(t, err)
 	require.Equal(t, []string{"true"}, header["stale"])

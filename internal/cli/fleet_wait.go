@@ -37,12 +37,16 @@ saved before the command began. At --timeout it names the nodes in doubt, and ex
 		return flags.runWithClient(func(c *client.Client) error {
 			ctx, cancel := flags.withTimeout(command.Context())
 			defer cancel()
+			if len(arguments) == 0 {
+				status, err := c.GetStatus(ctx)
+				if err != nil {
+					return err
+				}
+				cursor = status.Cursor
+			}
 			confirmation, err := c.WaitFleet(ctx, cursor, *regions...)
 			if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
 				return err
-			}
-			if len(arguments) == 0 {
-				confirmation.Cursor = c.GetCursor()
 			}
 			return flags.reportConfirmation(command.OutOrStdout(), "", confirmation, err)
 		})
@@ -76,6 +80,9 @@ func (f *clientFlags) reportConfirmation(output io.Writer, outcome string, confi
 		fmt.Fprintln(output, increments.formatValues()+outcome, "at cursor", confirmation.Cursor)
 	}
 	nodeCount := confirmation.ConfirmedCount + len(confirmation.Fenced) + len(confirmation.Unconfirmed)
+	if nodeCount == 0 {
+		return waitError // The node gave no result.
+	}
 	_, err := fmt.Fprintf(output, "%d of %d nodes confirmed cursor %d\n", confirmation.ConfirmedCount, nodeCount, confirmation.Cursor)
 	for _, name := range confirmation.Fenced {
 		fmt.Fprintln(output, "fenced:", quoteUnprintable(name))

@@ -93,7 +93,7 @@ func (c *Confirmation) GetResult(head *store.Head, now time.Duration) (result Re
 	slices.Sort(result.Fenced)
 	slices.Sort(result.Unconfirmed)
 	if len(result.Unconfirmed) > 0 {
-		result.Err = fmt.Errorf("cursor %d is not confirmed by %s", c.target.Cursor, JoinNames(result.Unconfirmed))
+		result.Err = fmt.Errorf("%s may still answer from before cursor %d", JoinNames(result.Unconfirmed), c.target.Cursor)
 	}
 	return result
 }

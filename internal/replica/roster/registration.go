@@ -7,6 +7,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
 )
 
 const (
@@ -83,6 +84,13 @@ const deregistrationTimeout = 2 * time.Second
 func (a *Agent) Deregister(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, deregistrationTimeout)
 	defer cancel()
+	// A node that receives no batch is cut off, or the whole cluster is stopping.
+	startIndex := a.options.Store.GetHead().Index
+	defer time.AfterFunc(liveness.SilenceTimeout, func() {
+		if a.options.Store.GetHead().Index == startIndex {
+			cancel()
+		}
+	}).Stop()
 	for ; ; clock.Sleep(ctx, retryInterval) {
 		update := a.NewDeregistration(a.options.Store.GetHead())
 		if update == nil {
