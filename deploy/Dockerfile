@@ -11,5 +11,5 @@ COPY --from=build /tidemark /usr/local/bin/tidemark
 COPY --from=build --chown=65532:65532 /data /var/lib/tidemark
 USER 65532:65532
 VOLUME /var/lib/tidemark
-EXPOSE 7460 7461
+EXPOSE 7460 7460/udp 7461
 ENTRYPOINT ["/usr/local/bin/tidemark"]

@@ -36,6 +36,7 @@ spec:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports:
             - {name: grpc, containerPort: 7460}
+            - {name: datagrams, containerPort: 7460, protocol: UDP}
             - {name: https, containerPort: 7461}
           livenessProbe:
             httpGet: {path: /livez, port: https, scheme: HTTPS}

@@ -27,7 +27,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Consensus connects the voters. Each stream has a TCP connection of its own,
+// Consensus connects the voters. Each stream has a connection of its own,
 // so reports never queue behind batches. A stream's metadata names the cluster
 // and the sender.
 type ConsensusClient interface {
@@ -73,7 +73,7 @@ type Consensus_SendBatchesClient = grpc.ClientStreamingClient[VoterAppend, Strea
 // All implementations must embed UnimplementedConsensusServer
 // for forward compatibility.
 //
-// Consensus connects the voters. Each stream has a TCP connection of its own,
+// Consensus connects the voters. Each stream has a connection of its own,
 // so reports never queue behind batches. A stream's metadata names the cluster
 // and the sender.
 type ConsensusServer interface {

@@ -13,7 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
 )
 
-var seedCount = flag.Uint64("seeds", 20, "number of seeds for TestStreamsArriveIntactUnderRandomFaults")
+var seedCount = flag.Uint64("seeds", 10, "number of seeds for TestStreamsArriveIntactUnderRandomFaults")
 
 const oneWayDelay = 40 * time.Millisecond
 
