@@ -82,7 +82,8 @@ func (a *applier) verifyBatch(b batch.Batch) error {
 // takes the index's cache misses, under the read lock, where they block no reader.
 func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 	digest := head.Digest - head.State.GetDigest() + head.ApplyBatch(b).State.GetDigest()
-	terms := make(map[xxh3.Uint128]uint64, b.GetPosition().Cursor-head.Cursor) // of the keys that b has changed so far
+	lastCursor := b.GetPosition().Cursor
+	terms := make(map[xxh3.Uint128]uint64, lastCursor-head.Cursor) // of the keys that b has changed so far
 	a.visitChanges(b, func(group []change) {
 		defer a.mutex.RLock().Unlock()
 		a.index.PrefetchUpdates(len(group), func(i int) []byte { return group[i].Key })
@@ -95,7 +96,9 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 				previousTerm = kv.HashRecord(key, previous.GetMetadata(a.index.GetLease(key, &previous)))
 			}
 			term := kv.HashRecord(key, group[i].Metadata)
-			terms[keyHash] = term
+			if group[i].cursor < lastCursor { // A large transaction ends its batch, and changes no key twice.
+				terms[keyHash] = term
+			}
 			digest += term - previousTerm
 		}
 	})

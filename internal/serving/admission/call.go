@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -94,6 +95,16 @@ func (c *Call) BeginScan(ctx context.Context) (Grant, error) {
 
 // Go runs a part of the call's handler in a new goroutine, which End waits for.
 func (c *Call) Go(handle func()) { c.handlers.Go(handle) }
+
+// ResumeHandler must follow a wait that may end for thousands of calls at once. They
+// then queue in StartingCalls, by client, and not in front of others in the run queue.
+func (c *Call) ResumeHandler() {
+	if c != nil {
+		grant, _ := c.controller.StartingCalls.Acquire(context.Background(), c.client, 1) // Only the end of its context refuses.
+		runtime.Gosched()
+		grant.Release()
+	}
+}
 
 // End releases all that the call holds. Its handler must have returned.
 func (c *Call) End() {

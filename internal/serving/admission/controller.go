@@ -5,8 +5,12 @@ package admission
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"runtime"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 // Limits holds the capacity of each part of a Controller. A zero field selects
@@ -68,12 +72,22 @@ func newController(limits Limits, memoryFactor float64, logger *slog.Logger) *Co
 	c.PendingWrites = addScaledPool("bytes of pending writes", limits.PendingWriteSize, 128<<20)
 	c.scans = addScaledPool("large scans", 0, 512)
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
-
-	cpuCount := int64(runtime.GOMAXPROCS(0))
-	c.StartingCalls = c.addPool("starting calls", startingCallsPerCPU*cpuCount)
-	// The runtime polls the network promptly only while a CPU is idle.
-	c.bulkSlots = c.addPool("steps of bulk work", max(cpuCount/2, 1))
+	c.StartingCalls, c.bulkSlots = c.addPool("starting calls", 0), c.addPool("steps of bulk work", 0)
+	c.applyCPUCount()
 	return c
+}
+
+// FollowCPUCount runs until ctx ends. The runtime changes GOMAXPROCS with the CPU limit of the process.
+func (c *Controller) FollowCPUCount(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) {
+		c.applyCPUCount()
+	}
+}
+
+func (c *Controller) applyCPUCount() {
+	cpuCount := int64(runtime.GOMAXPROCS(0))
+	c.StartingCalls.SetCapacity(startingCallsPerCPU * cpuCount)
+	c.bulkSlots.SetCapacity(max(cpuCount/2, 1)) // The runtime polls the network promptly only while a CPU is idle.
 }
 
 func (c *Controller) addPool(name string, capacity int64) *Pool {

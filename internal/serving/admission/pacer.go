@@ -61,9 +61,9 @@ func (p *Pacer) AdaptRate(queueDelays []time.Duration, now time.Duration) {
 	sentRate := float64(p.sentSize) / PacerInterval.Seconds()
 	p.sentSize, p.holdCount = 0, p.holdCount-1
 	switch {
-	case p.silentCount >= resetIntervalCount:
+	case p.silentCount >= resetIntervalCount, p.silentCount > 0 && p.rate == 0:
 		p.rate = 0
-	case p.silentCount > 0 || p.holdCount > 0:
+	case p.holdCount > 0:
 	case p.rate == 0 || p.idleCount >= resetIntervalCount:
 		p.rate, p.growth = max(sentRate, minBulkRate), maxGrowth
 	case selectQueueDelay(queueDelays) > highQueueDelay:
@@ -76,6 +76,9 @@ func (p *Pacer) AdaptRate(queueDelays []time.Duration, now time.Duration) {
 
 // selectQueueDelay returns the upper quartile, so that a few slow nodes slow nobody else (I10).
 func selectQueueDelay(queueDelays []time.Duration) time.Duration {
+	if len(queueDelays) == 0 {
+		return 0
+	}
 	slices.Sort(queueDelays)
 	return queueDelays[min(len(queueDelays)*3/4, max(len(queueDelays)-2, 0))]
 }

@@ -111,6 +111,7 @@ func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) erro
 		return err
 	}
 	defer grant.Release()
+	defer admission.GetCall(ctx).ResumeHandler()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	if needsBarrier {

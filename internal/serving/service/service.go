@@ -92,6 +92,7 @@ func (s *Service) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.runBarriers(ctx) })
 	tasks.Go(func() { s.cursorWaiters.releaseWaiters(ctx) })
+	tasks.Go(func() { s.options.Admission.FollowCPUCount(ctx) })
 	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
 	tasks.Go(func() { s.events.history.runReadAhead(ctx) })
 	<-ctx.Done()

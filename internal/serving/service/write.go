@@ -61,6 +61,7 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Resul
 		return newUnsentResult(&request, err)
 	}
 	defer callGrant.Release()
+	defer admission.GetCall(ctx).ResumeHandler()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	return s.options.Forwarder.Write(ctx, request.Request)
