@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// headerField and itemsField are the fields of both api.WatchResponse and api.MultiGetResponse.
+	// headerField and itemsField are the fields of api.WatchResponse, api.MultiGetResponse and api.ListResponse.
 	headerField, itemsField = 1, 2
+	nextKeyField            = 3
 	// valueField is that of an api.Record.
 	valueField = 2
 )

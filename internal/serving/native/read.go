@@ -36,10 +36,7 @@ func (s *Server) MultiGet(ctx context.Context, request *api.MultiGetRequest) (*a
 
 // List implements api.TidemarkServer.
 func (s *Server) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
-	keys := kv.NewPrefixRange(request.Prefix)
-	if bytes.Compare(request.StartKey, keys.Key) > 0 {
-		keys.Key = request.StartKey
-	}
+	keys := getListedRange(request)
 	var page service.Page
 	header, err := s.service.Read(ctx, convertReadOptions(request.Options), func(view service.View) (err error) {
 		if request.NextKeyOnly {
@@ -53,6 +50,14 @@ func (s *Server) List(ctx context.Context, request *api.ListRequest) (*api.ListR
 		return nil, server.ConvertReadError(err)
 	}
 	return &api.ListResponse{Header: convertHeader(header), Records: convertRecords(page.Records), NextKey: page.NextKey}, nil
+}
+
+func getListedRange(request *api.ListRequest) kv.Range {
+	keys := kv.NewPrefixRange(request.Prefix)
+	if bytes.Compare(request.StartKey, keys.Key) > 0 {
+		keys.Key = request.StartKey
+	}
+	return keys
 }
 
 func convertMilliseconds(milliseconds uint64) time.Duration {

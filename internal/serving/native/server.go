@@ -22,6 +22,7 @@ func Register(registrar grpc.ServiceRegistrar, backend *service.Service) *Server
 	s := &Server{service: backend}
 	description := api.Tidemark_ServiceDesc
 	server.ReplaceHandler(&description, api.Tidemark_MultiGet_FullMethodName, s.streamMultiGet)
+	server.ReplaceHandler(&description, api.Tidemark_List_FullMethodName, s.streamList)
 	registrar.RegisterService(&description, s)
 	return s
 }

@@ -45,15 +45,15 @@ type RecordSegment struct {
 // RecordWriter reserves the memory for the records of one response, and decides which of them stream. The zero value is ready.
 type RecordWriter struct {
 	writtenSize int
-	// isStreaming is true once the memory for lazy segments is reserved.
-	isStreaming bool
+	// HasMemory is true once the memory for lazy segments is reserved.
+	HasMemory bool
 }
 
 // BeginStreaming reserves the memory for streaming, and with it, since only the first
 // reservation of a call can wait, that for recordCount more records of size bytes.
 func (w *RecordWriter) BeginStreaming(view service.View, recordCount, size int) error {
-	if !w.isStreaming {
-		w.isStreaming, size = true, size+streamingMemorySize
+	if !w.HasMemory {
+		w.HasMemory, size = true, size+streamingMemorySize
 	}
 	return view.ReserveMemory(recordCount, size)
 }
@@ -71,7 +71,7 @@ func (w *RecordWriter) AppendSegments(response *Response, view service.View, seg
 		return errResponseTooLarge
 	case w.writtenSize > maxEagerSize:
 		return w.appendLazily(response, view, segments)
-	case !w.isStreaming:
+	case !w.HasMemory:
 		if err := view.ReserveMemory(0, size); err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (v View) ScanRecords(keys kv.Range, withValues bool, visit func(kv.Record) 
 	}
 	for isVisiting := true; isVisiting && err == nil && keys.Key != nil; {
 		var page RecordList
-		if keys.Key, _, err = v.scanPage(keys, 0, true, page.AddRecord); err == nil {
+		if keys.Key, _, err = v.scanPage(keys, 0, true, func(record kv.Record, _ int) { page.AddRecord(record) }); err == nil {
 			err = v.VisitRecords(page.GetKeys(), func(record kv.Record) bool {
 				isVisiting = visit(record)
 				return isVisiting
