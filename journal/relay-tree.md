@@ -54,3 +54,5 @@ simulator the third:
 The simulator then showed that the allowances of the hops still add up to just over 2 s, so the rejected upper bound came back as a
 second condition, with a limit of 1.9 s. To keep it from growing with depth, a node passes a newer proof to its children at once.
 With 60 replicas behind a 200 ms link, the bound reached 1.47 s at depth 7 without that, before the voter's own 0.4 s, and 0.61 s at every depth with it.
+
+[two-paths.md](two-paths.md) describes the state machine, the second paths and the ranking that have since replaced parts of this design.

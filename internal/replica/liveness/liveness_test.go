@@ -65,7 +65,7 @@ func TestSilenceMakesNodeStaleWithoutAnyCall(t *testing.T) {
 	r.clock.Advance(SilenceTimeout - 1)
 	require.True(t, r.GetState().Live)
 	r.clock.Advance(1)
-	require.Equal(t, State{Reason: silenceReason, StaleCount: 1, LastStaleReason: silenceReason}, r.GetState())
+	require.Equal(t, State{Reason: silenceReason, StaleCount: 1, LastStaleReason: silenceReason, LastLiveTime: time.Hour + time.Second}, r.GetState())
 	<-changed
 
 	r.applyHeartbeats(recoveryDelay, nil)
@@ -79,7 +79,7 @@ func TestOnlyAnUnplannedEpochCountsAsStale(t *testing.T) {
 	for _, cause := range []batch.EpochCause{{Planned: true}, {Reason: "sync failed"}} {
 		r.ObserveBatch(r.journal.StartEpoch(&batch.Membership{Voters: []batch.Voter{{}}, EpochCause: &cause}))
 	}
-	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "the writer failed: sync failed"}, r.GetState())
+	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "the writer failed: sync failed", LastLiveTime: time.Hour + time.Second}, r.GetState())
 }
 
 func TestNodeIsStaleUntilEveryFaultIsCleared(t *testing.T) {
@@ -90,7 +90,7 @@ func TestNodeIsStaleUntilEveryFaultIsCleared(t *testing.T) {
 	r.ClearFault("a")
 	require.Equal(t, "second", r.GetState().Reason)
 	r.ClearFault("b")
-	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "second"}, r.GetState())
+	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "second", LastLiveTime: time.Hour + time.Second}, r.GetState())
 }
 
 // Schedule 10: a 14 MB/s link carries a 20 MB/s stream.

@@ -18,7 +18,7 @@ const (
 )
 
 const (
-	// sourceTimeout is how long an empty relay waits for the first report of a better snapshot source.
+	// sourceTimeout is how long a new relay waits for the first report of a better voter.
 	sourceTimeout = 500 * time.Millisecond
 	// pairingDelay is how long a new relay needs to get its own feed.
 	pairingDelay = time.Second
@@ -56,7 +56,7 @@ func (s *Selector) reconcileRelay() {
 	if s.primary == nil {
 		return // The only voter that had answered is no longer a member.
 	}
-	if !s.isAwaitingSnapshotSource() {
+	if !s.isAwaitingBetterVoter() {
 		s.followPrimary()
 	}
 	s.selectRedundantFeeds(voters, partner)
@@ -77,10 +77,11 @@ func (s *Selector) reconcileRelay() {
 	}
 }
 
-// isAwaitingSnapshotSource keeps a new relay's snapshot from crossing regions or loading the writer needlessly.
-func (s *Selector) isAwaitingSnapshotSource() bool {
-	writerName := s.primary.WriterName
-	return s.local.AppliedIndex == 0 && s.local.Now-s.relay.promotedAt < sourceTimeout && slices.ContainsFunc(s.links, func(l *link) bool {
+// isAwaitingBetterVoter keeps a new relay from crossing regions or loading the writer needlessly.
+// It applies to one that needs a snapshot, or that its former parent still feeds.
+func (s *Selector) isAwaitingBetterVoter() bool {
+	writerName, canWait := s.primary.WriterName, s.local.AppliedIndex == 0 || len(s.replaced) > 0 && s.local.IsLive
+	return canWait && s.local.Now-s.relay.promotedAt < sourceTimeout && slices.ContainsFunc(s.links, func(l *link) bool {
 		isNearer := l.peer.Region == s.self.Region && s.primary.peer.Region != s.self.Region
 		return l.role == roleVoter && !l.isEstablished() && l.peer.Name != writerName && (isNearer || s.primary.peer.Name == writerName)
 	})
