@@ -92,7 +92,7 @@ func (d *Decoder) AddRepair(repair Repair, getSymbol func(sequence uint64) []byt
 			coefficients[sequence] = repair.getCoefficient(sequence)
 		}
 	}
-	if len(coefficients) == 0 || len(coefficients) > maxEquationCount {
+	if len(coefficients) == 0 {
 		return nil
 	}
 	repair.Data = slices.Clone(repair.Data)
