@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -55,4 +56,26 @@ func TestWaitingWritesAreLimited(t *testing.T) {
 	require.Equal(t, forward.Unknown, (<-results).Outcome)
 	node.Writer.SetPaused(false)
 	require.EqualValues(t, 3, node.Put(t, "key", "after the unknown write"))
+}
+
+func TestPendingWritesAreLimitedButBarriersAreNot(t *testing.T) {
+	const limit = 4 * kv.MaxValueSize
+	node := startWithLimits(t, admission.Limits{PendingWriteSize: limit})
+	node.Writer.SetPaused(true)
+	results := make(chan forward.Result, limit/kv.MaxValueSize)
+	for range cap(results) {
+		request := forward.Request{Transaction: txn.New(txn.NewPut([]byte("key"), make([]byte, kv.MaxValueSize)))}
+		node.Service.SubmitWrite(t.Context(), service.WriteRequest{Request: request}, func(result forward.Result) { results <- result })
+	}
+	refused := <-results
+	require.Equal(t, forward.Refused, refused.Outcome)
+	require.ErrorIs(t, refused.Err, service.ErrOverloaded)
+	_, _, err := getValue(newShortContext(t), node, "key", service.ReadOptions{Linearizable: true})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	node.Writer.SetPaused(false)
+	for range cap(results) - 1 {
+		require.Equal(t, forward.Saved, (<-results).Outcome)
+	}
+	node.WaitUntilReleased(t)
 }
