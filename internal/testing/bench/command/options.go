@@ -86,14 +86,14 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tls.CAFile, "tls-ca", "", "CA certificate of a --cluster")
 	flags.StringVar(&o.tls.CertificateFile, "tls-cert", "", "an administrator's certificate for a --cluster")
 	flags.StringVar(&o.tls.KeyFile, "tls-key", "", "its private key")
-	flags.BoolVar(&o.watchesSample, "watch-sample", false, "time one key in 36 on a --cluster, if this machine cannot receive every write from every replica")
+	flags.BoolVar(&o.watchesSample, "watch-sample", false, "time one key in 36, if this machine cannot watch every write on every replica")
 	flags.TimeVar(&o.startTime, "start-at", time.Time{}, []string{time.RFC3339}, "time at which the measured load on a --cluster begins, in RFC 3339")
 	flags.StringSliceVar(&o.failedNodeNames, "failed-nodes", nil, "nodes of a --cluster that you fail yourself, 2 s after --start-at")
 	flags.BoolVar(&o.isPlaintext, "plaintext", false, "start the nodes without TLS")
 	flags.StringVar(&o.artifactDirectory, "artifacts", "", "directory that receives the logs and metrics of each run's nodes")
 	flags.BoolVar(&o.savesProfiles, "profile", false, "also save each Tidemark node's profiles and execution trace in --artifacts")
 
-	flags.Float64SliceVar(&o.lossPercents, "loss", nil, "percent of the packets between regions that are lost each way, one run for each (default 0)")
+	flags.Float64SliceVar(&o.lossPercents, "loss", nil, "percent of the packets between regions that are lost each way, one run for each")
 	flags.Float64Var(&o.network.MeanBurstLength, "loss-burst", 0, "mean number of consecutive lost packets (default: independent losses)")
 	flags.Float64Var(&o.network.ReorderPercent, "reorder", 0, "percent of those packets that arrive 10 ms late")
 	flags.Float64Var(&o.network.DuplicatePercent, "duplicate", 0, "percent of those packets that arrive twice")
@@ -166,8 +166,8 @@ func (o *options) validateFlags() error {
 		return errors.New("--tls-ca, --tls-cert and --tls-key need --cluster; a local cluster has certificates of its own")
 	case o.manifestPath != "" && (o.network.String() != "" || o.lossPercents != nil):
 		return errors.New("the flags of the emulated network, such as --loss, do not apply to a --cluster")
-	case o.watchesSample && o.manifestPath == "":
-		return errors.New("--watch-sample needs --cluster")
+	case o.watchesSample && slices.Contains(o.systemNames, "nats"):
+		return errors.New("--watch-sample does not support nats")
 	case o.failedNodeNames != nil && (o.manifestPath == "" || o.startTime.IsZero()):
 		return errors.New("--failed-nodes needs --cluster and --start-at")
 	case o.darkPath != nil && (len(o.darkPath) != 2 || o.darkPath[0] == o.darkPath[1]):
