@@ -23,6 +23,8 @@ type Record struct {
 	Value []byte
 	// Version is the cursor of the key's last change, or 0 if the key is absent.
 	Version uint64
+	// HasLease is true if a TTL or an etcd lease will delete the key. Only a Page reports it.
+	HasLease bool
 }
 
 // Page holds records that were read at one cursor.
@@ -51,7 +53,7 @@ func (c *Client) acceptPage(header *api.Header, records []*api.Record) Page {
 }
 
 func decodeRecord(record *api.Record) Record {
-	return Record{Key: string(record.GetKey()), Value: record.GetValue(), Version: record.GetVersion()}
+	return Record{Key: string(record.GetKey()), Value: record.GetValue(), Version: record.GetVersion(), HasLease: record.GetLease() != 0}
 }
 
 // MultiGet reads up to 1,000 keys at one cursor. The page has one record for

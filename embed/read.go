@@ -84,7 +84,7 @@ func (r *Replica) List(ctx context.Context, prefix string, options ReadOptions) 
 			})
 			converted := client.Page{Header: header, Records: make([]client.Record, len(page.Records))}
 			for index, record := range page.Records {
-				converted.Records[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: record.Version}
+				converted.Records[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: record.Version, HasLease: record.Lease != 0}
 			}
 			if !yield(converted, err) || err != nil {
 				return

@@ -44,8 +44,8 @@ func TestSoak(t *testing.T) {
 	}
 }
 
-func (s *scenario) runRandomFaults(duration time.Duration) {
+func (s *scenario) runRandomFaults(duration time.Duration) *checker.Report {
 	schedule := devcluster.Schedule{Injector: s.cluster, Nodes: s.cluster.GetNodes(), Seed: *faultSeed, OnFault: s.logFault}
 	require.NoError(s.t, schedule.Run(s.t.Context(), duration))
-	s.checkPromises()
+	return s.checkPromises()
 }

@@ -36,7 +36,7 @@ before the end. The run writes only under a new prefix inside tidemark-check/, a
 deletes those keys if all checks pass. The exit status is 1 if a promise was violated.`,
 		Args: cobra.NoArgs,
 	}
-	o := checkOptions{clientFlags: addClientFlags(command), workload: checker.Workload{ReadInterval: 5 * time.Millisecond}}
+	o := checkOptions{clientFlags: addClientFlags(command), workload: checker.Workload{ReadInterval: 5 * time.Millisecond, LockClientCount: 3, IncrementClientCount: 6}}
 	flags := command.Flags()
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "length of the workload")
 	flags.DurationVar(&o.recoveryTimeout, "recovery-timeout", time.Minute, "time for all nodes to catch up after the workload")
@@ -44,7 +44,7 @@ deletes those keys if all checks pass. The exit status is 1 if a promise was vio
 	flags.IntVar(&o.workload.CounterClientCount, "counter-clients", 20, "`number` of clients that race on ten counters")
 	flags.IntVar(&o.workload.ValueSize, "value-size", 256, "size of each value in `bytes`")
 	flags.Uint64Var(&o.workload.Seed, "seed", 0, "seed of the workload and the faults (default: random)")
-	flags.BoolVar(&o.workload.IsExclusive, "exclusive", false, "nobody else writes, so also check that no cursor is skipped")
+	flags.BoolVar(&o.workload.IsExclusive, "exclusive", false, "nobody else writes, so also check that no cursor is skipped; leaves out locks and increments")
 	flags.BoolVar(&o.injectsFaults, "faults", false, "inject random faults into the running local cluster")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if o.injectsFaults && o.endpointList != "" {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -110,7 +111,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export [PREFIX]",
 		Short: "Print the records under a prefix as JSON Lines, at one cursor",
 		Long: `Print the records under PREFIX as JSON Lines. They include every write that was saved before the
-command began, unless --allow-stale, --max-staleness or --at-cursor asks for less.`,
+command began, unless --allow-stale, --max-staleness or --at-cursor asks for less. Keys with a TTL or a
+lease are left out; a backup keeps them.`,
 		Example: "  tidemark export policy/ > policies.jsonl",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -133,9 +135,12 @@ func exportRecords(command *cobra.Command, flags *readFlags, c *client.Client, p
 	}
 	progress := newProgressLine(progressOutput, "exporting", 0)
 	var header client.Header
-	recordCount := 0
+	recordCount, leasedCount := 0, 0
 	err := jsonl.WritePages(command.OutOrStdout(), func(yield func(client.Page, error) bool) {
 		for page, err := range flags.listPages(command.Context(), c, prefix) {
+			// An import would make such a key permanent.
+			permanent := slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.HasLease })
+			page.Records, leasedCount = permanent, leasedCount+len(page.Records)-len(permanent)
 			header, recordCount = page.Header, recordCount+len(page.Records)
 			progress.showCount(recordCount)
 			if !yield(page, err) {
@@ -144,6 +149,9 @@ func exportRecords(command *cobra.Command, flags *readFlags, c *client.Client, p
 		}
 	})
 	progress.eraseText()
+	if err == nil && leasedCount > 0 {
+		command.PrintErrf("left out %s with a TTL or a lease\n", formatRecordCount(leasedCount))
+	}
 	if err == nil && (header.Stale || isTerminal(command.ErrOrStderr())) {
 		command.PrintErrf("exported %s at %s\n", formatRecordCount(recordCount), describeHeader(header))
 	}

@@ -20,6 +20,9 @@ const (
 	batchInterval = time.Millisecond
 	// heartbeatInterval is the most time between two batches. Applying them is how nodes know that they are live (I9).
 	heartbeatInterval = 100 * time.Millisecond
+	// maxUptimeStep exceeds the time between two cycles of a working writer. A longer gap is a pause,
+	// in which no lease could be renewed, or a jump of the clock. The rest of it is not uptime.
+	maxUptimeStep = 2 * heartbeatInterval
 )
 
 // ErrBusy reports a forwarded request that the writer cannot take yet. The caller keeps it, and retries after a later Flush.
@@ -125,7 +128,7 @@ func getHead(s *store.Store) consensus.Head {
 // Tick advances the time to now, which is monotonic and has any origin.
 func (c *Core) Tick(now time.Duration) {
 	if c.sequencer != nil {
-		c.sequencer.AdvanceTime(now-c.now, c.getWallTime())
+		c.sequencer.AdvanceTime(min(now-c.now, maxUptimeStep), c.getWallTime())
 	}
 	c.now = now
 	c.machine.Tick(now)

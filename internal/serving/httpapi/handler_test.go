@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -176,4 +177,19 @@ func TestWatchStreamsJSONLines(t *testing.T) {
 	waitForLine(`"code":14`)
 	require.False(t, lines.Scan())
 	require.ErrorIs(t, lines.Err(), io.ErrUnexpectedEOF, "a failed watch must not end as a complete response")
+}
+
+func TestIncrementsAndTTLs(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	runExchanges(t, node, []exchange{
+		{"/v1/put", `{"key": "n", "value": "7", "ttl_ms": 0}`, nil, 400, "positive ttl_ms"},
+		{"/v1/put", `{"key": "n", "value": "7", "ttl_ms": 9000000000001}`, nil, 400, "the limit is"},
+		{"/v1/transact", `{"operations": [{"type": "put", "key": "n", "ttl_ms": 5}]}`, nil, 400, "put_with_ttl"},
+		{"/v1/put", `{"key": "n", "value": "7", "ttl_ms": 1000}`, nil, 200, `"cursor":2`},
+		{"/v1/increment", `{"key": "n"}`, nil, 200, `"values":["8"]`},
+		{"/v1/transact", `{"operations": [{"type": "increment", "key": "n", "by": -9}]}`, nil, 200, `"values":["-1"]`},
+		{"/v1/get?key=n", "", nil, 200, `"lease":"-`},
+	})
+	node.Writer.AdvanceTime(1001 * time.Millisecond)
+	runExchanges(t, node, []exchange{{"/v1/get?key=n", "", nil, 200, `"version":0`}})
 }

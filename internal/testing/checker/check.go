@@ -29,6 +29,8 @@ func Check(history *History) *Report {
 	a.checkRealTime()
 	a.checkStaleNotices()
 	a.checkLinearizability()
+	a.checkLocks()
+	a.checkIncrements()
 	recovery := a.report.GetResult(PromiseRecovery)
 	for _, step := range history.FinalSteps {
 		recovery.recordCheck(step.Failure == "", func() string { return "could not " + step.Description + ": " + step.Failure })

@@ -68,6 +68,13 @@ func newValidHistory() *History {
 		}},
 		Confirmations: []Confirmation{{Call: newCall("east", 5), Cursor: 2, IsCursorOnly: true}},
 		Outages:       []Outage{{Time: 5 * time.Second, Endpoints: []string{"south"}}},
+		LockHolds: []LockHold{
+			{Call: newCall("east", 1), Cursor: 10, PromisedUntil: 3 * time.Second, Writes: []GuardedWrite{{newCall("east", 2), 11, true}, {newCall("east", 3), 12, false}}},
+			{Call: newCall("west", 4), Cursor: 13},
+		},
+		Increments: []Increment{
+			{api.Outcome_OUTCOME_SAVED, []IncrementResult{{20, 1}, {20, 1}}}, {Outcome: api.Outcome_OUTCOME_UNKNOWN}, {api.Outcome_OUTCOME_SAVED, []IncrementResult{{22, 3}}},
+		},
 		FinalSteps:    []FinalStep{{Description: "save a write"}},
 	}
 }
@@ -122,6 +129,12 @@ func TestEachCorruptionViolatesItsPromise(t *testing.T) {
 		{"stale notice is late", PromiseStaleNotices, func(h *History) { getUpdate(h, 2).Time = 7100 * time.Millisecond }},
 		{"stale node answers below a confirmed cursor", PromiseConfirmations, func(h *History) { h.Confirmations[0].Cursor = 3 }},
 		{"confirmation misses a write from before its barrier", PromiseConfirmations, func(h *History) { h.Confirmations[0].IsCursorOnly = false }},
+		{"guarded write follows the next acquisition", PromiseLocks, func(h *History) { h.LockHolds[0].Writes[1] = GuardedWrite{Cursor: 14, IsSaved: true} }},
+		{"guard holds again after it has failed", PromiseLocks, func(h *History) { h.LockHolds[0].Writes[1].Cursor = 10 }},
+		{"lease ends early", PromiseLeases, func(h *History) { h.LockHolds[0].PromisedUntil = 4 * time.Second }},
+		{"retry returns another sum", PromiseIncrements, func(h *History) { h.Increments[0].Results[1].Value = 2 }},
+		{"two increments return one sum", PromiseIncrements, func(h *History) { h.Increments[2].Results[0].Value = 1 }},
+		{"refused increment is applied", PromiseIncrements, func(h *History) { h.Increments[1].Outcome = api.Outcome_OUTCOME_REFUSED }},
 		{"writes never resume", PromiseRecovery, func(h *History) { h.FinalSteps[0].Failure = "timeout" }},
 	}
 	var violated []Promise

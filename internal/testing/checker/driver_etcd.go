@@ -23,13 +23,14 @@ const progressRequestInterval = 100 * time.Millisecond
 // newEtcdEndpoint calls one node through the etcd v3 API. Its watches require a
 // leader, so they hear of staleness by ending.
 func newEtcdEndpoint(name string, connection grpc.ClientConnInterface) Endpoint {
-	driver := etcdDriver{kv: pb.NewKVClient(connection), watch: pb.NewWatchClient(connection)}
+	driver := etcdDriver{kv: pb.NewKVClient(connection), watch: pb.NewWatchClient(connection), lease: pb.NewLeaseClient(connection)}
 	return Endpoint{Name: name, Driver: driver, IgnoresRequestIDs: true, LacksStaleNotices: true}
 }
 
 type etcdDriver struct {
 	kv    pb.KVClient
 	watch pb.WatchClient
+	lease pb.LeaseClient
 }
 
 // Write counts only the documented status codes of a refusal as one.

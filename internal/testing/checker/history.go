@@ -138,6 +138,35 @@ type Confirmation struct {
 	IsCursorOnly bool
 }
 
+// LockHold is one acquisition of a lock: a key that is created with a lease.
+type LockHold struct {
+	// Call created the key, at Cursor.
+	Call
+	Cursor uint64
+	// PromisedUntil is the start of the last acknowledged grant or renewal plus the TTL, or the start of a revocation before that.
+	PromisedUntil time.Duration
+	Writes        []GuardedWrite
+}
+
+// GuardedWrite is an answered put with the condition that the holder's key exists.
+type GuardedWrite struct {
+	Call
+	Cursor  uint64
+	IsSaved bool
+}
+
+// Increment is one request to add 1 to the run's counter, with all answers that reported it saved.
+type Increment struct {
+	Outcome api.Outcome
+	Results []IncrementResult
+}
+
+// IncrementResult is the cursor and the value in one answer.
+type IncrementResult struct {
+	Cursor uint64
+	Value  int
+}
+
 // Outage says that from Time on, Endpoints had lost the writer, the quorum or their upstream.
 type Outage struct {
 	Time      time.Duration
@@ -157,6 +186,8 @@ type History struct {
 	Watches       []*Watch
 	Confirmations []Confirmation
 	Outages       []Outage
+	LockHolds     []LockHold
+	Increments    []Increment
 	// FinalSteps holds the steps that must succeed once all faults have ended.
 	FinalSteps []FinalStep
 }

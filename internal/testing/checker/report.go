@@ -34,13 +34,17 @@ const (
 	PromiseLiveReads       Promise = "I9 a read that lags is marked stale"
 	PromiseStaleNotices    Promise = "I9 subscribers hear of an outage within 2 s"
 	PromiseConfirmations   Promise = "I13 no node answers from before a confirmed cursor"
+	PromiseLocks           Promise = "I15 no guarded write is saved after its lock was lost"
+	PromiseLeases          Promise = "I15 no lease ends early"
+	PromiseIncrements      Promise = "F2 each increment applies once and returns its sum"
 	PromiseRecovery        Promise = "I6 the cluster recovers once faults end"
 )
 
 var allPromises = []Promise{
 	PromiseDurability, PromiseOnlySaved, PromiseOneOrder, PromiseConditions, PromiseRealTime,
 	PromiseLinearizability, PromiseCounters, PromiseReadState, PromiseReadOptions, PromiseRequestIDs,
-	PromiseMonotonicity, PromiseWatches, PromiseLiveReads, PromiseStaleNotices, PromiseConfirmations, PromiseRecovery,
+	PromiseMonotonicity, PromiseWatches, PromiseLiveReads, PromiseStaleNotices, PromiseConfirmations,
+	PromiseLocks, PromiseLeases, PromiseIncrements, PromiseRecovery,
 }
 
 // Result is the verdict on one promise.

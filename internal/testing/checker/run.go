@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,9 @@ type Workload struct {
 	WriterCount int
 	// CounterClientCount clients race conditional increments on ten keys.
 	CounterClientCount int
+	// LockClientCount clients compete for one lock, and IncrementClientCount clients increment
+	// one key. They take cursors that no Write accounts for, so IsExclusive leaves them out.
+	LockClientCount, IncrementClientCount int
 	// ReadInterval is the pause between the reads of each endpoint's readers.
 	ReadInterval time.Duration
 	// ValueSize is the size of each value in bytes.
@@ -107,8 +111,35 @@ func Start(ctx context.Context, workload Workload, endpoints []Endpoint) (*Run, 
 			}
 		})
 	}
+	if !workload.IsExclusive {
+		r.startClients(workload.LockClientCount, r.holdLock)
+		r.startClients(workload.IncrementClientCount, r.incrementCounter)
+	}
 	return r, nil
 }
+
+func (r *Run) startClients(count int, runOperation func(*rand.Rand)) {
+	for index := range count {
+		r.writers.Go(func() {
+			for random := rand.New(rand.NewPCG(r.workload.Seed, uint64(index))); r.isActive(); {
+				runOperation(random)
+			}
+		})
+	}
+}
+
+// selectDriver returns a random endpoint's driver of the given type, which one of them must have.
+func selectDriver[D Driver](r *Run) (name string, driver D) {
+	for {
+		endpoint := r.pickEndpoint()
+		if driver, hasType := endpoint.Driver.(D); hasType {
+			return endpoint.Name, driver
+		}
+	}
+}
+
+// getUnlistedKey returns a key that is under GetPrefix, but outside what the readers list and watch.
+func (r *Run) getUnlistedKey(name string) []byte { return []byte(r.GetPrefix() + "-" + name) }
 
 func (r *Run) readBaseCursor(ctx context.Context, endpoints []Endpoint) error {
 	failures := []error{errors.New("no endpoint answers a linearizable read")}
@@ -126,7 +157,7 @@ func (r *Run) readBaseCursor(ctx context.Context, endpoints []Endpoint) error {
 }
 
 // GetPrefix returns the prefix of all keys that the run writes.
-func (r *Run) GetPrefix() string { return r.encoding.prefix }
+func (r *Run) GetPrefix() string { return strings.TrimSuffix(r.encoding.prefix, "/") }
 
 // GetSavedCount returns the number of writes that have been reported saved.
 func (r *Run) GetSavedCount() int { return int(r.savedCount.Load()) }

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/txn"
 )
 
 // journalChecker holds the one journal that every store must be a prefix of.
@@ -15,6 +18,7 @@ type journalChecker struct {
 	publishTimes []time.Duration
 	membership   *batch.Membership
 	model        model
+	leases       leaseChecker
 }
 
 func newJournalChecker() journalChecker {
@@ -22,6 +26,7 @@ func newJournalChecker() journalChecker {
 		positions:    []batch.Position{batch.Genesis},
 		publishTimes: []time.Duration{0},
 		model:        model{cursor: batch.Genesis.Cursor, revisions: map[string][]revision{}},
+		leases:       leaseChecker{granted: map[int64]*grantedLease{}, fixed: map[string]leasePromise{}},
 	}
 }
 
@@ -59,8 +64,13 @@ func (s *simulation) checkPublication(p *process, b batch.Batch, headEpoch uint6
 		s.countPath(pathEarlierEpochSaved)
 	}
 	for entry := range b.GetEntries() {
-		s.checkEntry(&entry)
+		if entry.Origin == (batch.Origin{}) {
+			s.checkExpiry(&entry)
+		} else {
+			s.checkEntry(&entry)
+		}
 	}
+	s.checkLeaseRows(b)
 	s.fleet.state = s.fleet.state.ApplyChanges(b.GetStateChanges()...)
 	if m := &s.journal.model; position.Cursor != m.cursor || position.Digest != m.digest+s.fleet.state.GetDigest() {
 		s.reportViolation("P3: %v has digest %x; the model has cursor %d and digest %x", position, position.Digest, m.cursor, m.digest)
@@ -92,7 +102,7 @@ func (s *simulation) checkEntry(entry *batch.Entry) {
 		s.reportViolation("I4: the journal has entry %+v, which nobody submitted", entry.Origin)
 	}
 	r := a.request
-	if r.Transaction == nil {
+	if r.Transaction == nil && r.Lease == nil {
 		return
 	}
 	if a.isOrdered {
@@ -100,11 +110,13 @@ func (s *simulation) checkEntry(entry *batch.Entry) {
 	}
 	a.isOrdered = true
 	switch {
+	case r.Lease != nil:
+		s.checkLeaseEntry(r, entry)
 	case entry.Outcome == batch.OutcomeExpired:
 		s.countPath(pathRequestExpired)
 	case r.decision != nil:
 		s.countPath(pathRetryAnswered)
-		if entry.HasMutations() || entry.Outcome != r.decision.Outcome || entry.Cursor != r.decision.Cursor {
+		if entry.HasMutations() || entry.Outcome != r.decision.Outcome || entry.Cursor != r.decision.Cursor || !slices.Equal(entry.Numbers.Decode(), r.numbers) {
 			s.reportViolation("I4: a retry of request %d has result %+v, expected %+v", r.number, entry.RequestResult, *r.decision)
 		}
 	default:
@@ -123,11 +135,32 @@ func (s *simulation) checkDecision(r *request, entry *batch.Entry) {
 	case r.refusal != nil:
 		s.reportViolation("I4: request %d is in the journal, but was refused: %v", r.number, r.refusal)
 	}
-	expected := batch.OutcomeConditionFailed
-	if s.journal.model.applyTransaction(r.Transaction) {
-		expected = batch.OutcomeApplied
+	transaction, expected := s.resolveTransaction(r, entry)
+	if expected == batch.OutcomeApplied && !s.journal.model.applyTransaction(transaction) {
+		expected = batch.OutcomeConditionFailed
 	}
-	if entry.Outcome != expected || entry.Cursor != s.journal.model.cursor {
+	if entry.Outcome != expected || !slices.Equal(entry.Numbers.Decode(), r.numbers) || entry.Cursor != s.journal.model.cursor {
 		s.reportViolation("P3: request %d has result %+v, expected outcome %d at cursor %d", r.number, entry.RequestResult, expected, s.journal.model.cursor)
 	}
+}
+
+// resolveTransaction replaces an increment or a put with a TTL, which is
+// a transaction's only operation, by the put that it amounts to, or returns a refusal.
+func (s *simulation) resolveTransaction(r *request, entry *batch.Entry) (*txn.Transaction, batch.Outcome) {
+	switch operation := r.Transaction.Then[0]; {
+	case operation.Kind == txn.Kind_KIND_INCREMENT:
+		sum, outcome := s.journal.model.computeIncrement(operation)
+		if outcome != batch.OutcomeApplied {
+			s.countPath(pathIncrementRefused)
+			return nil, outcome
+		}
+		s.countPath(pathIncrementSaved)
+		r.numbers = []int64{sum}
+		return txn.New(txn.NewPut(operation.Key, fmt.Append(nil, sum))), outcome
+	case operation.TtlMs != 0:
+		return txn.New(&txn.Operation{Key: operation.Key, Value: operation.Value, Lease: s.recordFixedLease(r, entry)}), batch.OutcomeApplied
+	case operation.Lease != 0 && !s.checkLeaseUse(operation.Lease, entry):
+		return nil, batch.OutcomeLeaseNotFound
+	}
+	return r.Transaction, batch.OutcomeApplied
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -27,6 +29,9 @@ type request struct {
 	isAnswered   bool
 	// decision is the first saved entry for the request.
 	decision *batch.RequestResult
+	numbers  []int64
+	// startTime is when the client sent the first attempt.
+	startTime time.Duration
 	// refusal is set once the client has been told that the request never takes effect.
 	refusal error
 }
@@ -49,6 +54,8 @@ func (s *simulation) scheduleRequests() {
 				p.passBarrier(func(bool) {})
 			case draw == 10:
 				p.submitRequest(&request{Request: forward.Request{CompactCursor: p.store.GetHead().Cursor}}, func(forward.Result) {})
+			case draw < 17:
+				p.startLeaseRequest()
 			default:
 				p.startWrite()
 			}
@@ -89,16 +96,30 @@ func (p *process) drawTransaction(number int) *txn.Transaction {
 		transaction.Then = append(transaction.Then, txn.NewPut(fmt.Appendf(nil, "%s/empty", key), nil))
 	case draw < 22:
 		transaction = txn.New(txn.NewDelete(kv.Range{Key: key}))
+	case draw >= 37:
+		transaction = txn.New(s.drawIncrement(key))
+	case draw >= 35:
+		transaction.Then[0].Lease = s.drawLeaseID()
+	case draw >= 33:
+		transaction.Then[0].TtlMs = uint64(s.drawTTL().Milliseconds())
 	case draw == 22:
 		transaction = txn.New(txn.NewDelete(kv.NewPrefixRange(key[:len(key)-1])))
 	}
 	return transaction
 }
 
+// drawIncrement mostly selects one of two counters, and otherwise key, whose value is rarely an integer.
+func (s *simulation) drawIncrement(key []byte) *txn.Operation {
+	if s.drawChance(0.8) {
+		key = fmt.Appendf(nil, "%scounter%d", keyPrefix, s.random.IntN(2))
+	}
+	return txn.NewIncrement(key, drawElement[int64](s.random, 1, 1, 0, -7, math.MaxInt64, math.MinInt64))
+}
+
 func (p *process) startWrite() {
 	s := p.sim
 	s.requestCount++
-	r := &request{number: s.requestCount, Request: forward.Request{Transaction: p.drawTransaction(s.requestCount)}}
+	r := &request{number: s.requestCount, startTime: s.now, Request: forward.Request{Transaction: p.drawTransaction(s.requestCount)}}
 	if s.drawChance(0.5) {
 		r.ID, r.RetryAfterCursor = fmt.Sprint(r.number), p.store.GetHead().Cursor
 	}
@@ -150,7 +171,7 @@ func (p *process) checkResult(r *request, result forward.Result) {
 	case result.Outcome == forward.Unknown:
 		s.countPath(pathOutcomeUnknown)
 	case (result.Outcome == forward.Saved) != isApplied, errors.Is(result.Err, forward.ErrConditionFailed) != isConditionFailed,
-		(isApplied || isConditionFailed) && (result.Cursor != decision.Cursor || result.Cursor > p.store.GetHead().Cursor):
+		(isApplied || isConditionFailed) && (result.Cursor != decision.Cursor || !slices.Equal(result.Numbers, r.numbers) || result.Cursor > p.store.GetHead().Cursor):
 		s.reportViolation("I4: %s answers request %d with %+v, but the journal has %+v", p.name, r.number, result, decision)
 	case isApplied:
 		s.countPath(pathWriteSaved)

@@ -12,6 +12,11 @@ const (
 	pathRetryAnswered
 	pathRequestClosed
 	pathRequestExpired
+	pathIncrementSaved
+	pathIncrementRefused
+	pathLeaseRenewed
+	pathLeaseOutlivedWriter
+	pathKeyExpired
 	pathBarrierPassed
 	pathReadChecked
 	pathReadTrimmed
@@ -58,6 +63,11 @@ var pathNames = [PathCount]string{
 	pathRetryAnswered:       "retry answered from the request table",
 	pathRequestClosed:       "request ID closed",
 	pathRequestExpired:      "retry past the request window",
+	pathIncrementSaved:      "increment saved",
+	pathIncrementRefused:    "increment refused",
+	pathLeaseRenewed:        "lease renewed",
+	pathLeaseOutlivedWriter: "lease expired under a later writer",
+	pathKeyExpired:          "key deleted at the end of its lease",
 	pathBarrierPassed:       "read barrier passed",
 	pathReadChecked:         "read checked",
 	pathReadTrimmed:         "read below the trim point",

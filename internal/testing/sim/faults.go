@@ -154,6 +154,9 @@ func (s *simulation) stepClock(m *machine) {
 		m.process.wallOffset = s.drawDuration(-5*time.Second, 5*time.Second)
 	} else if m.process != nil {
 		m.process.clockOffset += s.drawDuration(0, 5*time.Second)
+		if m.isVoter() {
+			s.journal.leases.jumpTimes = append(s.journal.leases.jumpTimes, s.now)
+		}
 	}
 }
 

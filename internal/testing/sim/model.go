@@ -3,9 +3,11 @@ package sim
 import (
 	"bytes"
 	"maps"
+	"math/big"
 	"slices"
 	"sort"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 )
@@ -61,6 +63,7 @@ func (m *model) applyTransaction(transaction *txn.Transaction) (isApplied bool) 
 	for _, operation := range operations {
 		if operation.Kind == txn.Kind_KIND_PUT {
 			metadata := m.getRecord(operation.Key, before).ApplyPut(version, operation.Value)
+			metadata.Lease = operation.Lease
 			m.addRevision(kv.Record{Key: operation.Key, Value: operation.Value, Metadata: metadata}, version)
 			continue
 		}
@@ -69,6 +72,20 @@ func (m *model) applyTransaction(transaction *txn.Transaction) (isApplied bool) 
 		}
 	}
 	return isApplied
+}
+
+// computeIncrement returns the value that increment would store, or the outcome that refuses it.
+func (m *model) computeIncrement(increment *txn.Operation) (int64, batch.Outcome) {
+	sum := new(big.Int)
+	if record := m.getRecord(increment.Key, m.cursor); record.Exists() {
+		if _, isInteger := sum.SetString(string(record.Value), 10); !isInteger {
+			return 0, batch.OutcomeNotInteger
+		}
+	}
+	if !sum.Add(sum, big.NewInt(increment.Delta)).IsInt64() {
+		return 0, batch.OutcomeOverflow
+	}
+	return sum.Int64(), batch.OutcomeApplied
 }
 
 func (m *model) addRevision(record kv.Record, cursor uint64) {

@@ -1,0 +1,50 @@
+package backup_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/cli/backup"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
+)
+
+func TestRestoredLeasesKeepTheirRemainingTime(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	native, etcd := api.NewTidemarkClient(node.Connect(t, nil)), testnode.ConnectEtcdClient(t, node.Address)
+	_, err := native.Put(t.Context(), &api.PutRequest{Key: []byte("fixed"), TtlMs: new(uint64(60_000))})
+	require.NoError(t, err)
+	granted, err := etcd.Grant(t.Context(), 70)
+	require.NoError(t, err)
+	_, err = etcd.Put(t.Context(), "granted", "", clientv3.WithLease(granted.ID))
+	require.NoError(t, err)
+	node.Writer.AdvanceTime(50 * time.Second)
+
+	var file bytes.Buffer
+	_, err = backup.Source{Node: native, Timeout: time.Minute, Progress: func(int) {}}.Write(t.Context(), &file)
+	require.NoError(t, err)
+	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
+	require.NoError(t, err)
+	options := store.Options{FS: faultfs.NewMemory(1), Directory: "/store", Clock: &clock.Manual{}}
+	require.NoError(t, store.Restore(options, 100, opened.Cluster, opened.ReadRecords))
+	restored, err := store.Open(options)
+	require.NoError(t, err)
+	defer restored.Close()
+
+	writer := sequencer.New(restored.Reader, batchtest.ClusterID, 1, restored.GetHead().Position)
+	for _, expectedKeyCount := range []int64{2, 1, 0} {
+		writer.AdvanceTime(9*time.Second, time.Time{})
+		writer.ExpireLeases(nil)
+		require.NoError(t, restored.Apply(writer.Seal(nil)))
+		require.Equal(t, expectedKeyCount, restored.GetHead().KeyCount)
+	}
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+func TestIncrementOutput(t *testing.T) {
+	shell := startTestShell(t)
+	for _, step := range []struct {
+		commandLine, input string
+		status             int
+		expected           string
+	}{
+		{"increment n --request-id x -o json", "", exitSuccess, `{"outcome":"saved","cursor":2,"value":"1"}`},
+		{"increment n --by -5", "", exitSuccess, "-4\nsaved at cursor 3\n"},
+		{"increment n --request-id x -o json", "", exitSuccess, `{"outcome":"saved","cursor":2,"value":"1"}`},
+		{"increment n --request-id x --by 2 -o json", "", exitRefused, `"code":"request_id_reused"`},
+		{"increment n --by -9223372036854775805 -o json", "", exitRefused, `"code":"overflow"`},
+		{"txn - -o json", `{"operations":[{"type":"increment","key":"n"},{"type":"increment","key":"n","by":0}]}`, exitSuccess, `"cursor":4,"values":["-3","-3"]`},
+		{"txn - -o json", `{"operations":[{"type":"put","key":"n","value":"1.5"},{"type":"increment","key":"n"}]}`, exitRefused, `"code":"not_integer"`},
+		{"increment n --wait-fleet -o json", "", exitSuccess, `"value":"-2"`},
+	} {
+		require.Contains(t, shell.runCommand(step.commandLine, step.input, step.status), step.expected, step.commandLine)
+	}
+}
+
+func TestKeysWithTTLExpireAndAreNotExported(t *testing.T) {
+	shell := startTestShell(t)
+	shell.runCommand("put a 1 --ttl 0s", "", exitUsage)
+	require.Contains(t, shell.runCommand("txn -", `{"operations":[{"type":"put","key":"a","value":"","ttl":"60"}]}`, exitFailure), "positive duration")
+	shell.runCommand("txn -", `{"operations":[{"type":"put","key":"long","value":"1","ttl":"1h"},{"type":"increment","key":"long"},
+		{"type":"put","key":"permanent","value":"1","ttl":"1ms"},{"type":"put","key":"permanent","value":"2"}]}`, exitSuccess)
+	shell.runCommand("put short 1 --ttl 100ms", "", exitSuccess)
+	testnode.WaitUntil(t, "the key expires", func() bool { return !strings.Contains(shell.runCommand("list --linearizable", "", exitSuccess), "short") })
+	require.Equal(t, `{"key":"permanent","value":"2"}`+"\nleft out 1 record with a TTL or a lease\n", shell.runCommand("export", "", exitSuccess))
+}

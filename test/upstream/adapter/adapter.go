@@ -1,0 +1,159 @@
+// Package adapter puts Tidemark voters where the test suites of Kubernetes and etcd
+// expect etcd servers. ../run compiles it into those suites, so it imports only the standard library.
+package adapter
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+)
+
+// startMessage tells ../run that the current test involves a server.
+const startMessage = "adapter: a server was started"
+
+// program is the path of tidemark. If it is empty, the suites run against etcd.
+var program = os.Getenv("TIDEMARK_PROGRAM")
+
+// Test is the part of testing.TB that both suites pass around.
+type Test interface {
+	Logf(format string, arguments ...any)
+	Cleanup(func())
+	TempDir() string
+}
+
+// Member stands for one etcd member: one voter, or all three in a cluster of one member.
+type Member struct {
+	voters []*voter
+	// stopProxy is nil while the member is stopped.
+	stopProxy func()
+}
+
+type voter struct {
+	address, configPath string
+	process             *exec.Cmd
+}
+
+// ReplaceEndpoints returns the endpoint of a new cluster in place of those of an etcd.
+func ReplaceEndpoints(t Test, etcdEndpoints []string) []string {
+	if member := StartMembers(t, 1)[0]; member != nil {
+		return []string{"http://" + member.voters[0].address}
+	}
+	return etcdEndpoints
+}
+
+// StartMembers returns the members of a new cluster once they serve. They are nil in a run against etcd.
+func StartMembers(t Test, memberCount int) []*Member {
+	t.Logf(startMessage)
+	members := make([]*Member, memberCount)
+	if program == "" {
+		return members
+	}
+	for i := range members {
+		members[i] = &Member{}
+		t.Cleanup(members[i].Stop)
+	}
+	voters := formatVoters(t.TempDir(), max(3, memberCount|1))
+	for i, v := range voters {
+		members[i%memberCount].voters = append(members[i%memberCount].voters, v)
+		v.startProcess()
+	}
+	for _, member := range members {
+		runCommand("list", "--linearizable", "--timeout", "60s", "--endpoint", member.voters[0].address)
+	}
+	return members
+}
+
+func formatVoters(directory string, count int) (voters []*voter) {
+	// On a loopback address of its own, no other socket takes the port of a stopped voter.
+	host, slots := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250)), ""
+	for i := range count {
+		listener, err := net.Listen("tcp", host+":0")
+		requireNoError(err)
+		defer listener.Close()
+		voters = append(voters, &voter{address: listener.Addr().String(), configPath: filepath.Join(directory, fmt.Sprint(i, ".toml"))})
+		slots += fmt.Sprintf("{name = 'voter-%d', region = 'region-%[1]d', address = '%s'},", i, listener.Addr())
+	}
+	for i, v := range voters {
+		config := fmt.Sprintf("cluster = 'test'\nname = 'voter-%d'\ndata_dir = 'data-%[1]d'\nlisten = '%s'\nvoters = [%s]\n", i, v.address, slots)
+		requireNoError(os.WriteFile(v.configPath, []byte(config), 0o600))
+		runCommand("init", "--config", v.configPath)
+	}
+	return voters
+}
+
+func (v *voter) startProcess() {
+	if v.process == nil {
+		v.process = exec.Command(program, "voter", "--config", v.configPath)
+		v.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		requireNoError(v.process.Start())
+	}
+}
+
+// Serve restarts the member if it is stopped, and forwards the connections of listener to it. A nil member calls serveEtcd.
+func (m *Member) Serve(listener net.Listener, serveEtcd func(net.Listener) error) {
+	if m == nil {
+		go func() { _ = serveEtcd(listener) }()
+		return
+	}
+	for _, v := range m.voters {
+		v.startProcess()
+	}
+	var proxies sync.WaitGroup
+	proxies.Go(func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			server, err := net.Dial("tcp", m.voters[0].address)
+			if err != nil {
+				client.Close()
+				continue
+			}
+			proxies.Go(func() { copyAndClose(server, client) })
+			proxies.Go(func() { copyAndClose(client, server) })
+		}
+	})
+	m.stopProxy = func() {
+		listener.Close()
+		proxies.Wait()
+	}
+}
+
+func copyAndClose(destination, source net.Conn) {
+	_, _ = io.Copy(destination, source)
+	destination.Close()
+	source.Close()
+}
+
+// Stop kills the member's voters.
+func (m *Member) Stop() {
+	if m == nil {
+		return
+	}
+	for _, v := range m.voters {
+		if v.process != nil {
+			_ = v.process.Process.Kill()
+			_ = v.process.Wait()
+			v.process = nil
+		}
+	}
+	if m.stopProxy != nil {
+		m.stopProxy()
+		m.stopProxy = nil
+	}
+}
+
+func runCommand(arguments ...string) {
+	if output, err := exec.Command(program, arguments...).CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("tidemark %v: %v: %s", arguments, err, output))
+	}
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
