@@ -36,6 +36,8 @@ func TestKeysWithTTLExpireAndAreNotExported(t *testing.T) {
 	shell.runCommand("txn -", `{"operations":[{"type":"put","key":"long","value":"1","ttl":"1h"},{"type":"increment","key":"long"},
 		{"type":"put","key":"permanent","value":"1","ttl":"1ms"},{"type":"put","key":"permanent","value":"2"}]}`, exitSuccess)
 	shell.runCommand("put short 1 --ttl 100ms", "", exitSuccess)
-	testnode.WaitUntil(t, "the key expires", func() bool { return !strings.Contains(shell.runCommand("list --linearizable", "", exitSuccess), "short") })
+	testnode.WaitUntil(t, "the key expires", func() bool {
+		return !strings.Contains(shell.runCommand("list --linearizable", "", exitSuccess), "short")
+	})
 	require.Equal(t, `{"key":"permanent","value":"2"}`+"\nleft out 1 record with a TTL or a lease\n", shell.runCommand("export", "", exitSuccess))
 }

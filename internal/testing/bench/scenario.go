@@ -61,6 +61,14 @@ var Scenarios = append([]Scenario{
 		HasOnlyVoters: true, Dataset: smallDataset, Rates: risingRates, Duration: 15 * time.Second, Measure: measureThroughput,
 	},
 	{
+		Name: "counter", Summary: "increments of one key from all regions",
+		RequiresTidemark: true, Dataset: workload.Dataset{KeyCount: 1000, ValueSize: 1 << 10}, Rates: peakRates, Duration: 30 * time.Second, Measure: measureCounter,
+	},
+	{
+		Name: "leases", Summary: "the time of etcd's lease calls, its lock and RangeStream",
+		Dataset: workload.Dataset{KeyCount: 20_000, ValueSize: 1 << 10}, Duration: 10 * time.Second, Measure: measureLeaseCalls,
+	},
+	{
 		Name: "transfer", Summary: "an import, then a copy to a region without replicas, beside other writes; use --bandwidth",
 		RequiresTidemark: true, Dataset: smallDataset, Rates: []int{2_000}, Duration: 5 * time.Second, Measure: measureTransfers,
 	},

@@ -53,7 +53,9 @@ type timedCall struct {
 
 func listLeaseCalls(ctx context.Context, session *concurrency.Session, keyCount int) (calls []timedCall) {
 	etcd, mutex := session.Client(), concurrency.NewMutex(session, "lock")
-	addCall := func(name string, send func() (any, error)) { calls = append(calls, timedCall{name, send, NewHistogram()}) }
+	addCall := func(name string, send func() (any, error)) {
+		calls = append(calls, timedCall{name, send, NewHistogram()})
+	}
 	var granted *clientv3.LeaseGrantResponse
 	addCall("grant", func() (_ any, err error) {
 		granted, err = etcd.Grant(ctx, 60)

@@ -75,7 +75,7 @@ func newValidHistory() *History {
 		Increments: []Increment{
 			{api.Outcome_OUTCOME_SAVED, []IncrementResult{{20, 1}, {20, 1}}}, {Outcome: api.Outcome_OUTCOME_UNKNOWN}, {api.Outcome_OUTCOME_SAVED, []IncrementResult{{22, 3}}},
 		},
-		FinalSteps:    []FinalStep{{Description: "save a write"}},
+		FinalSteps: []FinalStep{{Description: "save a write"}},
 	}
 }
 

@@ -144,7 +144,7 @@ func TestSnapshotHoldsTheResultsOfIncrements(t *testing.T) {
 		writer.orderWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(txn.New(txn.NewIncrement([]byte("a"), 5))), RequestId: id[:], RetryAfterCursor: retryAfterCursor})
 	}
 	writer.saveBatches(len(writer.unsaved))
-	export, err := writer.store.BeginExport(true)
+	export, err := writer.store.ExportSnapshot(true)
 	require.NoError(t, err)
 	defer export.Close()
 	decoder := chunk.NewDecoder(requestWindow, nil)

@@ -42,6 +42,9 @@ var Cases = []Case{
 	{Name: "import", run: func(s *session) { s.putKeys(s.prefix, s.scaleCount(500_000), 1000, 64) }},
 	{Name: "large-values", run: func(s *session) { s.putKeys(s.prefix, s.scaleCount(500), kv.MaxValueSize, 100) }},
 	{Name: "small-values", run: floodSmallValues},
+	{Name: "keep-alives", run: renewLeases},
+	{Name: "expiring-keys", prepare: prepareCommonDeadline, run: waitForExpiry},
+	{Name: "large-lease", prepare: prepareLargeLease, run: revokeLargeLease},
 	{Name: "slow-export", prepare: prepareKeys(200_000, smallValueSize), run: exportSlowly},
 }
 

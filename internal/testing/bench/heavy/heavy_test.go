@@ -2,6 +2,7 @@ package heavy
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,7 @@ func TestEveryCaseSucceedsAndReleasesItsResources(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, result.LastError, name)
 			require.True(t, isPreparation || result.CallCount > 0, name)
+			node.Writer.AdvanceTime(time.Minute)
 		}
 		node.WaitUntilReleased(t)
 	}
