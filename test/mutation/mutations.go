@@ -349,4 +349,19 @@ var mutations = []mutation{
 		[]edit{{"store/checkpoint.go", "err := p.directory.Sync();", "err := error(nil);"}},
 		"store.TestPowerLossAtEveryDiskOperation",
 	},
+	{
+		"keep a lease's renewals only in the writer's memory",
+		[]edit{{"voter/sequencer/lease.go", "if deadline > granted.MaxDeadline {", "if false {"}},
+		"voter/sequencer.TestFailoversNeitherShortenNorKeepRenewingALease",
+	},
+	{
+		"renew every lease at a failover",
+		[]edit{{"voter/sequencer/lease_timers.go", "min(granted.MaxDeadline, ", "min("}},
+		"voter/sequencer.TestFailoversNeitherShortenNorKeepRenewingALease",
+	},
+	{
+		"count a jump of the writer's clock as uptime",
+		[]edit{{"voter/core.go", "min(now-c.now, maxUptimeStep)", "now-c.now"}},
+		"testing/sim.TestSeeds",
+	},
 }
