@@ -119,7 +119,9 @@ func startKubernetes(t *testing.T, address string) func() {
 	runKubectl := func(input, arguments string) string {
 		return runProgram(t, input, "kubectl", buildArguments(arguments)...)
 	}
-	require.Eventually(t, func() bool { return exec.CommandContext(t.Context(), "kubectl", buildArguments("get --raw /readyz")...).Run() == nil }, applicationTimeout, time.Second)
+	require.Eventually(t, func() bool {
+		return exec.CommandContext(t.Context(), "kubectl", buildArguments("get --raw /readyz")...).Run() == nil
+	}, applicationTimeout, time.Second)
 	runKubectl("", "create namespace test")
 	runKubectl("", "-n test create configmap before")
 	runKubectl(`{"apiVersion": "v1", "kind": "Event", "metadata": {"name": "expiring"}, "involvedObject": {"namespace": "test"}}`, "-n test create -f -")

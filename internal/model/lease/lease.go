@@ -24,8 +24,8 @@ const (
 	Second Milliseconds = 1000
 	// MaxTTL is etcd's limit.
 	MaxTTL = 9_000_000_000 * Second
-	// Capacity bounds the granted leases. An owner may hold as many as are free.
-	Capacity = 400_000
+	// Capacity bounds the granted leases, whose rows must fit in one message of a snapshot. An owner may hold as many as are free.
+	Capacity = 250_000
 
 	// FirstFixedID is the ID of the fixed lease with deadline 0. The range is negative,
 	// because clients that choose their own IDs choose positive ones.

@@ -148,3 +148,25 @@ func TestLargeRangesMatchANaiveSelection(t *testing.T) {
 		require.True(t, proto.Equal(selectNaively(live, request), actual), "%v", request)
 	}
 }
+
+func TestRangeStreamShowsOneRevisionInSeveralMessages(t *testing.T) {
+	const keyCount, limit = 40, 35
+	node := testnode.Start(t, testnode.Options{})
+	for index := range keyCount {
+		node.Put(t, fmt.Sprintf("key/%02d", index), strings.Repeat("v", 200<<10))
+	}
+	client, request := pb.NewKVClient(node.Connect(t, nil)), &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte{0}, Limit: limit}
+	expected, err := client.Range(testnode.NewContext(t), request)
+	require.NoError(t, err)
+	stream, err := client.RangeStream(testnode.NewContext(t), request)
+	require.NoError(t, err)
+	merged := &pb.RangeResponse{}
+	for merged.Header == nil {
+		message, err := stream.Recv()
+		require.NoError(t, err)
+		require.Less(t, len(message.RangeResponse.Kvs), limit/2)
+		proto.Merge(merged, message.RangeResponse)
+		node.Put(t, fmt.Sprint("key/", limit-1), "changed")
+	}
+	require.True(t, proto.Equal(expected, merged) && merged.More)
+}

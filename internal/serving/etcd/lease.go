@@ -39,13 +39,20 @@ func (a *adapter) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 }
 
 func (a *adapter) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	if _, err := a.saveRequest(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_REVOKE, request.ID)); err != nil {
+	waitFleet, err := parseFleetOptions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	revocation := newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_REVOKE, request.ID)
+	revocation.WaitFleet = waitFleet
+	if _, err := a.saveRequest(ctx, revocation); err != nil {
 		return nil, err
 	}
 	if err := a.service.WaitForRevocation(ctx, request.ID); err != nil {
 		return nil, convertWriteError(forward.Result{Outcome: forward.Unknown, Err: err})
 	}
-	return &pb.LeaseRevokeResponse{Header: a.convertHeader(a.service.GetHeader())}, nil
+	header := a.service.GetHeader()
+	return &pb.LeaseRevokeResponse{Header: a.convertHeader(header)}, a.confirmWrite(ctx, header.Cursor, waitFleet)
 }
 
 // LeaseTimeToLive asks the writer, since only it knows when the lease was last renewed.

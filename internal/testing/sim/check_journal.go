@@ -156,7 +156,8 @@ func (s *simulation) resolveTransaction(r *request, entry *batch.Entry) (*txn.Tr
 		}
 		s.countPath(pathIncrementSaved)
 		r.numbers = []int64{sum}
-		return txn.New(txn.NewPut(operation.Key, fmt.Append(nil, sum))), outcome
+		current := s.journal.model.getRecord(operation.Key, s.journal.model.cursor)
+		return txn.New(&txn.Operation{Key: operation.Key, Value: fmt.Append(nil, sum), Lease: current.Lease}), outcome
 	case operation.TtlMs != 0:
 		return txn.New(&txn.Operation{Key: operation.Key, Value: operation.Value, Lease: s.recordFixedLease(r, entry)}), batch.OutcomeApplied
 	case operation.Lease != 0 && !s.checkLeaseUse(operation.Lease, entry):

@@ -122,12 +122,10 @@ func (s *Sequencer) authorizeLeases(write *peerpb.ForwardedWrite) (err error) {
 		return err
 	}
 	err = checkOwner(request.Id)
-	checkedCount := 0
-	s.state.visitLeased(request.Id, request.Id, func(record kv.Record) bool {
+	s.state.visitLeased(request.Id, request.Id, maxCheckedKeyCount, func(record kv.Record) bool {
 		key := kv.Range{Key: record.Key}
 		err = cmp.Or(err, s.authorizer.senderRights.CheckWrite(key), rights.CheckWrite(key))
-		checkedCount++
-		return err == nil && checkedCount < maxCheckedKeyCount
+		return err == nil
 	})
 	return err
 }

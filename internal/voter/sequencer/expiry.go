@@ -21,6 +21,9 @@ const (
 	maxAtomicKeyCount = kv.MaxOperationCount
 	// maxPendingExpiryCost bounds the keys that visitLeased passes over because their deletes are not saved yet.
 	maxPendingExpiryCost = 8192
+	// maxScannedKeyCount bounds them even if a client has deleted more. Scanning scannedKeysPerCost of them costs 1.
+	maxScannedKeyCount = 2 * maxPendingExpiryCost
+	scannedKeysPerCost = 32
 )
 
 // expiryPacer is the state of ExpireLeases between calls.
@@ -68,7 +71,7 @@ func (s *Sequencer) expireFixedLeases() {
 	}
 	var deletes []batch.Change
 	s.expiry.hasDueKeys = false
-	s.state.visitLeased(lease.FirstFixedID, lease.GetFixedID(lease.RoundDown(s.builder.GetCluster().Uptime)), func(record kv.Record) bool {
+	s.state.visitLeased(lease.FirstFixedID, lease.GetFixedID(lease.RoundDown(s.builder.GetCluster().Uptime)), maxScannedKeyCount, func(record kv.Record) bool {
 		if s.expiry.hasDueKeys = allowance <= 0; !s.expiry.hasDueKeys {
 			deletes, allowance = append(deletes, newDelete(record)), allowance-getExpiryCost(record.Key)
 		}
@@ -80,7 +83,7 @@ func (s *Sequencer) expireFixedLeases() {
 func (s *Sequencer) expireGrantedLease(id int64) {
 	var deletes []batch.Change
 	listedKeys, hasMore := map[string]bool{}, false
-	s.state.visitLeased(id, id, func(record kv.Record) bool {
+	scannedCount := s.state.visitLeased(id, id, maxScannedKeyCount, func(record kv.Record) bool {
 		if !listedKeys[string(record.Key)] {
 			if hasMore = len(deletes) == maxAtomicKeyCount; !hasMore {
 				deletes, listedKeys[string(record.Key)] = append(deletes, newDelete(record)), true
@@ -89,8 +92,8 @@ func (s *Sequencer) expireGrantedLease(id int64) {
 		return !hasMore
 	})
 	s.appendExpiry(deletes)
-	s.chargeExpiry(1)
-	if granted, _ := lease.FindGranted(s.builder.GetCluster().State, id); hasMore {
+	s.chargeExpiry(1 + scannedCount/scannedKeysPerCost)
+	if granted, _ := lease.FindGranted(s.builder.GetCluster().State, id); hasMore || scannedCount == maxScannedKeyCount {
 		s.endLease(granted)
 	} else {
 		s.builder.ChangeState(lease.NewRemoval(id))
@@ -102,12 +105,13 @@ func newDelete(record kv.Record) batch.Change {
 	return batch.Change{Record: kv.Record{Key: record.Key}, Previous: record.Metadata}
 }
 
-// appendExpiry appends an entry that answers no request.
+// appendExpiry appends an entry that answers no request. deletes may repeat a key.
 func (s *Sequencer) appendExpiry(deletes []batch.Change) {
 	if len(deletes) == 0 {
 		return
 	}
 	slices.SortFunc(deletes, func(a, b batch.Change) int { return bytes.Compare(a.Key, b.Key) })
+	deletes = slices.CompactFunc(deletes, func(a, b batch.Change) bool { return bytes.Equal(a.Key, b.Key) })
 	entry := batch.Entry{RequestResult: batch.RequestResult{Cursor: s.builder.GetCursor() + 1}}
 	s.builder.AppendEntry(entry, deletes)
 	s.state.addEntry(s.getOpenIndex(), &entry, deletes, nil)

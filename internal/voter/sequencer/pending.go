@@ -144,19 +144,22 @@ func (p *pendingState) visitRecords(keys *kv.RangeSet, visit func(kv.Record)) {
 
 // visitLeased calls visit for each key whose lease is from firstID through lastID, until it returns false.
 // It may repeat a key. It finds every key of one granted lease, but those of fixed leases only once they are saved.
-func (p *pendingState) visitLeased(firstID, lastID int64, visit func(kv.Record) bool) {
+// It gives up after maxScannedCount keys, which include those that a pending write has taken from the lease.
+func (p *pendingState) visitLeased(firstID, lastID int64, maxScannedCount int, visit func(kv.Record) bool) (scannedCount int) {
 	visitLatest := func(record kv.Record) bool {
 		if pending := p.findRecord(record.Key); pending != nil {
 			record = *pending
 		}
-		return record.Lease < firstID || record.Lease > lastID || visit(record)
+		scannedCount++
+		return (record.Lease < firstID || record.Lease > lastID || visit(record)) && scannedCount < maxScannedCount
 	}
 	for _, effects := range [...]*overlay{&p.older, &p.newer} {
 		for _, index := range effects.indexesByLease[firstID] {
 			if !visitLatest(effects.records[index]) {
-				return
+				return scannedCount
 			}
 		}
 	}
 	p.saved.ScanLeased(firstID, lastID, visitLatest)
+	return scannedCount
 }
