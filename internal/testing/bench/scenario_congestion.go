@@ -61,7 +61,7 @@ func measureSharedLink(ctx context.Context, run *Run) error {
 			return err
 		})
 	}
-	if err := flows.Wait(); err != nil {
+	if err := run.trackNetwork(flows.Wait); err != nil {
 		return err
 	}
 	load.Stop()
