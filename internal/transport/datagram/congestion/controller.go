@@ -77,8 +77,10 @@ func (p *Path) evaluateSample(now time.Duration) {
 	r := measureRates(&p.previousSample, &p.sample, now)
 	p.sendRate = r.sent[reserved] + r.sent[elastic]
 	deliveryRate := r.delivered[reserved] + r.delivered[elastic]
+	// An outage loses as much, but without a queue.
+	isOverflowing := isDelayed[elastic] && p.sample.getLossRate() >= maxLossRate
 	switch {
-	case (isLossy[reserved] || isDelayed[reserved]) && r.sent[reserved] > backoffFactor*deliveryRate:
+	case (isLossy[reserved] || isDelayed[reserved] || isOverflowing) && r.sent[reserved] > backoffFactor*deliveryRate:
 		p.reduceBudget(reserved, r.sent[reserved], deliveryRate, now)
 		if p.isDrained[reserved] {
 			p.budgets[elastic].reduceRate(minRate, 0, now)
@@ -131,7 +133,7 @@ func (p *Path) getQueueSlope(now time.Duration) float64 {
 func (p *Path) reduceBudget(budget Budget, sendRate, availableRate float64, now time.Duration) {
 	bucket := &p.budgets[budget]
 	// The delivery rate of a budget that is mostly unused does not show the link's capacity.
-	if sendRate <= bucket.rate/2 {
+	if sendRate <= bucket.rate/2 && p.sample.getLossRate() < maxLossRate {
 		bucket.rate, p.drainEndTime = max(bucket.rate/2, minRate), now
 		return
 	}
