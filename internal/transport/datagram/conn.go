@@ -38,6 +38,7 @@ type Conn struct {
 	// timer fires at timerDeadline, which is at or before the session's deadline.
 	timer         *time.Timer
 	timerDeadline time.Duration
+	heartbeat     *time.Timer
 	readers       waitQueue
 	writers       waitQueue
 	hasFrame      sync.Cond
@@ -81,6 +82,8 @@ func (e *Endpoint) startConn(stream net.Conn, dialedAddress string, localHello h
 	c.session = session.New(session.Options{IsDialer: c.isDialer(), Class: localHello.getClass(), Counters: &e.counters})
 	c.readers.L, c.writers.L, c.hasFrame.L = &c.mutex, &c.mutex, &c.mutex
 	c.timer = time.AfterFunc(session.Never, c.handleTimer)
+	c.heartbeat = time.AfterFunc(session.Never, c.sendHeartbeat)
+	c.heartbeat.Reset(heartbeatInterval)
 	go c.sendFrames()
 	go func() { c.endSession(c.receiveFrames()) }()
 	return c
@@ -172,6 +175,7 @@ func (c *Conn) endSession(cause error) {
 	c.mutex.Lock()
 	c.err = cmp.Or(c.err, cause)
 	c.timer.Stop()
+	c.heartbeat.Stop()
 	c.wakeWaiters()
 	c.mutex.Unlock()
 	c.stream.Close()

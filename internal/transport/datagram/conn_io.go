@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/transport/datagram/session"
 )
@@ -14,6 +15,9 @@ import (
 const (
 	frameSizePrefixSize = 2
 	frameBufferSize     = 32 << 10
+	// heartbeatInterval keeps the TCP connection from idling for the 15 s after which the kernel sends a keepalive
+	// probe. With TCP_USER_TIMEOUT, the loss of one probe ends the connection, whereas a frame is retransmitted.
+	heartbeatInterval = 10 * time.Second
 )
 
 // trainBuffer has room for a train, and for the datagram that begins the next.
@@ -42,6 +46,16 @@ func (c *Conn) handleTimer() {
 	defer c.mutex.Unlock()
 	c.timerDeadline = session.Never
 	c.flushSession()
+}
+
+func (c *Conn) sendHeartbeat() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err == nil {
+		c.session.QueueHeartbeat()
+		c.wakeWaiters()
+		c.heartbeat.Reset(heartbeatInterval)
+	}
 }
 
 // sendDatagrams sends all datagrams that are due, in as few trains as their sizes allow.

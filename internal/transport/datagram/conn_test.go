@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
 )
@@ -113,6 +114,24 @@ func TestBlockedUDPIsBridgedAndReported(t *testing.T) {
 			return dialed.endpoint.ListPaths()[0].FallbackReason == expected
 		})
 	}
+}
+
+func TestHeartbeatWritesToAnIdleTCPConnection(t *testing.T) {
+	dialed, _ := openConnPair(t, "127.0.0.1:0", nil)
+	raw, err := dialed.stream.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	getIdleTime := func() time.Duration {
+		var info *unix.TCPInfo
+		require.NoError(t, raw.Control(func(descriptor uintptr) {
+			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO)
+		}))
+		require.NoError(t, err)
+		return time.Duration(info.Last_data_sent) * time.Millisecond
+	}
+	waitUntil(t, "the connection is idle", func() bool { return getIdleTime() > 100*time.Millisecond })
+	dueTime := time.Now()
+	require.True(t, dialed.heartbeat.Reset(0), "the timer was running")
+	waitUntil(t, "a frame was sent", func() bool { return getIdleTime() < time.Since(dueTime)+50*time.Millisecond })
 }
 
 func TestEndOfTheTCPConnectionEndsTheSession(t *testing.T) {

@@ -113,6 +113,9 @@ func (s *Session) reserveDatagram(number uint64, size int, now time.Duration) bo
 	return retryDelay == 0
 }
 
+// QueueHeartbeat makes a frame due.
+func (s *Session) QueueHeartbeat() { s.isFrameAckDue = true }
+
 // HasFrame reports whether a packet is due on the TCP connection.
 func (s *Session) HasFrame() bool {
 	_, hasSegment := s.sender.peekSegment()
