@@ -49,9 +49,7 @@ which favours them slightly.
 
 ## Giving the peers the same topology
 
-- etcd and NATS advertise one address to all other servers, so a proxy cannot
-  tell the source region from the port. It looks up the connecting process in
-  `/proc`, and then uses the same delay code as a Tidemark node.
+- All systems run on the same [emulated network](packet-network.md).
 - First plan: etcd learners as the six replicas. Learners refuse writes and
   watches. Regions with a voter use a follower, and the others cross a delayed
   link to a follower beside the leader. etcd thus keeps 5 copies where Tidemark

@@ -70,6 +70,39 @@ With the slack a leaf with 100,000 keys went from 0.228-0.241 cores to 0.195-0.2
 (busy, one run of 80 s, the leaf on disk) it used 0.27 cores and 410 MB until its history was full, and then 0.36 cores and 424 MB. That
 last interval was being profiled: compaction was 12%, `Store.Apply` 17%, and the scheduler with the monitor thread 41%.
 
+## Over real packets
+With TLS, parity and compression, the main job keeps 25 of 32 cores busy before any join: the writer 3, each other voter 1.4-1.9, each relay 0.9-1.4,
+and the generator with the emulator 6. Without joins the worst replica was 6.5 and 14.4 ms over the floor at p50 and p99.
+
+Fewer messages did not help. Three regions at 10,000 writes/s and 0.1% loss on 14 cores, one run of 4 s each, with `experiments/writepath/message-rates.patch`:
+
+| Variant | Cores of all nodes | p50, ms | p99, ms |
+|---|---|---|---|
+| **As it is** | 7.8 | 4.7 | 11.4 |
+| A batch every 2 ms | 7.3 | 5.7 | 11.5 |
+| A forwarded message every 1 ms at most | 8.1 | 6.5 | 13.2 |
+| Both | 7.2 | 7.0 | 13.6 |
+| A timer slack of 200 µs | 8.3 | 4.9 | 12.4 |
+| `GOMAXPROCS=2` | 6.6 | 5.4 | 15.4 |
+
+On 32 cores, `GOMAXPROCS` of 8 for voters and 4 for replicas gave 6.0 and 14.2 ms, which is within the noise.
+
+### Joins
+A join raised every replica's tail, because its source also forwards and relays writes. An execution trace of 3 s showed the source in garbage collection
+for a quarter of the time, with assists of up to 17 ms and stops of up to 8 ms. Three regions, 1M keys, one trace each:
+
+| Change | Collections on the source | On the joiner |
+|---|---|---|
+| Before | 43 | 25 |
+| One buffer for each value stream, and watch events decoded into a reused one | 34 | 12 |
+| Large buffers in `syncutil.FreeList` | 12 | 17 |
+
+Wrong guess: that pooled buffers were reused. A `sync.Pool` keeps one value on each processor where no other can take it. So each collection cost
+14 new buffers of 1 MiB from each of several pools, which was most of the 48 MiB that started the next.
+
+On 32 cores with 2M keys, the permanent replicas' p99 was then 21-25 ms, against 32-42 ms (87 in us-west) before, and the joiners' 24-33 against 48-77.
+That is one run each, with other changes in between. On 14 cores, which a join saturates, the p99 did not improve. The joiner still allocates each value once, in `segment.NewValueGroup`.
+
 ## The writer's serial section
 Writes saturated at 114,000-118,000/s on the quiet machine, on disk and on tmpfs alike, while the writer used four cores.
 An execution trace showed 47 s of waiting for the voter's mutex in 2 s, although its holders used only 0.65 cores. A contended
