@@ -19,11 +19,15 @@ const exportLifetime = 5 * time.Second
 
 // pullJournal brings a voter's store to a recent head of source: by its tail, or by a snapshot and then its tail.
 func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
-	ownIndex, onFailure := p.store.GetHead().Index, func() { onDone(false) }
+	ownIndex, ownCursor := p.store.GetHead().Index, p.store.GetHead().Cursor
+	onFailure := func() { onDone(false) }
 	p.callPeer(source, func(server *process) func() {
 		switch status := server.buildNodeStatus(); {
 		case !status.HasData():
 			return onFailure
+		case ownIndex == 0 && status.Head.Index == 0 && status.Head.Cursor == ownCursor:
+			// A real catch-up installs once. Installing at every poll would restart the copy of values.
+			return func() { onDone(true) }
 		case tree.NeedsSnapshot(ownIndex, status):
 			return p.openSnapshot(server, func() {
 				if p.store.GetHead().Index == 0 {
