@@ -17,7 +17,7 @@ The process executes itself again under `unshare`, so the kernel deletes every d
 ## What the emulator adds
 | Measurement | Result |
 |---|---|
-| `BenchmarkAddedDelay`: 45 MB/s on one path of an idle machine, from send to receive | ADDED |
+| `BenchmarkAddedDelay`: 45 MB/s on one path of an idle machine, from send to receive | p50 0.24 ms, p99 0.72-0.84 ms, p99.9 1.6-2.1 ms in three runs |
 | Delivery lateness at p99, peak without joins, 32 cores of which 25 are busy | 1.5-2.0 ms in four runs |
 | The same during joins | 3.0-7.8 ms in five runs |
 | The same without joins on 14 saturated cores | 7 ms |

@@ -64,7 +64,11 @@ func (r *Run) populateRegion(ctx context.Context, target faultTarget) ([]Node, e
 	region := target.getRegion(r.Topology)
 	nodes := slices.DeleteFunc(slices.Clone(r.Cluster.GetNodes()), func(node Node) bool { return node.Region != region })
 	if target.matchesNode == nil {
-		r.removeGateway(region)
+		for _, gateway := range slices.Clone(r.Gateways) { // etcd's clients in other regions may use these nodes too.
+			if slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == gateway.Address }) {
+				r.removeGateway(gateway.Region)
+			}
+		}
 		return nodes, nil
 	}
 	if r.System.IsPeer || r.Network == nil {

@@ -24,18 +24,22 @@ func executeCommand(t *testing.T, input string, arguments ...string) (string, er
 
 func TestBadArgumentsNameTheCause(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"mian":                       `unknown scenario "mian"`,
-		"main --system redis":        `unknown system "redis"`,
-		"main --system etcd":         "etcd",
-		"main --output csv":          "--output",
-		"main --repeats 0":           "--repeats",
-		"main --records 5":           "--records",
-		"main --value-size 2000000":  "--value-size",
-		"main --rate 100,0":          "--rate",
-		"main --duration -1s":        "--duration",
-		"main --topology absent.txt": "absent.txt",
-		"main --cluster absent.json": "absent.json",
-		"plot-load":                  "at least two points",
+		"mian":                                `unknown scenario "mian"`,
+		"main --system redis":                 `unknown system "redis"`,
+		"main --system etcd":                  "etcd",
+		"main --output csv":                   "--output",
+		"main --repeats 0":                    "--repeats",
+		"main --records 5":                    "--records",
+		"main --value-size 2000000":           "--value-size",
+		"main --rate 100,0":                   "--rate",
+		"main --duration -1s":                 "--duration",
+		"main --topology absent.txt":          "absent.txt",
+		"main --cluster absent.json":          "absent.json",
+		"main --loss 0,101":                   "loss is 101%",
+		"main --dark-path us-east,moon":       `unknown region "moon"`,
+		"main --cluster absent.json --loss 1": "do not apply to a --cluster",
+		"main --profile":                      "--artifacts",
+		"plot-load":                           "at least two points",
 	} {
 		_, err := executeCommand(t, "", strings.Fields(arguments)...)
 		require.ErrorContains(t, err, expected, arguments)
@@ -62,6 +66,12 @@ func TestSummarizeGivesMedianAndRange(t *testing.T) {
 	output, err := executeCommand(t, encodeResults(t), "summarize")
 	require.NoError(t, err)
 	require.Regexp(t, `main a<b@1000 ack_p99_ms +3 +12.2 +10.5 +30\n`, output)
+}
+
+func TestTabulateGivesMedianAndWorst(t *testing.T) {
+	output, err := executeCommand(t, encodeResults(t), "tabulate", "--figures", "ack_p99_ms,absent")
+	require.NoError(t, err)
+	require.Contains(t, output, "| main a<b@1000 | 3 of 3 | 12.2 (30) |  |\n| main a<b@2000 | 1 of 1 | 400 |  |\n")
 }
 
 func TestPlotsAreValidSVG(t *testing.T) {
