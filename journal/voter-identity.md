@@ -27,8 +27,8 @@ cluster. Nothing on them differs from a power loss.
 Writing down why a clone is safe showed that it was not. A cold start admitted several incarnations at once, on the
 assumption that whoever has the disk has ended its previous process. With A cloned to A2, {A2, B} and {A, C} were both
 quorums. Now an incarnation counts only once the counting voter knows that its record is saved, and a cold start's
-record is saved only when all that it names hold it. The cost: after a full outage, writes wait for an intact voter that
-is far behind. Admission lost its own state through this, and a displaced process simply waits.
+record is saved only when all that it names hold it. So that writes do not wait for a long catch-up, a voter that is far behind is left
+out, which is safe if no record names its incarnation. Admission lost its own state through this, and a displaced process simply waits.
 
 The simulator then found two ways to stall. A voter whose peers' addresses had been overwritten by old machines never
 tried the configured ones again. And a restored voter preferred the processes that its old record named to the current ones.

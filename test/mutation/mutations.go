@@ -235,6 +235,11 @@ var mutations = []mutation{
 		"voter/consensus.TestDeposedWriterOffersNoUnsyncedBatch",
 	},
 	{
+		"leave an admitted voter that lags out of a cold start",
+		[]edit{{"voter/consensus/coldstart.go", "|| isNamed)", "|| isNamed && false)"}},
+		"voter/consensus.TestColdStartWithCloneLeavesOneQuorum",
+	},
+	{
 		"force a quorum with any minority",
 		[]edit{{"voter/consensus/coldstart.go", "slices.ContainsFunc(s.log.records, hasQuorumWithoutIntact)", "slices.ContainsFunc(s.log.records[:0], hasQuorumWithoutIntact)"}},
 		"voter/consensus.TestQuorumCannotBeForcedIfTheOtherVotersMayHaveSavedMore",

@@ -223,7 +223,14 @@ func (p *process) startCatchUp() {
 	source := s.findMachine(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)))
 	p.catchUpSource = source
 	s.writeTrace("%s catches up from %s", p.name, source)
-	var pullUntilComplete func()
+	var pullUntilComplete, waitUntilComplete func()
+	waitUntilComplete = func() {
+		if p.store.GetHead().IsComplete() {
+			finish()
+		} else {
+			p.scheduleStep(tickInterval, waitUntilComplete)
+		}
+	}
 	pullUntilComplete = func() {
 		p.pullJournal(source, func(hasSucceeded bool) {
 			switch {
@@ -232,6 +239,8 @@ func (p *process) startCatchUp() {
 			case p.store.GetHead().IsComplete():
 				s.countPath(pathCatchUp)
 				finish()
+			case p.store.GetHead().Index == 0:
+				p.scheduleStep(tickInterval, waitUntilComplete) // Another pull would install the snapshot again.
 			default:
 				p.scheduleStep(tickInterval, pullUntilComplete)
 			}

@@ -77,10 +77,18 @@ func (v *preVote) planColdStart() *coldStart {
 		return nil
 	}
 	// Writes wait until every voter that is named holds the journal, so the others are named only if a quorum needs them.
-	if plan.voters = v.admitVoters(v.peers.isIntact); !hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
+	if plan.voters = v.admitVoters(v.isNamedFirst); !hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
 		plan.voters = v.admitVoters(func(p *peer) bool { return v.peers.isIntact(p) || v.peers.isAvailable(p) })
 	}
 	return &plan
+}
+
+// isNamedFirst is true for an intact voter, unless it needs a catch-up. Even then it
+// must hold the record if an earlier one names it, or it could join an earlier quorum.
+func (v *preVote) isNamedFirst(p *peer) bool {
+	needsCatchUp := v.log.getLastIndex() > 0 && (p.report.CatchingUp || p.report.Last.Index < v.log.base.Index)
+	isNamed := slices.ContainsFunc(v.log.records, func(record membershipRecord) bool { return record.namesIncarnation(p.report.Incarnation) })
+	return v.peers.isIntact(p) && (!needsCatchUp || isNamed)
 }
 
 // admitVoters returns slots that admit the voters which satisfy isSelected, and no others. Of a witness they record only the disk.

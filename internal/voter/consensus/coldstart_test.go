@@ -97,3 +97,23 @@ func TestQuorumCannotBeForcedIfTheOtherVotersMayHaveSavedMore(t *testing.T) {
 	_, _, err := c.getMachine("A").ForceQuorum()
 	require.ErrorContains(t, err, "must be running with intact data, but only these are: [A, B]")
 }
+
+// newClusterWithLaggingVoter returns a cluster in which A and B have trimmed the batch that C needs next.
+func newClusterWithLaggingVoter(t *testing.T) *testCluster {
+	c := newQuietCluster(t, 3)
+	c.partitionNetwork("AB")
+	for range 3 {
+		c.waitForPublication("AB", c.saveBatch("A"))
+		for _, v := range c.getVoters("AB") {
+			v.machine.AllowTrim(uint64(len(v.disk.store)))
+		}
+	}
+	return c
+}
+
+func TestColdStartDoesNotWaitForTheCatchUpOfARebootedVoter(t *testing.T) {
+	c := newClusterWithLaggingVoter(t)
+	c.dropUnless(func(p packet) bool { return !p.isAppend() || !p.isTo("C") })
+	c.startVoters("ABC")
+	c.saveBatch(c.waitForWriter("AB").Name)
+}

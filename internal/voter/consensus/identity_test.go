@@ -92,7 +92,11 @@ func TestSecondProcessWaitsWhileTheAdmittedOneIsPresent(t *testing.T) {
 }
 
 func TestColdStartWithCloneLeavesOneQuorum(t *testing.T) {
-	c := newQuietCluster(t, 3)
+	checkColdStartWithClone(t, newQuietCluster(t, 3))
+	checkColdStartWithClone(t, newClusterWithLaggingVoter(t))
+}
+
+func checkColdStartWithClone(t *testing.T, c *testCluster) {
 	c.cloneVoter("A")
 	c.setPaused("A", true)
 	// B and C do not hear each other, so only the clone can stand. Its record does not reach C.
