@@ -29,7 +29,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		SeeksWriter: report.SeeksWriter, ForcesQuorum: report.ForcesQuorum,
 		Ack: report.Ack, Positions: positions, Matched: report.Matched, LagNs: int64(report.Lag),
 		Admitted: report.Admitted, Intact: report.Intact, Failed: report.Failed,
-		SlowDisk: report.SlowDisk, Stalled: report.Stalled, CatchingUp: report.CatchingUp, Stopping: report.Stopping,
+		SlowDisk: report.Slow, Stalled: report.Stalled, CatchingUp: report.CatchingUp, Stopping: report.Stopping,
 		HandoverSuccessor: report.Handover.Successor, HandoverIndex: report.Handover.Index, HandoverPlanned: report.Handover.Planned,
 		HandoverReason: report.Handover.Reason, HandoverPinned: report.Handover.Pinned,
 		Disk: uint64(report.Disk), RetiredDisk: uint64(report.Echo.RetiredDisk), EchoIsDuplicate: report.Echo.IsDuplicate,
@@ -62,7 +62,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		},
 		Health: consensus.Health{
 			Admitted: m.Admitted, Intact: m.Intact, Failed: m.Failed,
-			SlowDisk: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping,
+			Slow: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping,
 		},
 		Handover: consensus.Handover{
 			Successor: m.HandoverSuccessor, Index: m.HandoverIndex, Planned: m.HandoverPlanned,

@@ -103,6 +103,21 @@ func TestWriterWithSlowDiskHandsOverOnce(t *testing.T) {
 	require.True(t, c.getLastCause().Planned)
 }
 
+func TestWriterThatIsShortOfCPUHandsOverOnce(t *testing.T) {
+	for _, names := range []string{"A", "ABCDE"} {
+		c := newWideAreaCluster(t)
+		c.advanceTime(2 * successorTrialDuration)
+		for range 50 {
+			c.setPaused(names, true)
+			c.advanceTime(90 * time.Millisecond)
+			c.setPaused(names, false)
+			c.advanceTime(10 * time.Millisecond)
+		}
+		require.Len(t, c.writers, 2, names)
+		require.True(t, c.getLastCause().Planned)
+	}
+}
+
 func TestPreferredVoterThatKeepsPausingStopsGettingTheRole(t *testing.T) {
 	c := newWideAreaCluster(t)
 	c.stopVoters("B")

@@ -44,7 +44,7 @@ func (f *follower) runStep() {
 func (f *follower) endEpoch() {
 	f.matched, f.reordered = 0, nil
 	last := &f.writerReport
-	if p := f.peers.findPeer(last.Name); p != nil && last.Epoch == f.state.Epoch && (!last.Handover.Planned || last.SlowDisk || last.Stalled) {
+	if p := f.peers.findPeer(last.Name); p != nil && last.Epoch == f.state.Epoch && (!last.Handover.Planned || last.Slow || last.Stalled) {
 		p.backoff.recordFailure(f.now)
 	}
 }

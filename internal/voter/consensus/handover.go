@@ -41,7 +41,7 @@ func (w *Writer) updateSuccessors() {
 }
 
 func (w *Writer) isLagging(p *peer) bool {
-	return p.report.SlowDisk || w.now > w.getProgress(p).probeTime+maxSuccessorLag
+	return p.report.Slow || w.now > w.getProgress(p).probeTime+maxSuccessorLag
 }
 
 func (w *Writer) isQualifiedSuccessor(voter batch.Voter) bool {
@@ -118,8 +118,8 @@ func (w *Writer) planHandover() Handover {
 	case w.self.report.Stalled && w.log.watermark.Index >= w.disk.synced:
 		handover.Successor, handover.Reason = w.findSuccessor(w.isQualifiedSuccessor), "the disk of writer "+name+" has stalled"
 		handover.Index = w.disk.synced
-	case w.self.report.SlowDisk:
-		handover.Successor, handover.Reason = w.findSuccessor(w.hasKeptUp), "the disk of writer "+name+" is slow"
+	case w.self.report.Slow:
+		handover.Successor, handover.Reason = w.findSuccessor(w.hasKeptUp), "the disk or CPU of writer "+name+" is slow"
 		handover.Index = w.disk.synced
 	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:
 		handover.Successor, handover.Reason = w.findSuccessor(w.isPreferredSuccessor), "the writer returns to the preferred region "+w.preferredRegion

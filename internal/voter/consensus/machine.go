@@ -80,6 +80,7 @@ func New(options Options) *StateMachine {
 // Tick advances the time to now, which is monotonic and has any origin.
 func (m *StateMachine) Tick(now time.Duration) {
 	m.now += min(now-m.lastTick, maxTickDuration)
+	m.starvation.recordTick(now-m.lastTick, m.now)
 	m.lastTick = now
 }
 

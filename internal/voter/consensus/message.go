@@ -108,8 +108,8 @@ type Health struct {
 	Intact bool
 	// Failed is true after a storage error. It lasts until the disk is reopened.
 	Failed bool
-	// SlowDisk is true while every write to the log takes long.
-	SlowDisk bool
+	// Slow is true while every write to the log takes long, or the process is short of CPU time.
+	Slow bool
 	// Stalled is true while a write to the log or the store is overdue.
 	Stalled bool
 	// CatchingUp is true while the store is copied from peers.

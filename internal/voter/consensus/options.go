@@ -58,7 +58,11 @@ const (
 	// bytes per second. A disk is slow once such tasks in a row have taken slowDiskTimeout.
 	slowTaskDuration = 50 * time.Millisecond
 	minDiskRate      = 50 << 20
-	slowDiskTimeout  = 250 * time.Millisecond
+	slowDiskTimeout  = 150 * time.Millisecond
+	// A process is starved after starvedTickCount gaps of lateTickGap between cycles, each within starvationWindow of the last.
+	lateTickGap      = ReportInterval + 20*time.Millisecond
+	starvedTickCount = 3
+	starvationWindow = 200 * time.Millisecond
 	// extensionInterval separates a follower's attempts to extend its peers' logs.
 	extensionInterval = 250 * time.Millisecond
 	// restartDelay separates a storage failure from each attempt to use the disk again.

@@ -49,7 +49,7 @@ func (r *reporter) getHealth() Health {
 		Admitted:   r.log.admitsIncarnation(r.state.Incarnation),
 		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
 		Failed:     r.failure != nil,
-		SlowDisk:   r.disk.isSlow(r.now),
+		Slow:       r.disk.isSlow(r.now) || r.starvation.isStarved(),
 		Stalled:    r.disk.isStalled(r.now) || r.apply.isStalled(r.now),
 		CatchingUp: r.apply.isCatchingUp,
 		Stopping:   r.isStopping,

@@ -21,13 +21,14 @@ type baseState struct {
 	electionTime time.Duration
 
 	// state may be ahead of disk.state. It binds this voter at once, but a vote is reported only when durable.
-	state     State
-	log       memoryLog
-	disk      diskTracker
-	apply     applyTracker
-	freshness freshness
-	peers     peerSet
-	self      *peer
+	state      State
+	log        memoryLog
+	disk       diskTracker
+	apply      applyTracker
+	freshness  freshness
+	starvation starvationDetector
+	peers      peerSet
+	self       *peer
 
 	isStopping bool
 	// failure is why this voter no longer uses its disk or acknowledges.
