@@ -223,15 +223,19 @@ func (p *process) startCatchUp() {
 	source := s.findMachine(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)))
 	p.catchUpSource = source
 	s.writeTrace("%s catches up from %s", p.name, source)
-	var pullUntilComplete, waitUntilComplete func()
-	waitUntilComplete = func() {
-		if p.store.GetHead().IsComplete() {
-			finish()
-		} else {
-			p.scheduleStep(tickInterval, waitUntilComplete)
-		}
-	}
+	var hasPulled bool
+	var pullUntilComplete func()
 	pullUntilComplete = func() {
+		// A pull between two stores at index 0 would install the snapshot again, and discard the copied values.
+		if head := p.store.GetHead(); head.Index == 0 && hasPulled && source.process != nil && source.process.store.GetHead().Index == 0 {
+			if head.IsComplete() {
+				finish()
+			} else {
+				p.scheduleStep(tickInterval, pullUntilComplete)
+			}
+			return
+		}
+		hasPulled = true
 		p.pullJournal(source, func(hasSucceeded bool) {
 			switch {
 			case !hasSucceeded:
@@ -239,8 +243,6 @@ func (p *process) startCatchUp() {
 			case p.store.GetHead().IsComplete():
 				s.countPath(pathCatchUp)
 				finish()
-			case p.store.GetHead().Index == 0:
-				p.scheduleStep(tickInterval, waitUntilComplete) // Another pull would install the snapshot again.
 			default:
 				p.scheduleStep(tickInterval, pullUntilComplete)
 			}
