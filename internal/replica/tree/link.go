@@ -93,6 +93,9 @@ func (s *Selector) observeReport(l *link, report Report) {
 		return
 	}
 	isFirst := l.NodeStatus == nil
+	if l == s.primary && len(l.Path) == 1 && len(report.Path) > 1 {
+		s.discovery.nextRebalanceAt = s.local.Now // A relay steps down because it is late, so its children should not follow.
+	}
 	l.previousHeadIndex, l.Report, l.reportedAt = l.GetHead().GetIndex(), report, s.local.Now
 	if s.observeStatus(l.peer, report.NodeStatus).isCurrent {
 		l.liveAt = s.local.Now
