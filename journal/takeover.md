@@ -25,8 +25,8 @@ as a witness does: 284 ms and 20 ms, with one election in each of three runs.
 A handover refuses nothing and costs about 300 ms, so its threshold can be lower. At 5,000 writes/s, with 200 ms for each write to
 the disk, a threshold of 250 ms gave 638 ms, and 150 ms gave 525 ms (two runs each).
 
-A writer with a tenth of a core still reports in time, and its disk is fast, so it kept the role: 2.5 s at peak. It now
-notices that its own cycles are late: 653 ms at 5,000 writes/s.
+A writer with a tenth of a core still reports in time, and its disk is fast, so it was slow to give up the role: 2.5 s at peak. It now
+notices that its own cycles are late: at 5,000 writes/s, 653 and 876 ms, against 1.0 and 1.5 s.
 
 ## A follower that resumes: not solved
 When a paused voter resumes, other writes are late for a moment: 31 ms at 600 writes/s and 70 to 75 ms at 2,000. The guess was
