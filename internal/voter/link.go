@@ -189,7 +189,8 @@ func (l *link) sendReports(ctx context.Context, client peerpb.ConsensusClient) e
 
 // repeatReports queues the latest report again while the core produces none, for at most maxReportAge.
 func (l *link) repeatReports(ctx context.Context) {
-	const repeatInterval = 2 * consensus.ReportInterval
+	// The first repeat can take two intervals, which must stay well below the shortest election timeout.
+	const repeatInterval = consensus.ReportInterval
 	var previous *consensus.Report
 	for age := time.Duration(0); clock.Sleep(ctx, repeatInterval); age += repeatInterval {
 		if latest := l.latestReport.Load(); latest != previous {
