@@ -87,6 +87,31 @@ request. That joiner went to 46 and 95 ms, and ten copies took 5.2 s on average 
 The other joiners had a p99 of 59-161 ms before and 49-294 ms after, so only the saturated one shows a gain.
 Of 60 later joins with compressed values, the median took 8-9 s and the slowest three 16-22 s; we did not check whether this limit slowed those.
 
+### The slow joins are slow machines
+Three pairs of 4-core VMs at an MTU of 1,500, with TLS, 1M keys and 20,000 writes/s. MB/s of values beside the tail, one run each:
+
+| | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| One plain TCP connection, with nothing else running | 60 | 63 | 41 |
+| Release 0.1.0 | 80 | 77 | 43 |
+| Now, with 700,000 keys | 93 | 92 | 54 |
+
+At 43 MB/s, the 0.81 GB of 2M keys take 19 s. We had suspected the yield, which slept for 100 ms at a time. It accounted for 0.1-1.7 s of a join of 8-11 s, and for 0.1-0.9 s
+once it polled every 5 ms. `copied values` in the log now states it.
+
+## Without dictionaries
+A join [now copies](erasing-deleted-data.md) 1.5 times the bytes. Encoding values in groups outside the store's lock took an idle join of 2M keys from 4.3 to 3.1 s
+(`BenchmarkJoin`, one run of two joins each). On 58 VMs of mostly 4 cores, with TLS, an MTU of 1,500, 1M keys and 2,000 writes/s, one run each:
+
+| Version | One alone, s | 50: first and last, s | A relay's reply p99 before and during, ms | 120 ms away at 0.1% loss, s |
+|---|---|---|---|---|
+| 0.1.0 (0.41 GB) | 4.3 | 9.7, 10.8 | 23, 54 | 32.0 (14 MB/s) |
+| Now (0.61 GB) | 4.8 | 14.6, 14.9 | 19, 40 | 12.6 (66 MB/s) |
+| With rarest first (`experiments/bootstrap`) | 4.8 | 16.0, 16.3 | | |
+
+The crowd finishes together, which suggested that the last partitions to leave the relays set the time. Rarest first gained nothing, so that was wrong or not enough. Both
+versions take about 25 s for each GB, which would fit a limit on what these machines send and receive at once.
+
 ## 30 GB
 
 Unthrottled, a joiner wrote 467 MB/s on a busy machine, against about 850 MB/s of synced writes for that disk. At 2 GB the same copy

@@ -79,5 +79,5 @@ func decodeAppend(m *peerpb.VoterAppend) (consensus.Message, error) {
 	if b.GetEpoch() > m.Epoch && m.Epoch != consensus.NoWriterEpoch {
 		return nil, fmt.Errorf("the writer of epoch %d sent a batch of epoch %d", m.Epoch, b.GetEpoch())
 	}
-	return &consensus.Append{Epoch: m.Epoch, Batch: b, CascadeTo: m.CascadeTo}, nil
+	return &consensus.Append{Epoch: m.Epoch, Batch: b}, nil
 }

@@ -212,7 +212,7 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case message := <-l.appends:
-			err := sendInParts(stream, message.Append, message.getPacked())
+			err := sendInParts(stream, message.Epoch, message.getPacked())
 			l.releaseBytes(message.Batch.GetSize())
 			if err != nil {
 				<-ctx.Done()

@@ -122,13 +122,11 @@ func (v *Voter) reopenDisk() {
 // runMonitor logs changes of the status and closes idle links.
 func (v *Voter) runMonitor(ctx context.Context) {
 	var previous consensus.Status
-	var cascades cascadeSwitch
 	staleLevel := slog.LevelInfo // Every voter is stale when it starts.
 	for clock.Sleep(ctx, consensus.ReportInterval) {
 		var status consensus.Status
 		if !v.runCycle(func(core *Core) {
 			status = core.GetStatus()
-			core.SetCascading(cascades.shouldCascade(v.links.packer.GetTotalSize(), v.options.Clock.GetElapsed()))
 			v.links.closeIdleLinks()
 		}) {
 			return

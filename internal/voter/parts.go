@@ -6,16 +6,15 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
-	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // A batch can exceed rpc.MaxRequestSize, which clients share with voters.
 // It then travels as consecutive messages of one stream.
 const maxPartSize = rpc.MaxRequestSize - 1<<10
 
-func sendInParts(stream peerpb.Consensus_SendBatchesClient, message *consensus.Append, packed []byte) error {
+func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, packed []byte) error {
 	for part := range slices.Chunk(packed, maxPartSize) {
-		if err := stream.Send(&peerpb.VoterAppend{Epoch: message.Epoch, CascadeTo: message.CascadeTo, Batch: part}); err != nil {
+		if err := stream.Send(&peerpb.VoterAppend{Epoch: epoch, Batch: part}); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
-	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 type appendCollector struct {
@@ -52,7 +51,7 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	}
 	journal := batchtest.NewJournal()
 	for _, sent := range []batch.Batch{journal.BuildBatch(writes...), journal.BuildBatch()} {
-		require.NoError(t, sendInParts(stream, &consensus.Append{Epoch: 1}, sent.GetBytes()))
+		require.NoError(t, sendInParts(stream, 1, sent.GetBytes()))
 		require.True(t, bytes.Equal(sent.GetBytes(), (<-collector.appends).GetBatch()))
 	}
 }

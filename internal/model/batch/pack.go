@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -30,8 +29,6 @@ type Packer struct {
 		hash      Hash
 		getPacked func() []byte
 	}
-	newest    ID
-	totalSize atomic.Int64
 }
 
 // Pack returns b for Unpack. The caller must not modify the result.
@@ -45,25 +42,12 @@ func (p *Packer) PackLazily(b Batch) (getPacked func() []byte) {
 	if cached.hash == Hash(b.data) {
 		return cached.getPacked
 	}
-	isNew := p.newest.IsBefore(b.GetPosition().GetID())
-	if isNew {
-		p.newest = b.GetPosition().GetID()
-	}
-	getPacked = sync.OnceValue(func() []byte {
-		packed := b.pack()
-		if isNew {
-			p.totalSize.Add(int64(len(packed)))
-		}
-		return packed
-	})
+	getPacked = sync.OnceValue(b.pack)
 	if b.GetSize() <= maxCachedSize {
 		cached.hash, cached.getPacked = Hash(b.data), getPacked
 	}
 	return getPacked
 }
-
-// GetTotalSize returns the sum of the sizes of the packed batches, without retransmissions.
-func (p *Packer) GetTotalSize() int64 { return p.totalSize.Load() }
 
 func (b Batch) pack() []byte {
 	// Version 1 names no authors, and its receiver may be of release 0.1.0.

@@ -41,15 +41,3 @@ func TestPackCompressesEqualValuesOnlyOfOneAuthor(t *testing.T) {
 		require.ErrorIs(t, err, batch.ErrCorrupt)
 	}
 }
-
-func TestTotalSizeOmitsRetransmissions(t *testing.T) {
-	var packer batch.Packer
-	journal := batchtest.NewJournal()
-	first := journal.Seal(nil)
-	expected := len(packer.Pack(first))
-	for range 100 {
-		expected += len(packer.Pack(journal.Seal(nil)))
-	}
-	packer.Pack(first)
-	require.EqualValues(t, expected, packer.GetTotalSize())
-}

@@ -46,7 +46,7 @@ func runProbeRound(schedule *Schedule, statuses []*peerpb.NodeStatus) {
 	}
 }
 
-func TestPartitionsPartitionTheListAtVersionBoundaries(t *testing.T) {
+func TestPartitionsDivideTheListAtVersionBoundaries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		versions := versionList(slices.Sorted(slices.Values(rapid.SliceOf(rapid.Uint64Min(1)).Draw(t, "versions"))))
 		partitions := splitIntoPartitions(versions, rapid.Int64Range(0, 100*minPartitionSize).Draw(t, "bytes"))

@@ -126,7 +126,6 @@ func (p *process) runStep(step func()) {
 	defer p.recoverCrash()
 	if p.voter != nil {
 		p.voter.core.Tick(p.GetElapsed())
-		p.voter.core.SetCascading(p.GetElapsed()/time.Second%3 == 0)
 	}
 	if step(); !p.isRunning() {
 		return

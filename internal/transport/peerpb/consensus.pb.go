@@ -338,7 +338,6 @@ type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	CascadeTo     string                 `protobuf:"bytes,3,opt,name=cascade_to,json=cascadeTo,proto3" json:"cascade_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,13 +384,6 @@ func (x *VoterAppend) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
-}
-
-func (x *VoterAppend) GetCascadeTo() string {
-	if x != nil {
-		return x.CascadeTo
-	}
-	return ""
 }
 
 type StreamEnd struct {
@@ -472,12 +464,10 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\fretired_disk\x18\x1f \x01(\x06R\vretiredDisk\x12*\n" +
 	"\x11echo_is_duplicate\x18  \x01(\bR\x0fechoIsDuplicate\x12#\n" +
 	"\rdurable_epoch\x18! \x01(\x04R\fdurableEpoch\x12#\n" +
-	"\rdurable_index\x18\" \x01(\x04R\fdurableIndex\"X\n" +
+	"\rdurable_index\x18\" \x01(\x04R\fdurableIndex\"9\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
-	"\n" +
-	"cascade_to\x18\x03 \x01(\tR\tcascadeTo\"\v\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\v\n" +
 	"\tStreamEnd2\xa5\x01\n" +
 	"\tConsensus\x12K\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.VoterReport\x1a\x1b.tidemark.peer.v1.StreamEnd(\x01\x12K\n" +

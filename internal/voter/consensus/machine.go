@@ -140,7 +140,6 @@ func (m *StateMachine) receiveAppend(message *Append) {
 	// A writer ships only to voters that have reported its epoch, so a higher one is for an earlier incarnation.
 	case message.Epoch == m.state.Epoch:
 		m.followWriter()
-		m.cascadeAppend(message)
 		m.follower.receiveBatch(message.Batch)
 	}
 }

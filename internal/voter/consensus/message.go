@@ -141,8 +141,6 @@ const NoWriterEpoch = 0
 type Append struct {
 	Epoch uint64
 	Batch batch.Batch
-	// CascadeTo names the voter that the recipient passes the batch on to, if any.
-	CascadeTo string
 }
 
 func (*Report) isMessage() {}

@@ -14,10 +14,6 @@ type followerProgress struct {
 	// They are sent again if matched does not advance for retransmitTimeout after progressTime.
 	progressTime      time.Duration
 	retransmitTimeout time.Duration
-	// cascadeTarget names the follower that this one passes batches on to, if any.
-	cascadeTarget string
-	// directUntil is the time before which the follower is in no cascade.
-	directUntil time.Duration
 
 	// probeIndex was the writer's last synced batch at probeTime. Both advance when the follower acknowledges it.
 	probeIndex uint64
@@ -42,29 +38,6 @@ func (w *Writer) shipBatches() {
 	if w.handover.Successor != "" {
 		endIndex = min(endIndex, w.handover.Index)
 	}
-	recipients := w.appendRecipients(make([]recipient, 0, maxPeerCount))
-	w.updateCascades(recipients)
-	canSend := func(r recipient) bool {
-		return r.sent < endIndex && w.log.getSize(r.matched, r.sent) < w.limits.WindowSize
-	}
-	// Sources go first. A target then gets from the writer only what it cannot get from its source.
-	for _, hasTarget := range [...]bool{true, false} {
-		for _, r := range recipients {
-			for target, found := findRecipient(recipients, r.cascadeTarget); found == hasTarget && canSend(r); {
-				message := &Append{Epoch: w.state.Epoch, Batch: w.log.getBatch(r.sent + 1)}
-				if found && target.sent == r.sent && canSend(target) {
-					message.CascadeTo = target.name
-					target.sent++
-				}
-				r.sent++
-				w.sendMessage(r.name, r.address, message)
-			}
-		}
-	}
-}
-
-// appendRecipients also updates the progress of each follower from its report.
-func (w *Writer) appendRecipients(recipients []recipient) []recipient {
 	for _, p := range w.peers.all {
 		if p == w.self || p.report.Epoch != w.state.Epoch {
 			continue
@@ -75,9 +48,11 @@ func (w *Writer) appendRecipients(recipients []recipient) []recipient {
 			progress.sent = progress.matched
 			continue
 		}
-		recipients = append(recipients, recipient{p, progress})
+		for progress.sent < endIndex && w.log.getSize(progress.matched, progress.sent) < w.limits.WindowSize {
+			progress.sent++
+			w.sendMessage(p.name, p.address, &Append{Epoch: w.state.Epoch, Batch: w.log.getBatch(progress.sent)})
+		}
 	}
-	return recipients
 }
 
 // findMatchedIndex returns the index through which the log of report's sender is known
@@ -102,13 +77,8 @@ func (f *followerProgress) updateMatched(log *memoryLog, report *Report, now tim
 		f.progressTime, f.retransmitTimeout = now, minRetransmitTimeout
 		return
 	}
-	if f.isStalled(log, now, f.retransmitTimeout) {
-		f.directUntil = now + cascadeRetryDelay
+	transferDuration := time.Duration(log.getSize(matched, matched+1)) * time.Second / minTransferRate
+	if now >= f.progressTime+transferDuration+f.retransmitTimeout {
 		f.sent, f.progressTime, f.retransmitTimeout = matched, now, min(2*f.retransmitTimeout, maxRetransmitTimeout)
 	}
-}
-
-// isStalled reports whether the next batch in flight is overdue by timeout.
-func (f *followerProgress) isStalled(log *memoryLog, now, timeout time.Duration) bool {
-	return f.sent > f.matched && now >= f.progressTime+timeout+time.Duration(log.getSize(f.matched, f.matched+1))*time.Second/minTransferRate
 }

@@ -20,8 +20,7 @@ type Writer struct {
 	// quorumTime is when a quorum was last present.
 	quorumTime time.Duration
 	// followers holds the progress of each peer, by name.
-	followers   map[string]*followerProgress
-	isCascading bool
+	followers map[string]*followerProgress
 
 	// isPinned suppresses the return to the preferred region.
 	isPinned bool
