@@ -143,6 +143,8 @@ func (n *Node) assembleParts(replication replica.Options) error {
 		Permissions:  n.permissions,
 		Roster:       n.roster,
 		ServeStale:   n.settings.ServeStale,
+
+		EtcdProgressInterval: n.settings.EtcdProgressInterval.Duration,
 	})
 	return nil
 }

@@ -32,6 +32,8 @@ type Node struct {
 	// because a restarted node's cursor may then go back (I7). Turn it on where old
 	// policy is better than none. See journal/start-barrier.md.
 	ServeStale bool `toml:"serve_stale,omitempty"`
+	// EtcdProgressInterval is the time between the responses of an idle etcd watch with progress_notify.
+	EtcdProgressInterval Duration `toml:"etcd_progress_interval,omitempty"`
 }
 
 // The values of Node.ReadyWhen.
@@ -91,6 +93,8 @@ func (n *Node) Validate() error {
 		return fmt.Errorf("retention of %v, %d bytes and %d changes is negative", n.Retention.Duration, n.Retention.Bytes, n.Retention.Changes)
 	case n.ReadyWhen != "" && n.ReadyWhen != ReadyWhenServing && n.ReadyWhen != ReadyWhenComplete:
 		return fmt.Errorf("readiness is %q, expected %q or %q", n.ReadyWhen, ReadyWhenServing, ReadyWhenComplete)
+	case n.EtcdProgressInterval.Duration < 0:
+		return fmt.Errorf("etcd progress interval of %v is negative", n.EtcdProgressInterval)
 	case n.MaxConnections < 0:
 		return fmt.Errorf("the connection limit of %d is negative", n.MaxConnections)
 	case n.PermissionsFile != "" && !n.TLS.IsEnabled():

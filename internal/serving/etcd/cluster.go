@@ -13,8 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// reportedVersion is the etcd release whose KV and Watch services are
-// implemented in full. Clients enable features by it; 3.7 added RangeStream.
+// reportedVersion is the etcd release by which clients enable features.
 const reportedVersion = "3.6.0"
 
 func (a *adapter) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
@@ -72,9 +71,15 @@ func (a *adapter) Alarm(_ context.Context, request *pb.AlarmRequest) (*pb.AlarmR
 	return &pb.AlarmResponse{Header: a.convertHeader(a.service.GetHeader())}, nil
 }
 
+// Defragment succeeds at once, since a node frees space continuously.
+func (a *adapter) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	return &pb.DefragmentResponse{Header: a.convertHeader(a.service.GetHeader())}, nil
+}
+
 // HashKV recomputes the state digest at a revision from the index, and folds it to 32 bits.
 func (a *adapter) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	response := &pb.HashKVResponse{CompactRevision: int64(a.service.GetStatus().TrimCursor)}
+	// Tools compare only hashes with equal compact revisions, and this hash does not depend on one.
+	response := &pb.HashKVResponse{CompactRevision: -1}
 	header, err := a.readState(ctx, true, func(view service.View) (err error) {
 		if request.Revision > 0 {
 			if view, err = view.Rewind(uint64(request.Revision)); err != nil {

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// progressInterval is the time between the responses of an idle watch with progress_notify.
-	progressInterval = 5 * time.Second
+	// defaultProgressInterval is the time between the responses of an idle watch with progress_notify.
+	defaultProgressInterval = 5 * time.Second
 	// fragmentSize ends a fragment.
 	fragmentSize = 1 << 20
 )
@@ -119,5 +120,5 @@ func (s *watchStream) isProgressDue(w *watcher, cursor uint64) bool {
 		w.idleSince = time.Now()
 	}
 	// The cursor of a watch that starts in the future is not a revision of the store yet.
-	return time.Since(w.idleSince) >= progressInterval && cursor <= s.service.GetHeader().Cursor
+	return time.Since(w.idleSince) >= cmp.Or(s.service.GetEtcdProgressInterval(), defaultProgressInterval) && cursor <= s.service.GetHeader().Cursor
 }

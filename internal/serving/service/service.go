@@ -55,6 +55,8 @@ type Options struct {
 	// ServeStale answers from the recovered store before the first barrier, marked
 	// stale. The node's cursor may then be lower than before its restart, against I7.
 	ServeStale bool
+	// EtcdProgressInterval is 0 for the etcd API's default.
+	EtcdProgressInterval time.Duration
 }
 
 // Service is safe for concurrent use. It answers only while Run is running.
@@ -102,6 +104,9 @@ func (s *Service) Run(ctx context.Context) {
 	s.dispatcher.notifyAll()
 	tasks.Wait()
 }
+
+// GetEtcdProgressInterval returns that option.
+func (s *Service) GetEtcdProgressInterval() time.Duration { return s.options.EtcdProgressInterval }
 
 // GetStopChannel returns a channel that is closed when the service stops for good.
 func (s *Service) GetStopChannel() <-chan struct{} { return s.stopped }

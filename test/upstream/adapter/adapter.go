@@ -3,6 +3,7 @@
 package adapter
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,8 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // startMessage tells ../run that the current test involves a server.
@@ -25,6 +28,7 @@ type Test interface {
 	Logf(format string, arguments ...any)
 	Cleanup(func())
 	TempDir() string
+	Name() string
 }
 
 // Member stands for one etcd member: one voter, or all three in a cluster of one member.
@@ -39,16 +43,22 @@ type voter struct {
 	process             *exec.Cmd
 }
 
+// SelectInterval returns the progress interval of an etcd that has both settings.
+func SelectInterval(configured, global time.Duration) time.Duration {
+	return cmp.Or(configured, global)
+}
+
 // ReplaceEndpoints returns the endpoint of a new cluster in place of those of an etcd.
-func ReplaceEndpoints(t Test, etcdEndpoints []string) []string {
-	if member := StartMembers(t, 1)[0]; member != nil {
+func ReplaceEndpoints(t Test, progressInterval time.Duration, etcdEndpoints []string) []string {
+	if member := StartMembers(t, 1, progressInterval)[0]; member != nil {
 		return []string{"http://" + member.voters[0].address}
 	}
 	return etcdEndpoints
 }
 
 // StartMembers returns the members of a new cluster once they serve. They are nil in a run against etcd.
-func StartMembers(t Test, memberCount int) []*Member {
+// progressInterval is the test's setting for etcd, or 0.
+func StartMembers(t Test, memberCount int, progressInterval time.Duration) []*Member {
 	t.Logf(startMessage)
 	members := make([]*Member, memberCount)
 	if program == "" {
@@ -58,7 +68,9 @@ func StartMembers(t Test, memberCount int) []*Member {
 		members[i] = &Member{}
 		t.Cleanup(members[i].Stop)
 	}
-	voters := formatVoters(t.TempDir(), max(3, memberCount|1))
+	// The tests of order violations need a restarted node to serve old data without a quorum, as etcd always does.
+	settings := fmt.Sprintf("etcd_progress_interval = '%v'\nserve_stale = %t\n", progressInterval, strings.HasSuffix(t.Name(), "OrderViolation"))
+	voters := formatVoters(t.TempDir(), settings, max(3, memberCount|1))
 	for i, v := range voters {
 		members[i%memberCount].voters = append(members[i%memberCount].voters, v)
 		v.startProcess()
@@ -69,7 +81,7 @@ func StartMembers(t Test, memberCount int) []*Member {
 	return members
 }
 
-func formatVoters(directory string, count int) (voters []*voter) {
+func formatVoters(directory, settings string, count int) (voters []*voter) {
 	// On a loopback address of its own, no other socket takes the port of a stopped voter.
 	host, slots := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250)), ""
 	for i := range count {
@@ -81,7 +93,7 @@ func formatVoters(directory string, count int) (voters []*voter) {
 	}
 	for i, v := range voters {
 		config := fmt.Sprintf("cluster = 'test'\nname = 'voter-%d'\ndata_dir = 'data-%[1]d'\nlisten = '%s'\nvoters = [%s]\n", i, v.address, slots)
-		requireNoError(os.WriteFile(v.configPath, []byte(config), 0o600))
+		requireNoError(os.WriteFile(v.configPath, []byte(settings+config), 0o600))
 		runCommand("init", "--config", v.configPath)
 	}
 	return voters
@@ -128,14 +140,18 @@ func copyAndClose(destination, source net.Conn) {
 	source.Close()
 }
 
-// Stop kills the member's voters.
+// Stop ends the member's voters.
 func (m *Member) Stop() {
 	if m == nil {
 		return
 	}
 	for _, v := range m.voters {
 		if v.process != nil {
-			_ = v.process.Process.Kill()
+			_ = v.process.Process.Signal(syscall.SIGTERM)
+		}
+	}
+	for _, v := range m.voters {
+		if v.process != nil {
 			_ = v.process.Wait()
 			v.process = nil
 		}

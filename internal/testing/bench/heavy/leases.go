@@ -15,7 +15,9 @@ import (
 
 const (
 	// renewalInterval is that of etcd's client for a TTL of 10 s.
-	renewalInterval  = 10 * time.Second / 3
+	renewalInterval = 10 * time.Second / 3
+	// expiryDelay outlasts the warm-up between a preparation and its case.
+	expiryDelay      = 4 * time.Second
 	expiringKeyCount = 100_000
 	largeLeaseID     = 1
 )
@@ -69,13 +71,13 @@ func (s *session) putExpiringKeys(put func(keys []string) error) {
 	s.runCalls(len(groups), preparationConcurrency, func(index int) error { return put(groups[index]) })
 }
 
-// prepareCommonDeadline returns shortly before the TTLs of all its keys end.
+// prepareCommonDeadline returns expiryDelay before the TTLs of all its keys end.
 func prepareCommonDeadline(s *session) {
 	goClient, deadline := s.openGoClient(), time.Now().Add(time.Duration(s.scaleCount(8000))*time.Millisecond)
 	s.putExpiringKeys(func(keys []string) error {
 		var transaction client.Transaction
 		for _, key := range keys {
-			transaction.Operations = append(transaction.Operations, client.NewPutWithTTL(key, nil, time.Second+max(0, time.Until(deadline))))
+			transaction.Operations = append(transaction.Operations, client.NewPutWithTTL(key, nil, expiryDelay+max(0, time.Until(deadline))))
 		}
 		_, err := goClient.Transact(s.ctx, transaction)
 		return err
