@@ -21,12 +21,12 @@ func (s *Sequencer) orderLeaseRequest(request *peerpb.LeaseRequest, client *peer
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_GRANT:
 		return s.grantLease(request, identity.Client{Role: client.GetRole(), Name: client.GetName()})
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT && isFixed && fixedDeadline > now:
-		remaining := int64(fixedDeadline - now - 1)
+		remaining := getRemainingTime(fixedDeadline, now)
 		numbers = numbers.AppendNumber(remaining).AppendNumber(remaining)
 	case !granted.IsActive():
 		return batch.OutcomeLeaseNotFound, nil
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT:
-		numbers = numbers.AppendNumber(int64(max(0, s.leases.deadlines[granted.ID]-now-1))).AppendNumber(int64(granted.TTL))
+		numbers = numbers.AppendNumber(getRemainingTime(s.leases.deadlines[granted.ID], now)).AppendNumber(int64(granted.TTL))
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_RENEW:
 		s.renewLease(granted, lease.ComputeDeadline(cluster.Uptime, granted.TTL))
 		numbers = numbers.AppendNumber(int64(granted.TTL))
@@ -35,6 +35,9 @@ func (s *Sequencer) orderLeaseRequest(request *peerpb.LeaseRequest, client *peer
 	}
 	return batch.OutcomeApplied, numbers
 }
+
+// getRemainingTime returns a lower bound, given that deadline was rounded up and now down.
+func getRemainingTime(deadline, now lease.Milliseconds) int64 { return int64(max(0, deadline-now-2)) }
 
 func (s *Sequencer) grantLease(request *peerpb.LeaseRequest, owner identity.Client) (batch.Outcome, batch.Numbers) {
 	cluster, id := s.builder.GetCluster(), request.Id

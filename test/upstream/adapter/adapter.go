@@ -68,8 +68,9 @@ func StartMembers(t Test, memberCount int, progressInterval time.Duration) []*Me
 		members[i] = &Member{}
 		t.Cleanup(members[i].Stop)
 	}
-	// The tests of order violations need a restarted node to serve old data without a quorum, as etcd always does.
-	settings := fmt.Sprintf("etcd_progress_interval = '%v'\nserve_stale = %t\n", progressInterval, strings.HasSuffix(t.Name(), "OrderViolation"))
+	// Four tests read from a node that has restarted without a quorum. etcd always answers then; Tidemark does with this setting.
+	servesStale := strings.HasSuffix(t.Name(), "OrderViolation") || strings.Contains(t.Name(), "SerializableGetOnRestart")
+	settings := fmt.Sprintf("etcd_progress_interval = '%v'\nserve_stale = %t\n", progressInterval, servesStale)
 	voters := formatVoters(t.TempDir(), settings, max(3, memberCount|1))
 	for i, v := range voters {
 		members[i%memberCount].voters = append(members[i%memberCount].voters, v)
