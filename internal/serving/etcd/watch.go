@@ -54,7 +54,8 @@ func (a *adapter) Watch(stream pb.Watch_WatchServer) error {
 			s.removeWatcher(w)
 		}
 	}()
-	requests := server.StartReceiving(stream)
+	requests, stopped := server.StartReceiving(stream), syncutil.NewWakeup()
+	defer a.service.CallAfterStop(stopped.Notify)()
 	var err error
 	for err == nil {
 		select {
@@ -69,7 +70,7 @@ func (a *adapter) Watch(stream pb.Watch_WatchServer) error {
 			err = s.pollReadyWatchers()
 		case <-s.leaderTimer:
 			err = s.checkLeader()
-		case <-a.service.GetStopChannel():
+		case <-stopped:
 			err = a.service.CheckServing()
 		case <-ctx.Done():
 			err = ctx.Err()

@@ -78,7 +78,7 @@ func (s *Service) WaitForRevocation(ctx context.Context, id int64) error {
 		}
 		select {
 		case <-changed:
-		case <-s.stopped:
+		case <-s.GetStopChannel():
 			return s.CheckServing()
 		case <-ctx.Done():
 			return ctx.Err()

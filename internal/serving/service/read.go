@@ -131,7 +131,7 @@ func (s *Service) waitForCursor(ctx context.Context, cursor uint64) error {
 	select {
 	case <-wait.reached:
 		return nil
-	case <-s.stopped:
+	case <-s.GetStopChannel():
 		return s.CheckServing()
 	case <-ctx.Done():
 		return fmt.Errorf("wait for cursor %d at cursor %d: %w", cursor, s.options.Store.GetHead().Cursor, ctx.Err())

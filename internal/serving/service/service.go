@@ -64,9 +64,10 @@ type Service struct {
 	options Options
 	// clusterID caches the text of the store's cluster ID, which never changes once it is set.
 	clusterID atomic.Pointer[string]
-	// stopError is set before stopped is closed.
-	stopError atomic.Pointer[error]
-	stopped   chan struct{}
+	// stopError is set before lifetime ends.
+	stopError   atomic.Pointer[error]
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// wasListed is true once the roster has allowed the node to serve.
 	wasListed atomic.Bool
 
@@ -78,10 +79,12 @@ type Service struct {
 
 // New returns a service that is unavailable until Run has passed a barrier.
 func New(options Options) *Service {
+	lifetime, endLifetime := context.WithCancel(context.Background())
 	events := newEventCache(options.Store, options.Admission.WatchCacheSize)
 	return &Service{
 		options:       options,
-		stopped:       make(chan struct{}),
+		lifetime:      lifetime,
+		endLifetime:   endLifetime,
 		barriers:      barrierHistory{refreshRequested: syncutil.NewWakeup()},
 		cursorWaiters: cursorWaiters{store: options.Store, added: syncutil.NewWakeup()},
 		events:        events,
@@ -100,7 +103,7 @@ func (s *Service) Run(ctx context.Context) {
 	<-ctx.Done()
 	err := fmt.Errorf("%w: it is stopping: %s", ErrUnavailable, context.Cause(ctx).Error())
 	s.stopError.Store(&err)
-	close(s.stopped)
+	s.endLifetime()
 	s.dispatcher.notifyAll()
 	tasks.Wait()
 }
@@ -109,7 +112,12 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) GetEtcdProgressInterval() time.Duration { return s.options.EtcdProgressInterval }
 
 // GetStopChannel returns a channel that is closed when the service stops for good.
-func (s *Service) GetStopChannel() <-chan struct{} { return s.stopped }
+func (s *Service) GetStopChannel() <-chan struct{} { return s.lifetime.Done() }
+
+// CallAfterStop is for streams that select often, which would all contend for the lock of the stop channel.
+func (s *Service) CallAfterStop(callback func()) (cancel func() bool) {
+	return context.AfterFunc(s.lifetime, callback)
+}
 
 const startingReason = "this node has not passed a read barrier since it started"
 

@@ -87,6 +87,9 @@ func runHeavyCase(ctx context.Context, run *Run, table *report.Table, selected h
 	if result, err := runHeavyProcess(ctx, preparation); err != nil || result.FailedCount > 0 {
 		return cmp.Or(err, fmt.Errorf("prepare the data: %s", result.LastError))
 	}
+	if err := run.waitForHomeCursor(ctx); err != nil {
+		return err
+	}
 	if pid := run.GetHomeGateway().PID; selected.UsesOneCore && pid != 0 {
 		restore, err := confineToOneCore(pid)
 		if err != nil {
@@ -95,6 +98,21 @@ func runHeavyCase(ctx context.Context, run *Run, table *report.Table, selected h
 		defer restore()
 	}
 	return measureCase(ctx, run, table, selected.Name, func() (heavy.Result, error) { return runHeavyProcess(ctx, task) })
+}
+
+// waitForHomeCursor returns when every gateway has the data that the home gateway has now.
+func (r *Run) waitForHomeCursor(ctx context.Context) error {
+	home, err := r.GetHomeGateway().Client.GetStatus(ctx)
+	for _, gateway := range r.Gateways {
+		err = cmp.Or(err, WaitUntil(ctx, catchUpTimeout, func(ctx context.Context) error {
+			status, err := gateway.Client.GetStatus(ctx)
+			if err == nil && status.Cursor < home.Cursor {
+				return fmt.Errorf("%s is at cursor %d, below %d", gateway.Name, status.Cursor, home.Cursor)
+			}
+			return err
+		}))
+	}
+	return err
 }
 
 // newHeavyTask gives the heavy client a certificate of its own, if the cluster has a CA.

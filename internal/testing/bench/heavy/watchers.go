@@ -85,15 +85,23 @@ func (s *session) watchWrite(watcherCount int, withPrevious bool, eventCount int
 	for index := range connections {
 		connections[index] = s.openConnection()
 	}
-	watchers, err := OpenWatchers(s.ctx, connections, WatcherOptions{Prefix: s.prefix, StreamCount: watcherCount, WatchesPerStream: 1, WithPrevious: withPrevious})
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	watchers, err := OpenWatchers(ctx, connections, WatcherOptions{Prefix: s.prefix, StreamCount: watcherCount, WatchesPerStream: 1, WithPrevious: withPrevious})
 	s.startTime = time.Now()
-	s.recordCall(func() error {
-		if err == nil {
-			err = write(s.openKVClient())
+	s.runCalls(2, 2, func(index int) error {
+		switch {
+		case err != nil:
+			return err
+		case index == 0:
+			writeError := write(s.openKVClient())
+			if writeError != nil {
+				cancel()
+			}
+			return writeError
+		default:
+			_, _, receiveError := watchers.ReceiveEvents(eventCount)
+			return receiveError
 		}
-		if err == nil {
-			_, _, err = watchers.ReceiveEvents(eventCount)
-		}
-		return err
 	})
 }
