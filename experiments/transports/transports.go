@@ -27,7 +27,7 @@ var connectors = map[string]connector{
 	"tidemark":  connectSession,
 }
 
-func openStreams(address string, isDialer bool, count int) (streams []net.Conn, err error) {
+func openStreams(address string, isDialer bool, count int) (streams []net.Conn) {
 	open := func() (net.Conn, error) {
 		return (&net.Dialer{Control: transport.GrowReceiveBuffer}).Dial("tcp", address)
 	}
@@ -39,12 +39,13 @@ func openStreams(address string, isDialer bool, count int) (streams []net.Conn, 
 	for range count {
 		streams = append(streams, must(open()))
 	}
-	return streams, nil
+	return streams
 }
 
 func newTCPConnector(algorithm string, count int) connector {
 	return func(address string, isDialer bool) ([]net.Conn, error) {
-		streams, err := openStreams(address, isDialer, count)
+		var err error
+		streams := openStreams(address, isDialer, count)
 		for _, stream := range streams {
 			must(0, must(stream.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
 				err = errors.Join(err, unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm))
@@ -74,7 +75,7 @@ func newKCPConnector(dataCount, parityCount int) connector {
 }
 
 func connectSession(address string, isDialer bool) ([]net.Conn, error) {
-	stream, endpoint := must(openStreams(address, isDialer, 1))[0], datagram.NewEndpoint(nil)
+	stream, endpoint := openStreams(address, isDialer, 1)[0], datagram.NewEndpoint(nil)
 	var session *datagram.Conn
 	if isDialer {
 		session = endpoint.OpenSession(stream, address, congestion.Journal)

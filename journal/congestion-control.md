@@ -1,0 +1,40 @@
+# Congestion control
+
+## Problem
+
+The journal must start at full rate and ignore random loss, which rules out CUBIC. It must not drain its window periodically, which
+rules out BBR. Bulk transfers must not queue in front of it, and an operator's other traffic must survive both.
+
+## Options
+
+- **One delay-based rate for each path** (considered, not built). Beside a TCP flow that fills the buffer it yields at each step, and the journal starves.
+- **One loss-based rate** (considered, not built). Every snapshot then fills the buffer, and the journal waits in it.
+- **Two budgets.** The journal's tolerates 100 ms of queue, the elastic one 8 ms. A reduction pauses for long enough to drain the
+  path's own queue. What delay and loss remain are the new baseline, which covers competing flows, route changes and random loss with one rule.
+
+In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 ms round trip, by the link's buffer:
+
+| Case | 10 ms | 80 ms | 400 ms |
+|---|---|---|---|
+| Twice the link's rate offered: goodput | 90% | 92% | 93% |
+| … packets that overflow | 8.4% | 3.2% | 0 |
+| CUBIC beside the journal on 1.5 times its rate: share of the remainder | 74% | 78% | 93% |
+| … the journal's p99 | 298 ms | 330 ms | 1,010 ms |
+| Bulk beside a journal of a tenth of the link: goodput | 75% | 75% | 75% |
+| … the journal's p99 | 18 ms | 25 ms | 25 ms |
+
+## What went wrong
+
+- **Rates from one 25 ms sample** were off by up to a quarter, because a sample holds few acks. A reduction then landed above the link's
+  rate, and the journal's p99 beside bulk was 35 ms. Two samples and more frequent acks gave 25 ms.
+- **Growing until the tolerance was reached** overflowed an 80 ms buffer with 8% of the packets. Stopping while the queue grows gave 2.5%.
+- **Proportional growth is unfair.** Of three paths on one link, one took over 80%. An additive term leaves it 14-37%.
+- **Wrong guess: regrow quickly if the queue survives the pause,** since it is another flow's. That gained the journal nothing, and three paths overflowed a deep buffer with 22% of their packets, against 14% without it.
+- **The simulation stepped its sessions in a fixed order,** so the journal always got the last room in a full buffer. Its p99 beside bulk in the first column was 10 ms that way, and has been 18 to 163 in random order.
+- **Parity took the competitor's share.** A real CUBIC flow got 19-34% of what the journal left. A congested path now sends a repair every 20 ms instead of 2, and no copies.
+
+## What remains
+
+- Every new path starts at 48 MB/s. When a slow link makes relays change their feeds, each new feed overflows it for two round
+  trips. Whole clusters therefore lose far more packets to overflow than one simulated path does.
+- On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall.

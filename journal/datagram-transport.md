@@ -1,0 +1,58 @@
+# One transport between regions
+
+## Problem
+
+Over real packets at 0.1% loss, release 0.1.0 saved 4,800 of 20,000 writes a second, with a p99 of 21 s. More TCP connections
+and second copies ([packet-loss.md](packet-loss.md)) cannot close that: every loss stalls an ordered stream for a round trip.
+
+## Options
+
+One emulated link with an 80 ms round trip, 1,000 messages of 10 KB a second for 10 s (`experiments/transports`), on a shared machine.
+p99 over the link's delay in ms. Bytes are IP bytes for each byte written, and cores those of both ends, at 0.1% loss.
+
+| Transport | No loss | 0.1% loss | 1% loss | Bytes | Cores |
+|---|---|---|---|---|---|
+| TCP, CUBIC | 1.8 | Carries a quarter | Carries 4% | 1.04 without loss | 0.32 without loss |
+| TCP, BBR set on the socket | 230 | 286, 316, 320 | 284, 312, 313 | 1.04 | 0.28 |
+| The same, each message on two connections | 2.0 | 70, 73, 175 | 84, 144, 291 | 2.07 | 0.43 |
+| kcp-go 5.7.6, 10+3 | 1.9 | 3.5, 3.7, 7.3 | 2.8, 3.6, 5.4 | 1.42 | 1.13 |
+| kcp-go, 2+2 | 5.0 | 3.2, 40, 46 | 2.4, 3.1, 24 | 2.24 | 1.15 |
+| **Ours** | 2.3 | 1.9, 2.1, 2.1 | 1.9, 2.5, 3.9 | 1.12 | 0.63 |
+
+kcp-go reaches the latency on this steady stream. We did not take it because those figures are with its congestion control off.
+It has no pacer that several connections share, its blocks close only when full, and it has no way to move a live stream to TCP.
+Adding those would have replaced most of it. On a clean link ours costs 8% more bytes than CUBIC, twice the CPU, and 0.1 ms at the median.
+
+## Design choices
+
+- **A session starts on TCP and can return to it at any time.** Both carriers move the same numbered segments, so the TLS handshake,
+  blocked UDP, a shrunken MTU and closing are one mechanism. It is also the only retransmission timeout.
+- **No additional round trip.** The hello precedes the TLS handshake without waiting. Only a peer of 0.1.0, which closes the connection, costs a second dial.
+- **TLS stays on top, and datagrams carry only a GMAC.** Encrypting them instead would save one AES pass, and make secrecy depend on our code.
+- **No striping on TCP.** A fallback path has one connection for each stream. We report that state instead of optimizing it.
+
+## What went wrong
+
+- **One socket buffer was too small.** We expected a dedicated reader to keep up with 208 KiB. With random values (27 MB/s a stream) it
+  holds 9 ms, and longer stalls dropped 3,200 datagrams in 20 s, for a p99 of 277 ms on 32 cores. A reuseport BPF program now
+  stripes each session over eight sockets, which one reader drains and sorts. On separate machines no socket then overflowed, random values included.
+- **TCP keepalive killed healthy sessions.** The TCP connection is idle while UDP works, and with `TCP_USER_TIMEOUT` one lost
+  keepalive probe ends it. Two feeds died that way on 108 machines. A frame every 10 s prevents the probe.
+
+## Results on separate machines
+
+Fifteen VMs, TLS, an MTU of 1,500, 20,000 keys, one run of 6 to 17 s each. The worst replica's time over the floor, in ms:
+
+| Load | Loss | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| 100 writes/s: what the machines add | 0.1% | 14.7 | 24.2 | 27.9 |
+| 5,000/s with joins | 0.1% | 16.1 | 29.4 | 35.3 |
+| 20,000/s | 0.1% | 17.2 | 53.9 | 129 |
+| 20,000/s with joins | 0.1% | 20.7 | 56.0 | 106 |
+| 20,000/s with joins | 1% | 18.4 | 36.9 | 57.8 |
+| A step from 100 to 20,000/s | 0.1% | 16.6 | 30.5 | 39.3 |
+| 20,000/s of random values (saved 15,500/s) | 0.1% | 2,094 | 5,452 | 5,612 |
+
+The injected loss no longer sets the tail. In each run at peak, four voters retransmitted under 200 datagrams, and one had a single
+timeout or about 3,000 retransmissions. The senders' tunnel devices had dropped packets, but we did not match those drops to these events.
+With random values three voters sent more than the 65 MB/s that such a machine can; see [wire-bytes.md](wire-bytes.md).
