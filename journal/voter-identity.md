@@ -54,6 +54,12 @@ logs that they extend. Two rules came from that: a writer that has stepped down 
 and the vote ends the witness's incarnation, or it could later form a quorum with a clone's original. If its log
 conflicts with every other, the cold start waits until its disk has room, or it is stopped and the quorum is forced.
 
+Over 10,000 simulator seeds passed that design. A run of 100,000 broke it twice, both times with three voters:
+
+- An intact voter, a witness and an empty disk formed a quorum. That retired the empty disk's predecessor with one old disk
+  knowing of it, and after a restore of that one the old machines forked. A new disk is now named only under `force-quorum`.
+- A voter failed between the pre-vote and its vote, so only one vote was durable, and the epoch was used again. The named voters' votes must now be durable.
+
 ## Forcing a quorum twice
 After a forced start with three of five, every quorum is those three. So two of them hold every saved write, and the
 condition is now that the other slots with an incarnation form no quorum, in any record that may be in force. It stays behind

@@ -20,6 +20,6 @@ they need a fork, and a fork has none of the original's production record.
 
 ## What it costs
 - Every rule needs evidence of its own: scripted schedules, a simulator, and a mutation for each rule.
-- Both safety faults found since the first release were in the part that is not Raft, the cold start (`voter-identity.md`).
+- Every safety fault that was found in it since the first release was in the part that is not Raft, the cold start (`voter-identity.md`).
 - Reports grow with the square of the voters, which limits the design to a handful.
 - A power loss needs every voter, or an operator. Raft needs a majority, because it trusts the disks.

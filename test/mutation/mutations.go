@@ -240,6 +240,16 @@ var mutations = []mutation{
 		"voter/consensus.TestColdStartWithCloneLeavesOneQuorum",
 	},
 	{
+		"retire a disk in a cold start without force",
+		[]edit{{"voter/consensus/coldstart.go", "|| isForced && v.peers.isAvailable(p)", "|| v.peers.isAvailable(p)"}},
+		"voter/consensus.TestColdStartRetiresNoDiskWithoutForce",
+	},
+	{
+		"win a cold start with a minority of durable votes",
+		[]edit{{"voter/consensus/candidate.go", "!c.peers.findPeer(voter.Name).report.Failed", "true"}},
+		"voter/consensus.TestColdStartNeedsDurableVotesOfAQuorum",
+	},
+	{
 		"force a quorum with any minority",
 		[]edit{{"voter/consensus/coldstart.go", "slices.ContainsFunc(s.log.records, hasQuorumWithoutIntact)", "slices.ContainsFunc(s.log.records[:0], hasQuorumWithoutIntact)"}},
 		"voter/consensus.TestQuorumCannotBeForcedIfTheOtherVotersMayHaveSavedMore",

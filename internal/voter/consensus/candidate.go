@@ -38,7 +38,9 @@ func (c *candidate) hasWon() bool {
 	if c.coldStart == nil {
 		return c.peers.hasAdmittedQuorum(c.hasVoteOf)
 	}
-	return isUnanimous(c.coldStart.participants, func(participant batch.Voter) bool {
+	// A voter that has failed since the pre-vote votes as a witness, but a quorum's votes must be durable.
+	isDurable := func(voter batch.Voter) bool { return !c.peers.findPeer(voter.Name).report.Failed }
+	return isUnanimous(c.coldStart.voters, isDurable) && isUnanimous(c.coldStart.participants, func(participant batch.Voter) bool {
 		report := &c.peers.findPeer(participant.Name).report
 		return report.Incarnation == participant.Incarnation && c.hasVoteOf(report)
 	})

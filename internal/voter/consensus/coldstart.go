@@ -24,7 +24,7 @@ import (
 //
 // A witness is a voter that can read its log but not write to it, as with a full disk.
 // It takes part, since it may hold the only copy of a saved batch. Its vote is not
-// durable. That is safe because a quorum's are, and because the vote ends its
+// durable. That is safe because those of the named voters are, and because the vote ends its
 // incarnation: it never joins a quorum of an earlier epoch.
 type coldStart struct {
 	// participants are the incarnations that answered the pre-vote, and must all vote.
@@ -77,10 +77,17 @@ func (v *preVote) planColdStart() *coldStart {
 		return nil
 	}
 	// Writes wait until every voter that is named holds the journal, so the others are named only if a quorum needs them.
-	if plan.voters = v.admitVoters(v.isNamedFirst); !hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
-		plan.voters = v.admitVoters(func(p *peer) bool { return v.peers.isIntact(p) || v.peers.isAvailable(p) })
+	// Naming a new disk needs force: too few of the other disks would learn that its predecessor is retired.
+	for _, isSelected := range [...]func(*peer) bool{
+		v.isNamedFirst,
+		v.peers.isIntact,
+		func(p *peer) bool { return v.peers.isIntact(p) || isForced && v.peers.isAvailable(p) },
+	} {
+		if plan.voters = v.admitVoters(isSelected); hasQuorum(plan.voters, func(voter batch.Voter) bool { return !voter.Incarnation.IsZero() }) {
+			return &plan
+		}
 	}
-	return &plan
+	return nil
 }
 
 // isNamedFirst is true for an intact voter, unless it needs a catch-up. Even then it

@@ -117,3 +117,25 @@ func TestColdStartDoesNotWaitForTheCatchUpOfARebootedVoter(t *testing.T) {
 	c.startVoters("ABC")
 	c.saveBatch(c.waitForWriter("AB").Name)
 }
+
+func TestColdStartRetiresNoDiskWithoutForce(t *testing.T) {
+	c := newCluster(t, 3)
+	c.wipeDisks("B")
+	c.getVoter("C").isDiskFull = true
+	c.startVoters("ABC")
+	c.requireNoNewEpoch()
+	_, _, err := c.getMachine("A").ForceQuorum()
+	require.NoError(t, err)
+	c.saveBatch(c.waitForWriter("A").Name)
+}
+
+func TestColdStartNeedsDurableVotesOfAQuorum(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	c.startVoters("ABC")
+	c.waitForRole("A", RoleColdCandidate)
+	for _, v := range c.getVoters("BC") {
+		v.isDiskFull = true
+		v.machine.Fail(errInjected)
+	}
+	c.requireNoNewEpoch()
+}
