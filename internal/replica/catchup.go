@@ -20,9 +20,11 @@ import (
 func (n *Node) CatchUp(ctx context.Context, addresses []string) error {
 	defer n.catchUpSource.Store(nil)
 	failures := []error{errors.New("no node could supply saved data")}
+	startIndex := n.options.Store.GetHead().Index
 	for _, address := range addresses {
 		err := n.catchUpFromPeer(ctx, &peerpb.Peer{Address: address})
-		if err == nil || store.IsMismatch(err) || ctx.Err() != nil {
+		// The voter must report any progress first: the other sources may not know that it is saved, and so lack its values.
+		if err == nil || store.IsMismatch(err) || ctx.Err() != nil || n.options.Store.GetHead().Index > startIndex {
 			return err
 		}
 		failures = append(failures, err)

@@ -223,7 +223,7 @@ func (p *process) startCatchUp() {
 	source := s.findMachine(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)))
 	p.catchUpSource = source
 	s.writeTrace("%s catches up from %s", p.name, source)
-	var hasPulled bool
+	sourceProcess, hasPulled := source.process, false
 	var pullUntilComplete func()
 	pullUntilComplete = func() {
 		// A pull between two stores at index 0 would install the snapshot again, and discard the copied values.
@@ -238,7 +238,7 @@ func (p *process) startCatchUp() {
 		hasPulled = true
 		p.pullJournal(source, func(hasSucceeded bool) {
 			switch {
-			case !hasSucceeded:
+			case !hasSucceeded || source.process != sourceProcess: // A restart ends the source's stream.
 				p.scheduleStep(s.drawDuration(0, retryDelay), finish)
 			case p.store.GetHead().IsComplete():
 				s.countPath(pathCatchUp)
