@@ -66,7 +66,7 @@ var Scenarios = append([]Scenario{
 	},
 	{
 		Name: "leases", Summary: "the time of etcd's lease calls, its lock and RangeStream",
-		Dataset: workload.Dataset{KeyCount: 20_000, ValueSize: 1 << 10}, Duration: 10 * time.Second, Measure: measureLeaseCalls,
+		Dataset: workload.Dataset{KeyCount: 20_000, ValueSize: 1 << 10}, Rates: []int{1}, Duration: 10 * time.Second, Measure: measureLeaseCalls,
 	},
 	{
 		Name: "transfer", Summary: "an import, then a copy to a region without replicas, beside other writes; use --bandwidth",
