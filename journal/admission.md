@@ -61,3 +61,11 @@ in the writer's region and 1,340 ms in the farthest: paths to replicas are slowe
 It does hear from them. Each forwarded request names the last batch that its node has applied. The age of that batch, less its minimum, is the queue
 delay of the whole loop: disks, CPUs, the quorum and the tree. `Pacer` follows the upper quartile of that delay over the nodes, as LEDBAT follows one path's.
 With a growth of 8% in each 100 ms, the first overshoot in simulation was 163 ms, so the growth is 5%.
+
+Two mistakes followed. A few barriers a second counted as other clients' writes, and held an import on an idle cluster at 12 MB/s: 35 s for 1M
+records instead of 9. A verdict now needs eight samples. And a client's small writes went into bulk behind its own import, with a p99 of 3.8 s, so the two sizes now count apart.
+A backlog of 3 MiB toward the quorum, instead of 256 KiB, gained nothing: 3.2 against 3.4 s for 300,000 records.
+
+## What remains
+A delete of 200,000 keys delays the writes behind it by about 700 ms, most of it probably in `Apply`, at 1 µs a key on a voter and again on a replica.
+Admission cannot divide one entry of the journal. A range tombstone in the batch and in the index could; it was not built.

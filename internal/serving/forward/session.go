@@ -41,7 +41,7 @@ type Session struct {
 	firstSequence uint64
 	pendingCount  int
 	// pendingSizes holds the bytes of each client's pending requests. Admission bounds them (I10).
-	pendingSizes map[identity.Client]int
+	pendingSizes map[sizeAccount]int
 	// sendQueues holds, by lane, the sequence numbers of the requests with isQueued, and of some completed ones.
 	sendQueues [laneCount]admission.Queue[identity.Client, uint64]
 	// sendTimes holds when each lane last took a message. A queue that moves is no lack of a connection.
@@ -67,6 +67,16 @@ func (p *pendingRequest) isRepeatable() bool {
 	return p.write.IsBarrier() || p.Lease != nil && p.Lease.Action != peerpb.LeaseAction_LEASE_ACTION_REVOKE
 }
 
+// sizeAccount separates a client's small writes from its large ones, so that its own import does not delay them.
+type sizeAccount struct {
+	client  identity.Client
+	isLarge bool
+}
+
+func (p *pendingRequest) getSizeAccount() sizeAccount {
+	return sizeAccount{p.Client, p.size > maxSmallWriteSize}
+}
+
 // Completion is a result that is ready for its callback.
 type Completion struct {
 	Callback func(Result)
@@ -75,7 +85,7 @@ type Completion struct {
 
 // NewSession returns a session whose id, which must be random, tags its requests in the journal.
 func NewSession(id uint64) *Session {
-	return &Session{id: id, firstSequence: 1, pendingSizes: map[identity.Client]int{}}
+	return &Session{id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}}
 }
 
 // GetApplied returns the position of the last batch that the session has read.
@@ -94,8 +104,8 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
 	s.window = append(s.window, pending)
 	s.pendingCount++
-	s.pendingSizes[pending.Client] += pending.size
-	pending.lane = selectLane(pending.size, s.pendingSizes[pending.Client])
+	s.pendingSizes[pending.getSizeAccount()] += pending.size
+	pending.lane = selectLane(pending.size, s.pendingSizes[pending.getSizeAccount()])
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
 }
@@ -265,8 +275,8 @@ func (s *Session) abandonRequest(pending *pendingRequest, cause error) {
 func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 	s.completions = append(s.completions, Completion{pending.callback, result})
 	s.pendingCount--
-	if s.pendingSizes[pending.Client] -= pending.size; s.pendingSizes[pending.Client] == 0 {
-		delete(s.pendingSizes, pending.Client)
+	if s.pendingSizes[pending.getSizeAccount()] -= pending.size; s.pendingSizes[pending.getSizeAccount()] == 0 {
+		delete(s.pendingSizes, pending.getSizeAccount())
 	}
 	s.window[pending.write.Sequence-s.firstSequence] = nil
 	for len(s.window) > 0 && s.window[0] == nil {

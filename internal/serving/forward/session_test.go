@@ -10,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
@@ -202,6 +203,11 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 	require.LessOrEqual(t, session.sendQueues[liveLane].GetLength(), session.sendQueues[bulkLane].GetLength())
 	require.Equal(t, liveLane, session.findRequest(submitPut("light", 200_000)).lane)
 	require.Equal(t, bulkLane, session.findRequest(submitPut("light", 200_000)).lane)
+	for range 2 * maxLivePendingSize / kv.MaxValueSize {
+		submitPut("light", kv.MaxValueSize)
+	}
+	afterImport := submitPut("light", 100)
+	require.Equal(t, afterImport, session.TakeMessage(1).Writes[0].Sequence)
 
 	session.CancelAll(context.Canceled)
 	require.Empty(t, session.pendingSizes)
