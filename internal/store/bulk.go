@@ -102,7 +102,8 @@ func (r *valueReader) readRun(run []valueRead, size uint32) {
 		for _, read := range run {
 			value := data[read.source.Location.Offset-first.Location.Offset:][:read.source.GetStoredSize()]
 			if !read.source.IsUnreadable && r.verifyStored(value, &read.source.Revision) == nil {
-				*read.result = append(read.space, value...)
+				read.space = append(read.space, value...)
+				*read.result = read.space
 			}
 		}
 	})
