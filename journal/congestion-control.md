@@ -9,7 +9,7 @@ rules out BBR. Bulk transfers must not queue in front of it, and an operator's o
 
 - **One delay-based rate for each path** (considered, not built). Beside a TCP flow that fills the buffer it yields at each step, and the journal starves.
 - **One loss-based rate** (considered, not built). Every snapshot then fills the buffer, and the journal waits in it.
-- **Two budgets.** The journal's tolerates 100 ms of queue, the elastic one 8 ms. A reduction pauses for long enough to drain the
+- **Two budgets.** The journal's tolerates 100 ms of queue, the elastic one 8 ms while it carries bulk. A reduction pauses for long enough to drain the
   path's own queue. What delay and loss remain are the new baseline, which covers competing flows, route changes and random loss with one rule.
 
 In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 ms round trip, by the link's buffer:
@@ -31,6 +31,8 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
 - **Proportional growth is unfair.** Of three paths on one link, one took over 80%. An additive term leaves it 14-37%.
 - **Wrong guess: regrow quickly if the queue survives the pause,** since it is another flow's. That gained the journal nothing, and three paths overflowed a deep buffer with 22% of their packets, against 14% without it.
 - **The simulation stepped its sessions in a fixed order,** so the journal always got the last room in a full buffer. Its p99 beside bulk in the first column was 10 ms that way, and has been 18 to 163 in random order.
+- **The 8 ms tolerance also applied to the journal above 16 MB/s.** On 32 saturated cores, random values had a p99 of 549 ms. In simulation,
+  a foreign queue of 20 ms for a quarter of the time gave a 30 MB/s journal a p99 of 1,008 ms. With that tolerance only during bulk transfers it is 20 ms.
 - **Parity took the competitor's share.** A real CUBIC flow got 19-34% of what the journal left. A congested path now sends a repair every 20 ms instead of 2, and no copies.
 
 ## What remains

@@ -70,7 +70,8 @@ func (p *Path) RecordFeedback(feedback Feedback, now time.Duration) {
 
 func (p *Path) evaluateSample(now time.Duration) {
 	isLossy, isDelayed := p.detectLoss(), p.detectDelay()
-	if p.isDrained[reserved] || min(p.sample.minQueueDelay, p.previousSample.minQueueDelay) > congestedQueueDelay {
+	queueDelay := min(p.sample.minQueueDelay, p.previousSample.minQueueDelay)
+	if p.isDrained[reserved] || queueDelay > congestedQueueDelay {
 		p.recordCongestion(now)
 	}
 	p.isDrained = [budgetCount]bool{}
@@ -78,7 +79,7 @@ func (p *Path) evaluateSample(now time.Duration) {
 	p.sendRate = r.sent[reserved] + r.sent[elastic]
 	deliveryRate := r.delivered[reserved] + r.delivered[elastic]
 	// An outage loses as much, but without a queue.
-	isOverflowing := isDelayed[elastic] && p.sample.getLossRate() >= maxLossRate
+	isOverflowing := queueDelay > p.standingDelays[elastic]+delayTolerances[elastic] && p.sample.getLossRate() >= maxLossRate
 	switch {
 	case (isLossy[reserved] || isDelayed[reserved] || isOverflowing) && r.sent[reserved] > backoffFactor*deliveryRate:
 		p.reduceBudget(reserved, r.sent[reserved], deliveryRate, now)
@@ -119,6 +120,9 @@ func (p *Path) detectDelay() (isDelayed [budgetCount]bool) {
 	for budget, tolerance := range delayTolerances {
 		if p.isDrained[budget] || queueDelay < p.standingDelays[budget] {
 			p.standingDelays[budget] = queueDelay
+		}
+		if !p.sample.hasBulk { // The journal would only wait in the pacer instead.
+			tolerance = delayTolerances[reserved]
 		}
 		isDelayed[budget] = min(queueDelay, p.previousSample.minQueueDelay) > p.standingDelays[budget]+tolerance
 	}

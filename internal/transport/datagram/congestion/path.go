@@ -4,8 +4,9 @@
 // A path has two budgets, which both start at full rate. The reserved one is
 // sized for the journal at peak load, and shrinks only if the link cannot carry
 // the journal alone. The elastic one carries bulk transfers and the rest of the
-// journal, and shrinks as soon as a queue forms. A reduction drains the path's own
-// queue, so the delay and loss that remain have another cause, and are then ignored.
+// journal, and during a bulk transfer shrinks as soon as a queue forms.
+// A reduction drains the path's own queue, so the delay and loss that remain have
+// another cause, and are then ignored.
 // See journal/congestion-control.md.
 package congestion
 
@@ -84,6 +85,7 @@ func (p *Path) ReserveBytes(class Class, size int, now time.Duration) (budget Bu
 			p.bulkCreditSize = min(p.bulkCreditSize+bulkShare*float64(size), maxBulkCreditSize)
 		}
 	case Bulk:
+		p.sample.hasBulk = true
 		if budget, retryDelay = elastic, p.budgets[elastic].getDelay(0, now); retryDelay > 0 && p.bulkCreditSize > 0 {
 			budget, retryDelay = reserved, 0
 			p.bulkCreditSize -= float64(size)

@@ -16,6 +16,7 @@ type Feedback struct {
 
 // sample accumulates a path's traffic since startTime.
 type sample struct {
+	hasBulk                      bool // A bulk session has tried to send.
 	startTime                    time.Duration
 	minQueueDelay                time.Duration
 	packetCount, lostCount       int

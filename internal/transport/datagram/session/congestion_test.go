@@ -184,3 +184,18 @@ func TestOverloadedPathsShareALink(t *testing.T) {
 		assert.Less(t, l.getOverflowRate(), 0.1)
 	})
 }
+
+func TestJournalAboveItsReservedRateToleratesVaryingDelay(t *testing.T) {
+	s := newSimulation(t, 1, link{delay: oneWayDelay, rate: 200e6, bufferDuration: time.Second})
+	end := s.openSession(congestion.Journal)
+	s.runFor(time.Second)
+	for range 8 {
+		s.runWithLoad(end, 30e6, 300*time.Millisecond)
+		for range 100 { // Other traffic, or a busy host, holds a queue of 20 ms.
+			end.node.busyTime = max(end.node.busyTime, s.now+20*time.Millisecond)
+			s.runWithLoad(end, 30e6, time.Millisecond)
+		}
+	}
+	t.Logf("the journal's p99 is %v", end.getDelay(0.99))
+	assert.Less(t, end.getDelay(0.99), 25*time.Millisecond)
+}
