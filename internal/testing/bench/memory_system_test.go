@@ -46,7 +46,7 @@ func newMemorySystem(defect defect) System {
 	return System{Name: "memory", Start: func(_ context.Context, options ClusterOptions) (Cluster, error) {
 		store := &memoryStore{defect: defect, latest: map[string]workload.Record{}}
 		for _, region := range options.Topology.Regions {
-			store.nodes = append(store.nodes, Node{Name: region, Region: region, PID: os.Getpid(), DataDirectory: options.Directory})
+			store.nodes = append(store.nodes, Node{Name: region, Region: region, Address: region, PID: os.Getpid(), DataDirectory: options.Directory})
 		}
 		return store, nil
 	}}
