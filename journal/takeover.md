@@ -19,7 +19,8 @@ grow after long silences. Ten minutes at 1% loss and 1,000 writes/s, on cores wi
 ## The neighbor often lacks the last batch
 The first measured kill took two elections. us-west won, which the ranking allows only with a longer log, and it handed back 2 s
 later: 393 ms, with p99 still at 282 ms afterwards (one run, 2,000 writes/s). Such a voter now sends the missing batches with its pre-vote,
-as a witness does: 284 ms and 20 ms, with one election in each of three runs.
+as a witness does: 284 ms and 20 ms, with one election in each of three runs. At first a voter deferred only to a log that it could
+extend. Two voters then had the same rank, and split the vote again and again in 3 of 300,000 seeds.
 
 ## A slow writer
 A handover refuses nothing and costs about 300 ms, so its threshold can be lower. At 5,000 writes/s, with 200 ms for each write to

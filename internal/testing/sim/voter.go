@@ -260,7 +260,7 @@ func (p *process) observeReport(report *consensus.Report) {
 		v.admissionIndex = max(s.journal.getLast().Index, report.Last.Index)
 	}
 	p.lastIndex = max(p.lastIndex, report.Last.Index)
-	if p.hasLostData && !p.hasTwin && report.Intact && min(report.Ack, report.Watermark.Index) > max(v.admissionIndex, p.twinIndex) {
+	if p.hasLostData && !p.hasTwin && !p.durableState.LostData && report.Intact && min(report.Ack, report.Watermark.Index) > max(v.admissionIndex, p.twinIndex) {
 		s.countPath(pathLostDataRecovered)
 		p.hasLostData = false
 	}

@@ -42,8 +42,8 @@ func (v *preVote) planElection() (plan *coldStart, canWin bool) {
 }
 
 // countBetterCandidates counts the voters that should be given the first try:
-// the admitted ones, which need no cold start, then those with a more advanced
-// log, then those in the preferred region, then earlier slots.
+// the admitted ones, which need no cold start, then those in the preferred region, whose logs the
+// others extend, then more advanced logs, then earlier slots. All must agree on this order, or two stand at once.
 func (v *preVote) countBetterCandidates(isColdStart bool) (count int) {
 	voters := v.peers.getVoters()
 	ownIndex, own := findSlotIndex(voters, v.self.name), &v.self.report
@@ -51,14 +51,14 @@ func (v *preVote) countBetterCandidates(isColdStart bool) (count int) {
 		p := v.peers.findPeer(voter.Name)
 		rival := &p.report
 		canStand := v.isPreVoting(p) && rival.canWrite() && (rival.Admitted || isColdStart && rival.Intact)
-		logOrder := comparePositions(rival.Last, own.Last)
-		if v.canExtendLog(p) {
+		logOrder, regionOrder := comparePositions(rival.Last, own.Last), v.compareRegions(voter, voters[ownIndex])
+		if regionOrder != 0 && rival.Disk != 0 { // Release 0.1.0 extends no log, and ranks by it first.
 			logOrder = 0
 		}
 		if canStand && cmp.Or(
 			compareBools(rival.Admitted, own.Admitted),
 			logOrder,
-			v.compareRegions(voter, voters[ownIndex]),
+			regionOrder,
 			ownIndex-index,
 		) > 0 {
 			count++
