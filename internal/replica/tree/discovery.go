@@ -25,8 +25,9 @@ const (
 	maxOrphanSearchDelay = 400 * time.Millisecond
 	maxSearchDelay       = 6400 * time.Millisecond
 	// fullTreeTimeout is how long an orphan accepts that no reachable node has room for it, before it asks to be a relay.
-	fullTreeTimeout = 5 * time.Second
-	warningInterval = 5 * time.Second
+	fullTreeTimeout   = 5 * time.Second
+	seedCheckInterval = 10 * time.Second
+	warningInterval   = 5 * time.Second
 )
 
 var errNoFreeParent = errors.New("no replica of the region can take a child yet")
@@ -64,8 +65,8 @@ type discoveryState struct {
 
 	// arbiterIndex selects the voter that is asked for a relay position. It passes only voters
 	// that do not answer, so replicas that ask at the same time ask the same one.
-	arbiterIndex                                    int
-	nextPromotionAt, nextRebalanceAt, nextWarningAt time.Duration
+	arbiterIndex                                                     int
+	nextPromotionAt, nextRebalanceAt, nextSeedCheckAt, nextWarningAt time.Duration
 	// lastError is the latest obstacle. publishedError changes once in a move, because each change is sent to every watcher.
 	lastError, publishedError error
 }
@@ -211,13 +212,32 @@ func (s *Selector) adoptReferral(status *peerpb.NodeStatus) {
 
 // learnNeighbors replaces the hints with the replicas that status names in this region.
 func (s *Selector) learnNeighbors(status *peerpb.NodeStatus) {
-	if len(status.Voters) > 0 {
-		s.voters = status.Voters
-	}
+	s.learnVoters(status)
 	// If the parent fails, its own parent has room for a child.
 	s.discovery.hints = slices.DeleteFunc(append(listRelays(status, s.self.Region), buildPath(status)...), func(peer *peerpb.Peer) bool {
 		return peer.Region != s.self.Region || peerpb.ContainsAddress(s.voters, peer.Address)
 	})
+}
+
+// learnVoters adopts the membership of status, unless that node is stale and behind the one that named the current membership.
+func (s *Selector) learnVoters(status *peerpb.NodeStatus) {
+	if index := status.GetHead().GetIndex(); len(status.GetVoters()) > 0 && (index >= s.votersIndex || status.IsLive()) {
+		s.voters, s.votersIndex = status.Voters, index
+	}
+}
+
+// refreshVoters asks the seeds while a relay or an orphan stays stale. Every voter that it knows may have been replaced, and still answer.
+func (s *Selector) refreshVoters() {
+	if s.local.IsLive || s.isInstalling || s.primary != nil && s.primary.role != roleVoter || s.discovery.nextSeedCheckAt == 0 {
+		s.discovery.nextSeedCheckAt = s.local.Now + seedCheckInterval
+	}
+	if s.local.Now < s.discovery.nextSeedCheckAt {
+		return
+	}
+	s.discovery.nextSeedCheckAt = s.local.Now + seedCheckInterval
+	for _, address := range s.options.Seeds {
+		s.probePeer(&peerpb.Peer{Address: address}, func(status *peerpb.NodeStatus, _ error) { s.learnVoters(status) })
+	}
 }
 
 // requestPromotion asks a voter to admit this replica as a relay, if fewer than limit of relays are usable.

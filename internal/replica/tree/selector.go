@@ -35,9 +35,10 @@ type Selector struct {
 	local       LocalState
 	applied     tickHistory
 	journalRate rateMeter
-	// voters is the latest known membership, in its own order.
-	voters   []*peerpb.Peer
-	contacts map[string]*contact
+	// voters is the latest known membership, in its own order. votersIndex is the head of the node that named it.
+	voters      []*peerpb.Peer
+	votersIndex uint64
+	contacts    map[string]*contact
 
 	// links is a parent and a backup parent, or voters and other relays.
 	links []*link
@@ -76,6 +77,7 @@ func (s *Selector) Tick() {
 		s.applied.addSample(s.local.AppliedIndex)
 		s.sampleHealth()
 		s.journalRate.observeBytes(s.local.AppliedBytes, s.local.Now)
+		s.refreshVoters()
 		s.expireContacts()
 	})
 }
