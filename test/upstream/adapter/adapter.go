@@ -34,6 +34,8 @@ type Test interface {
 // Member stands for one etcd member: one voter, or all three in a cluster of one member.
 type Member struct {
 	voters []*voter
+	// stopSignal is SIGKILL, like etcd's immediate stop, unless the store must be flushed.
+	stopSignal syscall.Signal
 	// stopProxy is nil while the member is stopped.
 	stopProxy func()
 }
@@ -64,12 +66,14 @@ func StartMembers(t Test, memberCount int, progressInterval time.Duration) []*Me
 	if program == "" {
 		return members
 	}
-	for i := range members {
-		members[i] = &Member{}
-		t.Cleanup(members[i].Stop)
-	}
 	// Four tests read from a node that has restarted without a quorum. etcd always answers then; Tidemark does with this setting.
 	servesStale := strings.HasSuffix(t.Name(), "OrderViolation") || strings.Contains(t.Name(), "SerializableGetOnRestart")
+	for i := range members {
+		if members[i] = (&Member{stopSignal: syscall.SIGKILL}); servesStale {
+			members[i].stopSignal = syscall.SIGTERM
+		}
+		t.Cleanup(members[i].Stop)
+	}
 	settings := fmt.Sprintf("etcd_progress_interval = '%v'\nserve_stale = %t\n", progressInterval, servesStale)
 	voters := formatVoters(t.TempDir(), settings, max(3, memberCount|1))
 	for i, v := range voters {
@@ -148,7 +152,7 @@ func (m *Member) Stop() {
 	}
 	for _, v := range m.voters {
 		if v.process != nil {
-			_ = v.process.Process.Signal(syscall.SIGTERM)
+			_ = v.process.Process.Signal(m.stopSignal)
 		}
 	}
 	for _, v := range m.voters {
