@@ -206,8 +206,7 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 	for range 2 * maxLivePendingSize / kv.MaxValueSize {
 		submitPut("light", kv.MaxValueSize)
 	}
-	afterImport := submitPut("light", 100)
-	require.Equal(t, afterImport, session.TakeMessage(1).Writes[0].Sequence)
+	require.Equal(t, liveLane, session.findRequest(submitPut("light", 100)).lane)
 
 	session.CancelAll(context.Canceled)
 	require.Empty(t, session.pendingSizes)
