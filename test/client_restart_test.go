@@ -31,13 +31,17 @@ type clientLoad struct {
 	roundCount, electionRefusalCount atomic.Int64
 }
 
-func TestRollingRestartFailsNoCallOfAClientWithThreeEndpoints(t *testing.T) {
+func TestRollingRestartFailsNoCallOfAClientWithTwoEndpoints(t *testing.T) { testRollingRestart(t, 2) }
+
+func TestRollingRestartFailsNoCallOfAClientWithThreeEndpoints(t *testing.T) { testRollingRestart(t, 3) }
+
+func testRollingRestart(t *testing.T, endpointCount int) {
 	s := startCluster(t, devcluster.Options{UsesTLS: true})
 	load, nodes := &clientLoad{t: t}, s.cluster.GetNodes()
 	names := selectSize([]string{"ap-south-replica-1", s.findWriter()}, s.listNodes())
 	for _, name := range names {
 		node, i := s.getNode(name), slices.Index(s.listNodes(), name)
-		endpoints := []string{node.Address, nodes[(i+1)%len(nodes)].Address, nodes[(i+2)%len(nodes)].Address}
+		endpoints := []string{node.Address, nodes[(i+1)%len(nodes)].Address, nodes[(i+2)%len(nodes)].Address}[:endpointCount]
 		goClient, err := client.New(client.Options{Endpoints: endpoints, TLS: node.TLS})
 		require.NoError(t, err)
 		defer goClient.Close()

@@ -31,9 +31,9 @@ when it is run again with the same --state-file. Keys that etcd never had are ke
 		}
 	}}
 	command.Flags().StringVar(&m.StatePath, "state-file", "migrate-etcd.json", "`file` that records the progress")
-	command.Flags().BoolVar(&m.DeletesExtraKeys, "delete-extra", false, "delete every key under PREFIX that etcd does not have")
+	command.Flags().BoolVar(&m.Overwrites, "overwrite", false, "make PREFIX equal to etcd's, undoing every change that was made in Tidemark")
 	isComparing := command.Flags().Bool("compare", false, "only list the keys that differ, and fail if there are any")
-	command.MarkFlagsMutuallyExclusive("compare", "delete-extra")
+	command.MarkFlagsMutuallyExclusive("compare", "overwrite")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runWithClient(func(destination *client.Client) error {
 			return etcd.runWithSource(command.Context(), arguments[0], func(source *clientv3.Client) error {
@@ -53,7 +53,7 @@ when it is run again with the same --state-file. Keys that etcd never had are ke
 
 func compareWithEtcd(command *cobra.Command, snapshot *migration.Snapshot, destination *client.Client) error {
 	differenceCount := 0
-	err := snapshot.VisitDifferences(command.Context(), destination, func(operation client.Operation) {
+	err := snapshot.VisitDifferences(command.Context(), destination, func(operation client.Operation, _ int64) {
 		finding := "missing or different"
 		if differenceCount++; operation.Type == api.OperationType_OPERATION_TYPE_DELETE {
 			finding = "only in Tidemark"

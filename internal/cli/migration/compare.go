@@ -27,8 +27,9 @@ func (r *recordReader) peekRecord() *client.Record {
 	return &r.records[0]
 }
 
-// VisitDifferences calls visit, in key order, with each operation that destination lacks to equal the snapshot.
-func (s *Snapshot) VisitDifferences(ctx context.Context, destination *client.Client, visit func(client.Operation)) error {
+// VisitDifferences calls visit, in key order, with each operation that destination lacks to equal the snapshot,
+// and for a put with the revision at which etcd last changed the key.
+func (s *Snapshot) VisitDifferences(ctx context.Context, destination *client.Client, visit func(client.Operation, int64)) error {
 	readSource, stopSource := iter.Pull2(s.ListPages(ctx))
 	defer stopSource()
 	readDestination, stopDestination := iter.Pull2(destination.List(ctx, s.Prefix, client.WithLinearizability()))
@@ -39,13 +40,13 @@ func (s *Snapshot) VisitDifferences(ctx context.Context, destination *client.Cli
 			return err
 		}
 		if expected == nil || actual != nil && actual.Key < expected.Key {
-			visit(client.NewDelete(actual.Key))
+			visit(client.NewDelete(actual.Key), 0)
 			copied.records = copied.records[1:]
 			continue
 		}
 		hasKey := actual != nil && actual.Key == expected.Key
 		if !hasKey || !bytes.Equal(expected.Value, actual.Value) {
-			visit(client.NewPut(expected.Key, expected.Value))
+			visit(client.NewPut(expected.Key, expected.Value), int64(expected.Version))
 		}
 		if source.records = source.records[1:]; hasKey {
 			copied.records = copied.records[1:]

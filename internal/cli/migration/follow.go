@@ -25,7 +25,7 @@ const (
 func (m *Migration) followSource(ctx context.Context, snapshot *Snapshot, extraKeys map[string]bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := m.Source.Watch(ctx, m.Prefix, clientv3.WithPrefix(), clientv3.WithRev(m.state.Revision+1))
+	responses := m.Source.Watch(ctx, m.Prefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(m.state.Revision+1))
 	var events []*clientv3.Event
 	var gathered <-chan time.Time
 	for revision, progressTicks := m.state.Revision, time.Tick(progressInterval); ; {
@@ -34,7 +34,7 @@ func (m *Migration) followSource(ctx context.Context, snapshot *Snapshot, extraK
 		case response, isOpen := <-responses:
 			switch {
 			case response.CompactRevision != 0:
-				return fmt.Errorf("etcd has compacted the revisions after %d, so its deletes are unknown; run again with --delete-extra", m.state.Revision)
+				return fmt.Errorf("etcd has compacted the revisions after %d, so its deletes are unknown; run again with --overwrite", m.state.Revision)
 			case !isOpen || response.Err() != nil:
 				return cmp.Or(ctx.Err(), response.Err(), errors.New("etcd ended the watch"))
 			case len(response.Events) == 0:
@@ -64,9 +64,10 @@ func (m *Migration) copyEvents(ctx context.Context, events []*clientv3.Event, sn
 	operations := make([]client.Operation, 0, kv.MaxOperationCount)
 	for i, event := range events {
 		key, isNew := string(event.Kv.Key), event.Kv.ModRevision > snapshotRevision
-		if isRemoval := event.Type == clientv3.EventTypeDelete || event.Kv.Lease != 0; isRemoval && (isNew || extraKeys[key]) {
+		wasCopied := !event.IsCreate() && event.PrevKv.GetLease() == 0
+		if isRemoval := event.Type == clientv3.EventTypeDelete || event.Kv.Lease != 0; isRemoval && wasCopied && (isNew || extraKeys[key]) {
 			operations = append(operations, client.NewDelete(key))
-		} else if isNew {
+		} else if isNew && !isRemoval {
 			operations = append(operations, client.NewPut(key, event.Kv.Value))
 		}
 		if i+1 == len(events) || events[i+1].Kv.ModRevision != event.Kv.ModRevision {

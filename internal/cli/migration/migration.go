@@ -28,9 +28,9 @@ type Migration struct {
 	Prefix      string
 	// StatePath names the file by which an interrupted migration resumes.
 	StatePath string
-	// DeletesExtraKeys deletes every key that only Tidemark has, and not only those that etcd deleted.
-	DeletesExtraKeys bool
-	ReportProgress   func(Progress)
+	// Overwrites makes the prefix equal to etcd's, which undoes the changes that were made in Tidemark.
+	Overwrites     bool
+	ReportProgress func(Progress)
 
 	state state
 }
@@ -47,6 +47,8 @@ type state struct {
 	EtcdClusterID uint64 `json:"etcd_cluster_id,string"`
 	ClusterID     string `json:"cluster_id"`
 	Prefix        string `json:"prefix"`
+	// IsCopied is true once a copy has completed. Tidemark then had every put through Revision.
+	IsCopied bool `json:"copied"`
 	// Revision is the last one whose deletes are known to be copied.
 	Revision int64 `json:"revision"`
 }
@@ -66,7 +68,7 @@ func (m *Migration) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(extraKeys) == 0 {
+	if m.state.IsCopied = true; len(extraKeys) == 0 {
 		m.state.Revision = snapshot.Revision
 	}
 	return m.followSource(ctx, snapshot, extraKeys)
@@ -98,7 +100,7 @@ func (m *Migration) loadState(ctx context.Context, header *pb.ResponseHeader) er
 	if err := cmp.Or(err, json.Unmarshal(data, &saved)); err != nil {
 		return fmt.Errorf("%s: %w", m.StatePath, err)
 	}
-	if m.state.Revision = min(saved.Revision, header.Revision); m.state != saved {
+	if m.state.IsCopied, m.state.Revision = saved.IsCopied, min(saved.Revision, header.Revision); m.state != saved {
 		return fmt.Errorf("%s belongs to another etcd, Tidemark cluster or prefix; remove it to start anew", m.StatePath)
 	}
 	return nil
@@ -118,10 +120,17 @@ func (m *Migration) copySnapshot(ctx context.Context, snapshot *Snapshot) (extra
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(copyConcurrency)
 	batcher := batcher{ctx: ctx, destination: m.Destination, writes: writes}
-	err := snapshot.VisitDifferences(ctx, m.Destination, func(operation client.Operation) {
-		if operation.Type == api.OperationType_OPERATION_TYPE_DELETE && !m.DeletesExtraKeys {
+	err := snapshot.VisitDifferences(ctx, m.Destination, func(operation client.Operation, revision int64) {
+		switch {
+		case m.Overwrites:
+			batcher.addOperations(operation)
+		case operation.Type == api.OperationType_OPERATION_TYPE_DELETE:
 			extraKeys[operation.Key] = true
-		} else {
+		case m.state.IsCopied && revision <= m.state.Revision:
+			writes.Go(func() error {
+				return fmt.Errorf("key %q was changed in Tidemark after it was copied; --overwrite would undo all such changes", operation.Key)
+			})
+		default:
 			batcher.addOperations(operation)
 		}
 	})

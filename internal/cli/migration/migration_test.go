@@ -34,10 +34,10 @@ func TestMigrationFollowsResumesAndKeepsOtherKeys(t *testing.T) {
 	}
 	statePath := filepath.Join(t.TempDir(), "state.json")
 	// runMigration calls each of steps once the migration has caught up, and stops it after the last.
-	runMigration := func(deletesExtraKeys bool, steps ...func()) error {
+	runMigration := func(overwrites bool, steps ...func()) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		return (&Migration{Source: source, Destination: destination, StatePath: statePath, DeletesExtraKeys: deletesExtraKeys, ReportProgress: func(progress Progress) {
+		return (&Migration{Source: source, Destination: destination, StatePath: statePath, Overwrites: overwrites, ReportProgress: func(progress Progress) {
 			if progress.Lag == 0 && len(steps) == 0 {
 				cancel()
 			} else if progress.Lag == 0 {
@@ -47,7 +47,7 @@ func TestMigrationFollowsResumesAndKeepsOtherKeys(t *testing.T) {
 		}}).Run(ctx)
 	}
 	listDifferences := func() (differences []client.Operation) {
-		require.NoError(t, (&Snapshot{Source: source}).VisitDifferences(ctx, destination, func(operation client.Operation) { differences = append(differences, operation) }))
+		require.NoError(t, (&Snapshot{Source: source}).VisitDifferences(ctx, destination, func(operation client.Operation, _ int64) { differences = append(differences, operation) }))
 		return differences
 	}
 
@@ -69,10 +69,20 @@ func TestMigrationFollowsResumesAndKeepsOtherKeys(t *testing.T) {
 	require.ErrorIs(t, runMigration(false), context.Canceled)
 	require.Equal(t, []client.Operation{client.NewDelete("own")}, listDifferences())
 
+	_, err = destination.Put(ctx, "lock", nil)
+	require.NoError(t, err)
+	writeSource(clientv3.OpDelete("lock"))
+	require.ErrorIs(t, runMigration(false), context.Canceled)
+	require.Equal(t, []client.Operation{client.NewDelete("lock"), client.NewDelete("own")}, listDifferences())
+
 	writeSource(clientv3.OpDelete("6/6"))
 	_, err = source.Compact(ctx, writeSource(clientv3.OpPut("3/3", "4")))
 	require.NoError(t, err)
-	require.ErrorContains(t, runMigration(false), "--delete-extra")
+	require.ErrorContains(t, runMigration(false), "has compacted")
+	_, err = destination.Put(ctx, "7/7", []byte("revoked"))
+	require.NoError(t, err)
+	require.ErrorContains(t, runMigration(false), `"7/7" was changed in Tidemark`)
+	require.Contains(t, listDifferences(), client.NewPut("7/7", []byte("1")))
 	require.ErrorIs(t, runMigration(true), context.Canceled)
 	require.Empty(t, listDifferences())
 }

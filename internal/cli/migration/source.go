@@ -42,7 +42,7 @@ func (s *Snapshot) ListPages(ctx context.Context) iter.Seq2[client.Page, error] 
 			var page client.Page
 			for _, record := range response.Kvs {
 				if key = string(record.Key) + "\x00"; record.Lease == 0 {
-					page.Records = append(page.Records, client.Record{Key: string(record.Key), Value: record.Value})
+					page.Records = append(page.Records, client.Record{Key: string(record.Key), Value: record.Value, Version: uint64(record.ModRevision)})
 				}
 			}
 			s.RecordCount, s.LeasedCount = s.RecordCount+len(page.Records), s.LeasedCount+len(response.Kvs)-len(page.Records)
