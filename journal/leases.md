@@ -44,3 +44,17 @@ keys is marked as ended and deleted in parts, where etcd takes one revision. Kub
 The writer must not read a value from its disk inside a step. A cold key is read by a deferred scan; a hot one is always among the
 pending writes. A retry could read its first result at the recorded cursor, but that history may be trimmed before the request
 ID is, so the voters keep the results beside the request table.
+
+## Results
+One run each, in six emulated regions on 14 cores, beside 2,000 other writes a second (`fairness --cases keep-alives,expiring-keys,large-lease`):
+
+| Case | Others' p99 and maximum over the floor, ms |
+|---|---|
+| None | 17, 40 |
+| 40,000 leases, all renewed every 3.3 s | 28, 57 |
+| A lease of 100,000 keys is revoked, which takes 2.0 s | 28, 56 |
+
+## The suites of Kubernetes and etcd
+The first run led to `etcd_progress_interval`, to `Defragment`, and to a constant compact revision
+in `HashKV`; a later one found a remaining time equal to the whole TTL. Four tests expect a replay of 10 MiB in one watch response, and one
+of them expects the client to fail on it. Matching that would break clients with gRPC's default limit of 4 MiB, so they still fail.

@@ -12,35 +12,34 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
 
-// measureLeaseCalls times etcd's lease calls, its lock and RangeStream, in the writer's region and in the last one.
+// measureLeaseCalls times etcd's lease calls, its lock and RangeStream, in the writer's region.
 func measureLeaseCalls(ctx context.Context, run *Run) error {
 	if err := run.Import(ctx); err != nil {
 		return err
 	}
 	table := run.Report.AddTable("call", "p50_ms", "max_ms")
-	for _, gateway := range []Gateway{run.GetHomeGateway(), run.Gateways[len(run.Gateways)-1]} {
-		etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{gateway.Address}, TLS: gateway.TLS})
-		if err != nil {
-			return err
-		}
-		defer etcd.Close()
-		session, err := concurrency.NewSession(etcd, concurrency.WithContext(ctx))
-		if err != nil {
-			return err
-		}
-		calls := listLeaseCalls(ctx, session, run.KeyCount)
-		for end := time.Now().Add(run.Duration); time.Now().Before(end); {
-			for _, call := range calls {
-				startTime := time.Now()
-				if _, err := call.send(); err != nil {
-					return fmt.Errorf("%s: %w", call.name, err)
-				}
-				call.latencies.Record(time.Since(startTime))
-			}
-		}
+	gateway := run.GetHomeGateway()
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{gateway.Address}, TLS: gateway.TLS})
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	session, err := concurrency.NewSession(etcd, concurrency.WithContext(ctx))
+	if err != nil {
+		return err
+	}
+	calls := listLeaseCalls(ctx, session, run.KeyCount)
+	for end := time.Now().Add(run.Duration); time.Now().Before(end); {
 		for _, call := range calls {
-			table.AddRow(gateway.Region+" "+call.name, call.latencies.GetPercentile(50), call.latencies.GetPercentile(100))
+			startTime := time.Now()
+			if _, err := call.send(); err != nil {
+				return fmt.Errorf("%s: %w", call.name, err)
+			}
+			call.latencies.Record(time.Since(startTime))
 		}
+	}
+	for _, call := range calls {
+		table.AddRow(call.name, call.latencies.GetPercentile(50), call.latencies.GetPercentile(100))
 	}
 	return nil
 }
