@@ -19,6 +19,19 @@ Reports list member IDs by position, 8 bytes each, instead of bitmaps. A bitmap 
 of the roster, during the very churn that changes it. A list states facts that stay true, so loss, duplication and
 cycles in the tree need no care. 1,000 members cost the waiting node 8 KB for each confirmation.
 
+## On separate machines
+One run each at 600 writes/s, of which 100 waited for the fleet, with TLS and 0.1% loss.
+
+| Replicas | Confirmed p50 and p99, ms |
+|---|---|
+| 12 | 212, 227 |
+| 1,002, with 11 on 3 cores that were 80 to 96% busy | 307, 500 |
+| 1,032, with 17 on 8 cores that were about half busy | 241, 285 |
+| 2,052, with 34 on 8 cores | 303, 517 |
+
+A confirmation takes as long as its slowest member, and some machines lost up to 39% of their time to their host. We
+did not separate that from the depth of the tree, which a report climbs again. Sending reports to a higher ancestor is untried.
+
 ## Fencing
 The waiting node must know the greatest bound that a silent member may hold. The setting does not tell: the member may have
 been cut off before it was set. A history of settings does not either, since "no bound" is in every history. So each
