@@ -69,3 +69,6 @@ A backlog of 3 MiB toward the quorum, instead of 256 KiB, gained nothing: 3.2 ag
 ## What remains
 A delete of 200,000 keys delays the writes behind it by about 700 ms, most of it probably in `Apply`, at 1 µs a key on a voter and again on a replica.
 Admission cannot divide one entry of the journal. A range tombstone in the batch and in the index could; it was not built.
+
+A step of bulk work first waited for its turn after it had read a value. 3,072 get streams then each held 1 MiB that no limit counted, and a replica
+died under its 2 GiB cap. Only a read with reserved memory waits now, so get streams do not take turns.

@@ -73,6 +73,9 @@ func (s *Server) answerGetBatches(stream api.Tidemark_StreamGetsServer, canSend 
 }
 
 func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *api.GetBatch) error {
+	if err := stream.Context().Err(); err != nil {
+		return err // A closed connection may leave thousands of received batches.
+	}
 	scratch := getScratchPool.Get().(*getScratch)
 	defer getScratchPool.Put(scratch)
 	if err := scratch.splitKeys(request); err != nil {

@@ -229,3 +229,16 @@ func TestLargeReadsQueueForMemory(t *testing.T) {
 	holder.End()
 	require.NoError(t, <-queuedError)
 }
+
+func TestReadWithoutReservedMemoryWaitsForNoTurn(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	node.Put(t, "large", strings.Repeat("v", kv.MaxValueSize))
+	call, err := node.Admission.BeginCall(node.Admission.StreamingCalls, "client")
+	require.NoError(t, err)
+	_, err = node.Service.Read(admission.WithCall(t.Context(), call), service.ReadOptions{}, func(view service.View) error {
+		return view.VisitRecords(bytes.Fields([]byte("large large")), func(kv.Record) bool { return true })
+	})
+	require.NoError(t, err)
+	reports := node.Admission.GetReports()
+	require.Empty(t, reports[slices.IndexFunc(reports, func(pool admission.Report) bool { return pool.Name == "steps of bulk work" })].Clients)
+}

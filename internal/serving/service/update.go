@@ -53,8 +53,9 @@ func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
 		if err != nil {
 			return err
 		}
-		work.AddCost(size)
-		remainingSize -= size
+		if remainingSize -= size; remainingSize > 0 { // A full update must not wait, since its memory counts only once it is sent.
+			work.AddCost(size)
+		}
 		w.moveTo(block, start+changeCount)
 	}
 	return nil

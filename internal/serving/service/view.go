@@ -133,8 +133,12 @@ func (v View) VisitRecords(keys [][]byte, visit func(kv.Record) bool) error {
 		if record.Value != nil {
 			*buffer = record.Value
 		}
-		if work.AddCost(recordCost + len(record.Value)); err != nil || !visit(record) {
+		if err != nil || !visit(record) {
 			return err
+		}
+		// A caller keeps its buffers while it waits for its turn, so it may wait only if they are reserved.
+		if v.memory.reservedSize > 0 {
+			work.AddCost(recordCost + len(record.Value))
 		}
 	}
 	return nil
