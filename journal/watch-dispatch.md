@@ -50,3 +50,5 @@ A requested progress response covers all watches of a stream, and the Go client 
 of them after that revision. So the revision must be at most what every watch has delivered, and
 at least every event already sent. The minimum over the watches fails the second condition.
 `PollThrough` brings each watch to exactly the same cursor instead.
+
+The encoding of events, and the matching of ranges that are no prefixes, changed later; see [admission.md](admission.md).
