@@ -69,7 +69,6 @@ func TestCopyStoresNoMoreThanItsBurstAheadOfTheRateLimit(t *testing.T) {
 }
 
 func TestMissingValuesAreFetchedOnDemand(t *testing.T) {
-	t.Parallel()
 	c := newTestCluster(t, 1, store.Retention{})
 	c.putKeys(largeKeyCount, largeValueSize)
 	joiner := c.startStalledJoiner()
@@ -103,7 +102,6 @@ func TestSchedule12ValueIsTrimmedBeforeItIsCopied(t *testing.T) {
 }
 
 func TestCopyResumesAfterJoinerRestarts(t *testing.T) {
-	t.Parallel()
 	c := newTestCluster(t, 1, store.Retention{})
 	c.putKeys(largeKeyCount, largeValueSize)
 	joiner := c.startStalledJoiner()

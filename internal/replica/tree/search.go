@@ -69,7 +69,7 @@ func (s *search) observeResult(status *peerpb.NodeStatus) {
 	// Orphans that adopted each other would never ask a voter for a relay position.
 	// An empty replica has no children, and can load an isolated region's data.
 	isRooted := IsRooted(status)
-	if !isRooted && (s.appliedIndex > 0 || !canFeed(status)) {
+	if !canFeed(status) || !isRooted && s.appliedIndex > 0 {
 		return
 	}
 	if s.maxDepth == 0 || len(status.Path) < s.maxDepth {
