@@ -75,3 +75,50 @@ old disks. Their script is not committed.
 - Real-time order between two recorders. Each one samples all nodes.
 - A 30 GB data set, and 50 joiners at once. The runs end with about 1.1 million keys, and six replicas join at a time.
 - Torn sectors: a power loss on these machines drops whole 4 KiB blocks. Failed syncs come from `--fault-control`.
+
+## The run for release 0.1.0
+
+This is its run of commit 8389193 on fourteen 8-core VMs: five voters, three replicas in each of six
+regions with the default topology's delays, and three clients.
+
+For 340 s the clients offered 20,000 writes/s of about 1 KiB, half JSON and half random bytes, on a Zipf distribution over
+2M keys. They also sent 900 conditional increments/s on 10 keys and 9,000 reads/s, and kept 210 watches open.
+
+| Operations | Count |
+|---|--:|
+| Writes saved; refused; left unknown by the etcd API | 6,067,941; 607,057; 16,610 |
+| Reads answered; failed | 3,120,280; 205,866 |
+| Watch events | 32,208,530 |
+
+Every check applies to the whole run, and so to all faults of the [schedule](../test/audit/schedule.txt). They were the
+machines' own, except for the failed syncs, which came from `--fault-control`.
+
+| Fault | Injected |
+|---|---|
+| Power loss | 4: on the writer, on its region, and twice on every server, once during joins and once just after a failed sync |
+| Failed sync | 4: three times on the writer, and once on three voters and a replica together |
+| Partition | 6: the writer's region both ways and each way alone, three sides, a remote region, the writer with one other voter |
+| Pause | 1: the writer and a region's replicas, for 4 s |
+| Clock step of 5 s | 7, in both directions |
+| Replaced disk | 4: a voter and a replica with disks 190 s old, and a voter and a replica with empty ones |
+| Join of an empty replica | 18, six at a time |
+| Kill and restart; graceful restart | 2; 2 |
+| Slow link; slow disk on the writer; 1% packet loss everywhere | 1; 1; 1 |
+
+| Promise | What is checked | Checked | Violations |
+|---|---|--:|--:|
+| P1, F3 | Each node ends with exactly the saved writes | 23 nodes, 25,090,332 records | 0 |
+| P2 | A value in a read or a watch belongs to a saved write | 61,624,473 values | 0 |
+| P2, F1 | A refused write appears nowhere | 607,057 writes | 0 |
+| P3, P5 | One write at each cursor, without a gap | 6,070,837 writes | 0 |
+| P3 | A write is saved only if its conditions hold, and fails them only if they do not | 396,530 writes | 0 |
+| P3, F2 | No increment is lost | 26,566 saved increments | 0 |
+| P3 | Writes and linearizable reads respect real time | 6,761,703 calls | 0 |
+| P4 | A get, multi-get or list shows the state at its cursor | 3,120,280 reads | 0 |
+| P4 | Minimum cursor, exact cursor and maximum staleness hold | 1,046,631 reads | 0 |
+| P5 | A well-formed write is never refused as invalid | 607,057 refusals | 0 |
+| I4 | A repeated request ID gets one definite outcome | 268,762 writes | 0 |
+| I7 | The cursor of a node or a Go client never decreases | 2,779,089 reads | 0 |
+| I8 | A watch delivers each change once, in order | 6,421,955 updates | 0 |
+| I9 | A read is marked stale within 2 s, plus 250 ms for a write's travel | 32,747 reads that needed the mark | 0 |
+| I9 | A watcher is told within the same time | 1,038 updates that needed it | 0 |

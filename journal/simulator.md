@@ -64,3 +64,43 @@ The last three are not caught at this size. The scripted tests in the consensus 
   failed I9. The model now rejects a path that contains the replica.
 - Two seeds in 100,000 left a voter out with `force-quorum` and then wiped two more of five. The protocol counts all three as
   having lost data and rightly refused; the simulator's fault budget had not counted the first.
+
+## What the seeds of release 0.1.0 reached
+
+26,666 schedules simulated 111 hours and 286 million events.
+
+| Path | Times | Seeds |
+|---|---:|---:|
+| Write saved | 2,505,472 | 26,666 |
+| Condition failed | 415,099 | 21,237 |
+| Write refused because the writer's sync failed | 5,770 | 2,317 |
+| Write refused because its epoch ended | 659,898 | 14,271 |
+| Outcome unknown | 269,514 | 7,866 |
+| Retry answered from the request table | 1,129,513 | 22,921 |
+| Request ID closed | 223,803 | 12,158 |
+| Retry past the request window | 185,194 | 3,251 |
+| Read barrier passed | 605,957 | 26,666 |
+| Read checked | 4,713,488 | 26,666 |
+| Read below the trim point | 632,048 | 19,139 |
+| Read fetched a missing value | 5,792 | 2,753 |
+| Failover | 29,460 | 15,126 |
+| Planned handover | 13,477 | 7,783 |
+| Cold start after the first | 13,974 | 9,953 |
+| Admission | 30,457 | 13,179 |
+| Voter replaced | 4,547 | 3,757 |
+| Quorum forced | 1,924 | 1,924 |
+| Batch saved only by a later epoch | 130,103 | 13,470 |
+| Log truncated | 14,357 | 7,902 |
+| Log reset to the store | 69,716 | 16,795 |
+| Voter caught up from a peer's store | 38,730 | 12,736 |
+| Batch lost to a failed sync on its writer | 5,071 | 3,786 |
+| Voter reopened its disk after a failure | 21,807 | 9,678 |
+| Voter started while its disk failed | 6,968 | 3,497 |
+| Voter with lost data admitted | 20,641 | 12,145 |
+| Snapshot installed | 88,253 | 21,973 |
+| Snapshot abandoned | 9,071 | 5,248 |
+| Crash between two disk calls | 6,102 | 3,596 |
+| Bit flipped | 7,754 | 4,174 |
+| Voter's disk wiped | 17,376 | 6,595 |
+| Voter's disk restored from a backup | 5,668 | 3,449 |
+| Power loss on all nodes | 14,089 | 5,246 |

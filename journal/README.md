@@ -1,0 +1,57 @@
+# Design journal
+
+One entry for each design decision: the problem, the options that were tried with their numbers, and what failed.
+Entries describe the code of their time; [`docs/`](../docs) describes today's.
+
+- [Admission: dividing a node among its clients](admission.md)
+- [Backup and restore](backup.md)
+- [The baseline](baseline.md)
+- [How the benchmark measures and checks](benchmark-method.md)
+- [Bootstrap](bootstrap.md)
+- [The Go client's batching](client-batching.md)
+- [Clients and nodes that join, stop or are cut off](client-failover.md)
+- [Congestion control](congestion-control.md)
+- [Paths that go dark](dark-paths.md)
+- [One transport between regions](datagram-transport.md)
+- [Large transactions on the writer](deferred-scans.md)
+- [Keeping bulk I/O out of the way of the log's syncs](disk-queue.md)
+- [Batches hold effects, and results travel in the journal](effects-in-batches.md)
+- [Deleted and refused data leaves every file](erasing-deleted-data.md)
+- [Block or sliding-window parity](erasure-code.md)
+- [etcd responses are built by replaying the transaction locally](etcd-responses.md)
+- [Flaky tests](flaky-tests.md)
+- [Fleet confirmation](fleet-confirmation.md)
+- [One sync or two on followers](follower-syncs.md)
+- [Format version 2](format-version-2.md)
+- [The history checker](history-checker.md)
+- [Plain JSON over the generated gateway](http-json.md)
+- [The independent check](independent-check.md)
+- [Injected delay and partitions](injected-delay.md)
+- [Timing every interface](interface-speed.md)
+- [Leases, TTLs and increments](leases.md)
+- [Overload: where the memory went](overload.md)
+- [Cold connections and packet loss](packet-loss.md)
+- [The benchmark's packet-level network](packet-network.md)
+- [Permissions and revocation](permissions.md)
+- [What the code assumes about Linux and gRPC](platform-assumptions.md)
+- [Read latency at 500,000 gets a second](read-latency.md)
+- [The relay tree](relay-tree.md)
+- [The replication protocol: one report instead of a message for each step](replication-protocol.md)
+- [Voters keep a write-ahead log apart from the store](separate-log-and-store.md)
+- [The simulator: what it runs, and how its checks were made to fail](simulator.md)
+- [A node passes a barrier before it serves](start-barrier.md)
+- [The compacted journal against Pebble](store-engine.md)
+- [The store writes whole, immutable files behind Apply](store-files.md)
+- [The index is laid out for cache misses](store-index.md)
+- [Taking over from a failed writer](takeover.md)
+- [Two paths to every replica](two-paths.md)
+- [A batch that the voters did not save](unsaved-batches.md)
+- [Values are compressed once, by the writer, with a trained dictionary](value-compression.md)
+- [Connections between voters](voter-connections.md)
+- [Voter identity: disks, clones and resumed incarnations](voter-identity.md)
+- [The stream between regions](wan-streams.md)
+- [Watches hold a position, and one dispatcher wakes them](watch-dispatch.md)
+- [Why the protocol is not etcd-io/raft](why-not-raft.md)
+- [Fewer bytes from the busiest machine](wire-bytes.md)
+- [The write-ahead log: every header is a confirm record](write-ahead-log.md)
+- [CPU and scheduling on the write path](write-path.md)
