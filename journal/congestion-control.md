@@ -33,10 +33,13 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
 - **The simulation stepped its sessions in a fixed order,** so the journal always got the last room in a full buffer. Its p99 beside bulk in the first column was 10 ms that way, and has been 18 to 163 in random order.
 - **The 8 ms tolerance also applied to the journal above 16 MB/s.** On 32 saturated cores, random values had a p99 of 549 ms. In simulation,
   a foreign queue of 20 ms for a quarter of the time gave a 30 MB/s journal a p99 of 1,008 ms. With that tolerance only during bulk transfers it is 20 ms.
+  On the 32 cores, 60,000 writes/s then had a p99 of 88 and 49 ms instead of 4,675 and 1,082. Random values did not change beyond the noise (52 and 19 ms against 47 and 38).
 - **Parity took the competitor's share.** A real CUBIC flow got 19-34% of what the journal left. A congested path now sends a repair every 20 ms instead of 2, and no copies.
 
 ## What remains
 
 - Every new path starts at 48 MB/s. When a slow link makes relays change their feeds, each new feed overflows it for two round
   trips. Whole clusters therefore lose far more packets to overflow than one simulated path does.
+- At 160,000 offered writes/s five voters save 65,000/s, with the writer at three of 32 cores. We have not found the limit. Such a client's
+  writes take the bulk lane, so the writer's pacing of that lane and the elastic budget's slow growth are the first suspects.
 - On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall.
