@@ -41,5 +41,5 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
 - Every new path starts at 48 MB/s. When a slow link makes relays change their feeds, each new feed overflows it for two round
   trips. Whole clusters therefore lose far more packets to overflow than one simulated path does.
 - At 160,000 offered writes/s five voters save 65,000/s, with the writer at three of 32 cores. We have not found the limit. Such a client's
-  writes take the bulk lane, so the writer's pacing of that lane and the elastic budget's slow growth are the first suspects.
+  writes take the bulk connection, so the writer's pacing of that connection and the elastic budget's slow growth are the first suspects.
 - On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall.

@@ -19,7 +19,7 @@ const (
 	// standbyDelay is how long a forwarder is in use before it connects to the writer's
 	// possible successors. That excludes a replica that only passes its start barrier.
 	standbyDelay = time.Second
-	// bulkStreamCount streams share the bulk lane, because the writer decodes each stream on one processor.
+	// bulkStreamCount streams share the bulk connection, because the writer decodes each stream on one processor.
 	bulkStreamCount = 4
 )
 
@@ -31,21 +31,21 @@ type connectionSet struct {
 	firstUseTime, lastUseTime time.Duration
 
 	// membership is that at the start of the streams, which belong to epoch and end with ctx. It is nil without streams.
-	membership  *batch.Membership
-	epoch       uint64
-	hasBulkLane bool
-	ctx         context.Context
-	cancel      context.CancelFunc
-	stopDetour  context.CancelFunc
-	streams     sync.WaitGroup
+	membership     *batch.Membership
+	epoch          uint64
+	hasBulkStreams bool
+	ctx            context.Context
+	cancel         context.CancelFunc
+	stopDetour     context.CancelFunc
+	streams        sync.WaitGroup
 }
 
-// connectToWriter opens the lanes to the current writer that the pending requests need.
+// connectToWriter opens the streams to the current writer that the pending requests need.
 func (c *connectionSet) connectToWriter(ctx context.Context) {
 	f := c.forwarder
 	head := f.options.Store.GetHead()
 	f.mutex.Lock()
-	sessionEpoch, needsBulkLane := f.session.GetApplied().Epoch, f.session.sendQueues[bulkLane].GetLength() > 0
+	sessionEpoch, needsBulkStreams := f.session.GetApplied().Epoch, f.session.sendQueues[bulkClass].GetLength() > 0
 	f.mutex.Unlock()
 	// If the epochs differ, the store has changed and Run is about to call again.
 	if head.Membership == nil || head.Epoch != sessionEpoch {
@@ -58,18 +58,18 @@ func (c *connectionSet) connectToWriter(ctx context.Context) {
 		c.stopStreams()
 		c.membership, c.epoch = head.Membership, head.Epoch
 		c.ctx, c.cancel = context.WithCancel(ctx)
-		c.startLane(liveLane, transport.ClassJournal, 1)
+		c.startStreams(liveClass, transport.ClassJournal, 1)
 	}
-	if needsBulkLane && !c.hasBulkLane {
-		c.hasBulkLane = true
-		c.startLane(bulkLane, transport.ClassBulk, bulkStreamCount)
+	if needsBulkStreams && !c.hasBulkStreams {
+		c.hasBulkStreams = true
+		c.startStreams(bulkClass, transport.ClassBulk, bulkStreamCount)
 	}
 }
 
-func (c *connectionSet) startLane(l lane, class transport.Class, streamCount int) {
-	if connection := c.connectToVoter(c.membership.GetWriter(), class); connection != nil {
+func (c *connectionSet) startStreams(class writeClass, transportClass transport.Class, streamCount int) {
+	if connection := c.connectToVoter(c.membership.GetWriter(), transportClass); connection != nil {
 		for range streamCount {
-			c.streams.Go(func() { c.forwarder.runLane(c.ctx, connection, l, c.epoch) })
+			c.streams.Go(func() { c.forwarder.maintainStream(c.ctx, connection, class, c.epoch) })
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (c *connectionSet) stopStreams() {
 	if c.membership != nil {
 		c.cancel()
 		c.streams.Wait()
-		c.membership, c.hasBulkLane = nil, false
+		c.membership, c.hasBulkStreams = nil, false
 	}
 }
 

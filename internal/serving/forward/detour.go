@@ -13,7 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// While its path to the writer has outages, a forwarder also sends the live lane's messages through
+// While its path to the writer has outages, a forwarder also sends the live class's messages through
 // a voter in a third region. The writer orders the copy that arrives first. See journal/dark-paths.md.
 const (
 	maxQueuedCopyCount = 64

@@ -50,8 +50,8 @@ type Forwarder struct {
 
 	// activated wakes Run when the session gets its first pending request.
 	activated syncutil.Signal
-	// sendable wakes a stream of each lane when the session may have a message for it.
-	sendable [laneCount]syncutil.Wakeup
+	// sendable wakes a stream of each class when the session may have a message for it.
+	sendable [writeClassCount]syncutil.Wakeup
 	// copies is the queue of the detour, or nil while there is none.
 	copies atomic.Pointer[chan messageCopy]
 }
@@ -112,22 +112,22 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
 	f.session.ClusterID = f.options.Store.GetHead().ClusterID[:]
 	update(f.session)
-	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), f.session.sendQueues[bulkLane].GetLength() > 0
+	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), f.session.sendQueues[bulkClass].GetLength() > 0
 	f.mutex.Unlock()
 	if isSendDue {
-		f.sendable[liveLane].Notify()
+		f.sendable[liveClass].Notify()
 	}
 	if hasBulk {
-		f.sendable[bulkLane].Notify()
+		f.sendable[bulkClass].Notify()
 	}
 	for _, completion := range completions {
 		completion.Callback(completion.Result)
 	}
 }
 
-// scheduleSend reports whether the live lane should send now, and otherwise sets a timer for what is queued. It requires mutex.
+// scheduleSend reports whether the live class should send now, and otherwise sets a timer for what is queued. It requires mutex.
 func (f *Forwarder) scheduleSend() (isDue bool) {
-	queuedCount := f.session.sendQueues[liveLane].GetLength()
+	queuedCount := f.session.sendQueues[liveClass].GetLength()
 	if queuedCount == 0 || queuedCount >= gatherCount || f.session.GetPendingCount() < busyPendingCount {
 		return queuedCount > 0
 	}
@@ -142,7 +142,7 @@ func (f *Forwarder) endGathering() {
 	f.mutex.Lock()
 	f.isGathering = false
 	f.mutex.Unlock()
-	f.sendable[liveLane].Notify()
+	f.sendable[liveClass].Notify()
 }
 
 // Run reads results from the store and keeps the connections to the writer, until ctx ends.

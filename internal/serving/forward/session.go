@@ -22,8 +22,8 @@ const (
 	ResultTimeout = 15 * time.Second
 )
 
-// resendIntervals is far above each lane's commit latency, because a broken stream triggers a resend by itself.
-var resendIntervals = [laneCount]time.Duration{liveLane: 2 * time.Second, bulkLane: 10 * time.Second}
+// resendIntervals is far above each class's commit latency, because a broken stream triggers a resend by itself.
+var resendIntervals = [writeClassCount]time.Duration{liveClass: 2 * time.Second, bulkClass: 10 * time.Second}
 
 // Session is the forwarding protocol as a state machine without I/O. Callbacks
 // do not run inside its methods: the caller collects them with TakeCompletions.
@@ -42,10 +42,10 @@ type Session struct {
 	pendingCount  int
 	// pendingSizes holds the bytes of each client's pending requests. Admission bounds them (I10).
 	pendingSizes map[sizeAccount]int
-	// sendQueues holds, by lane, the sequence numbers of the requests with isQueued, and of some completed ones.
-	sendQueues [laneCount]admission.Queue[identity.Client, uint64]
-	// sendTimes holds when each lane last took a message. A queue that moves is no lack of a connection.
-	sendTimes   [laneCount]time.Duration
+	// sendQueues holds, by class, the sequence numbers of the requests with isQueued, and of some completed ones.
+	sendQueues [writeClassCount]admission.Queue[identity.Client, uint64]
+	// sendTimes holds when each class last took a message. A queue that moves is no lack of a connection.
+	sendTimes   [writeClassCount]time.Duration
 	completions []Completion
 }
 
@@ -54,7 +54,7 @@ type pendingRequest struct {
 	write     *peerpb.ForwardedWrite
 	callback  func(Result)
 	size      int
-	lane      lane
+	class     writeClass
 	startTime time.Duration
 	sendTime  time.Duration
 	isQueued  bool
@@ -105,7 +105,7 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	s.window = append(s.window, pending)
 	s.pendingCount++
 	s.pendingSizes[pending.getSizeAccount()] += pending.size
-	pending.lane = selectLane(pending.size, s.pendingSizes[pending.getSizeAccount()])
+	pending.class = selectWriteClass(pending.size, s.pendingSizes[pending.getSizeAccount()])
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
 }
@@ -124,17 +124,17 @@ func (s *Session) CancelAll(cause error) {
 
 // TakeMessage returns the next message for the writer of GetApplied().Epoch, or nil if nothing is queued.
 func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
-	if message := s.takeLaneMessage(liveLane, now); message != nil {
+	if message := s.takeClassMessage(liveClass, now); message != nil {
 		return message
 	}
-	return s.takeLaneMessage(bulkLane, now)
+	return s.takeClassMessage(bulkClass, now)
 }
 
-func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequest {
+func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.ForwardRequest {
 	var writes []*peerpb.ForwardedWrite
 	var clients []identity.Client
-	for size := 0; s.sendQueues[l].GetLength() > 0 && size < maxMessageSize; {
-		if pending := s.findRequest(s.sendQueues[l].PopItem()); pending != nil {
+	for size := 0; s.sendQueues[class].GetLength() > 0 && size < maxMessageSize; {
+		if pending := s.findRequest(s.sendQueues[class].PopItem()); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minWriteSize)
@@ -143,7 +143,7 @@ func (s *Session) takeLaneMessage(l lane, now time.Duration) *peerpb.ForwardRequ
 	if len(writes) == 0 {
 		return nil
 	}
-	s.sendTimes[l] = now
+	s.sendTimes[class] = now
 	message := &peerpb.ForwardRequest{
 		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
 		LowestPendingSequence: s.firstSequence, Writes: writes, ClusterId: s.ClusterID,
@@ -233,9 +233,9 @@ func (s *Session) ResendAll() { s.visitRequests(s.enqueueRequest) }
 func (s *Session) Tick(now time.Duration) {
 	s.visitRequests(func(pending *pendingRequest) {
 		switch age := now - pending.startTime; {
-		case age >= ResultTimeout, min(age, now-s.sendTimes[pending.lane]) >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
+		case age >= ResultTimeout, min(age, now-s.sendTimes[pending.class]) >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
 			s.abandonRequest(pending, ErrUnavailable)
-		case now-pending.sendTime >= resendIntervals[pending.lane]:
+		case now-pending.sendTime >= resendIntervals[pending.class]:
 			s.enqueueRequest(pending)
 		}
 	})
@@ -260,7 +260,7 @@ func (s *Session) visitRequests(visit func(*pendingRequest)) {
 func (s *Session) enqueueRequest(pending *pendingRequest) {
 	if !pending.isQueued {
 		pending.isQueued = true
-		s.sendQueues[pending.lane].PushItem(pending.Client, pending.write.Sequence, pending.size)
+		s.sendQueues[pending.class].PushItem(pending.Client, pending.write.Sequence, pending.size)
 	}
 }
 
@@ -283,7 +283,7 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 		s.window = s.window[1:]
 		s.firstSequence++
 	}
-	for queue := &s.sendQueues[pending.lane]; queue.GetLength() > 0 && s.findRequest(queue.PeekItem()) == nil; {
+	for queue := &s.sendQueues[pending.class]; queue.GetLength() > 0 && s.findRequest(queue.PeekItem()) == nil; {
 		queue.PopItem()
 	}
 }

@@ -92,10 +92,10 @@ var put = txn.New(txn.NewPut([]byte("k"), []byte("v")))
 func TestLostForwardIsResentAndAppliedOnce(t *testing.T) {
 	cluster := newTestCluster(t)
 	session, delayed := cluster.startSession(1, Request{Transaction: put})
-	session.Tick(resendIntervals[liveLane])
-	cluster.saveMessage(session.TakeMessage(resendIntervals[liveLane]))
+	session.Tick(resendIntervals[liveClass])
+	cluster.saveMessage(session.TakeMessage(resendIntervals[liveClass]))
 	session.ResendAll()
-	cluster.saveMessage(session.TakeMessage(resendIntervals[liveLane]))
+	cluster.saveMessage(session.TakeMessage(resendIntervals[liveClass]))
 	cluster.saveMessage(delayed)
 	require.Equal(t, Result{Outcome: Saved, Cursor: 2, HasMutations: true}, cluster.requireResult(session, Saved, nil))
 	require.Equal(t, uint64(2), cluster.getCursor())
@@ -198,15 +198,15 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 		submitPut("heavy", 10_000)
 	}
 	barrier, small := session.Submit(Request{}, nil, 0), submitPut("light", 100)
-	live := session.takeLaneMessage(liveLane, 1).Writes
+	live := session.takeClassMessage(liveClass, 1).Writes
 	require.Equal(t, []uint64{barrier, small}, []uint64{live[0].Sequence, live[1].Sequence})
-	require.LessOrEqual(t, session.sendQueues[liveLane].GetLength(), session.sendQueues[bulkLane].GetLength())
-	require.Equal(t, liveLane, session.findRequest(submitPut("light", 200_000)).lane)
-	require.Equal(t, bulkLane, session.findRequest(submitPut("light", 200_000)).lane)
+	require.LessOrEqual(t, session.sendQueues[liveClass].GetLength(), session.sendQueues[bulkClass].GetLength())
+	require.Equal(t, liveClass, session.findRequest(submitPut("light", 200_000)).class)
+	require.Equal(t, bulkClass, session.findRequest(submitPut("light", 200_000)).class)
 	for range 2 * maxLivePendingSize / kv.MaxValueSize {
 		submitPut("light", kv.MaxValueSize)
 	}
-	require.Equal(t, liveLane, session.findRequest(submitPut("light", 100)).lane)
+	require.Equal(t, liveClass, session.findRequest(submitPut("light", 100)).class)
 
 	session.CancelAll(context.Canceled)
 	require.Empty(t, session.pendingSizes)

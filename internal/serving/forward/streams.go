@@ -12,13 +12,13 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// lane is a send queue with its own connection to the writer, so that heavy clients do not delay the others (I12).
-type lane int
+// writeClass selects a send queue with its own connection to the writer, so that heavy clients do not delay the others (I12).
+type writeClass int
 
 const (
-	liveLane lane = iota
-	bulkLane
-	laneCount
+	liveClass writeClass = iota
+	bulkClass
+	writeClassCount
 )
 
 const (
@@ -30,21 +30,21 @@ const (
 	reopenBackoff = 50 * time.Millisecond
 )
 
-// selectLane returns the lane of a write of size bytes. clientPendingSize includes them.
-func selectLane(size, clientPendingSize int) lane {
+// selectWriteClass returns the class of a write of size bytes. clientPendingSize includes them.
+func selectWriteClass(size, clientPendingSize int) writeClass {
 	if clientPendingSize > maxLivePendingSize || size > maxSmallWriteSize && clientPendingSize > maxLiveLargePendingSize {
-		return bulkLane
+		return bulkClass
 	}
-	return liveLane
+	return liveClass
 }
 
-// runLane keeps one stream open to the writer of epoch, until ctx ends.
-func (f *Forwarder) runLane(ctx context.Context, connection *grpc.ClientConn, l lane, epoch uint64) {
-	if l == bulkLane {
+// maintainStream keeps one stream open to the writer of epoch, until ctx ends.
+func (f *Forwarder) maintainStream(ctx context.Context, connection *grpc.ClientConn, class writeClass, epoch uint64) {
+	if class == bulkClass {
 		ctx = peerpb.MarkBulkStream(ctx)
 	}
 	for ctx.Err() == nil {
-		err := f.runStream(ctx, peerpb.NewForwardingClient(connection), l, epoch)
+		err := f.runStream(ctx, peerpb.NewForwardingClient(connection), class, epoch)
 		f.options.Logger.Debug("stream to the writer ended", "target", connection.Target(), "epoch", epoch, "error", err)
 		f.updateSession(func(session *Session) {
 			if session.GetApplied().Epoch == epoch {
@@ -57,7 +57,7 @@ func (f *Forwarder) runLane(ctx context.Context, connection *grpc.ClientConn, l 
 
 // runStream takes messages only once the connection is up. Until then requests
 // stay unsent, so that a failover delays them instead of refusing them.
-func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClient, l lane, epoch uint64) error {
+func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClient, class writeClass, epoch uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	stream, err := client.Forward(ctx, grpc.WaitForReady(true))
 	if err != nil {
@@ -73,12 +73,12 @@ func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClien
 		}
 	})
 	// A failed Send leaves it to Recv to report why the stream ended, after any last refusals.
-	for message := f.waitForMessage(ctx, l, epoch); message != nil; message = f.waitForMessage(ctx, l, epoch) {
+	for message := f.waitForMessage(ctx, class, epoch); message != nil; message = f.waitForMessage(ctx, class, epoch) {
 		packed := f.packMessage(message)
 		if stream.Send(packed) != nil {
 			break
 		}
-		if l == liveLane {
+		if class == liveClass {
 			f.offerCopy(message, packed)
 		}
 	}
@@ -95,16 +95,16 @@ func (f *Forwarder) packMessage(message *peerpb.ForwardRequest) *peerpb.ForwardR
 }
 
 // waitForMessage returns the next message for the writer of epoch, or nil once ctx or the epoch has ended.
-func (f *Forwarder) waitForMessage(ctx context.Context, l lane, epoch uint64) (message *peerpb.ForwardRequest) {
+func (f *Forwarder) waitForMessage(ctx context.Context, class writeClass, epoch uint64) (message *peerpb.ForwardRequest) {
 	for sessionEpoch := epoch; message == nil && sessionEpoch == epoch; {
 		select {
-		case <-f.sendable[l]:
+		case <-f.sendable[class]:
 		case <-ctx.Done():
 			return nil
 		}
 		f.updateSession(func(session *Session) {
 			if sessionEpoch = session.GetApplied().Epoch; sessionEpoch == epoch {
-				message = session.takeLaneMessage(l, f.options.Clock.GetElapsed())
+				message = session.takeClassMessage(class, f.options.Clock.GetElapsed())
 			}
 		})
 	}
