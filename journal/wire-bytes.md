@@ -46,6 +46,14 @@ relay follows the voter that is earliest. In a cascade that is the one that pass
 after it. The relays then moved together from voter to voter, each of which sent 120-170 MB/s while they caught up. With four copies an overloaded voter
 at least holds back no other, but that run can tip over in the same way.
 
+So two voters of a region now divide the relays, and at a high rate a relay moves only for a gain of 100 ms. On twelve other VMs, alternately, for 12 s:
+
+| Variant | Saved writes/s, worst run | p99 over the floor, ms |
+|---|---|---|
+| Relays follow the earliest voter | 19,085 | 74, 132, 2,955 |
+| **Relays are divided and stay** | 19,950 | 89, 97, 127 |
+| The same, with a cascade through the second voter of the pair | 20,011 | 196, 344, 233 |
+
 With each host limited to 65 MB/s in namespaces, and with relays that stay with their voter, neither design carried 22 MB/s: two copies saved 24% of the load and four 34% (one run each).
 On paper the cascade fits, at two streams for each voter, but only if something assigns all ten streams and paces catch-up. That is not built, so **random values at peak still need faster machines.**
 

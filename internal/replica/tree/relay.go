@@ -15,6 +15,11 @@ const (
 	// sharedBias applies to a voter that already feeds the region. Both relays still follow one that is clearly
 	// the earliest, or the loss of one relay would leave the region with the later voter.
 	sharedBias = 13 * time.Millisecond
+	// pairBias divides the relays between two voters of a region: the second feeds that region, and the first the others.
+	pairBias = 4 * time.Millisecond
+	// highRateBias favors the current voter while the journal's rate is high. A voter is then late because of its
+	// subscribers, so they would all move to the same idle one, and overload it while they catch up.
+	highRateBias = 100 * time.Millisecond
 )
 
 const (
@@ -129,6 +134,9 @@ func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.P
 			continue
 		}
 		order, bias := cmp.Compare(s.getVoterPenalty(voter), s.getVoterPenalty(best)), s.getBias(voter, shared)-s.getBias(best, shared)
+		if s.journalRate.isHigh && best == incumbent && best != s.relay.arbiter {
+			bias += highRateBias
+		}
 		if order < 0 || order == 0 && s.relay.ranking.isEarlier(voter.peer, best.peer, bias, best == incumbent && best != s.relay.arbiter) {
 			best = voter
 		}
@@ -157,6 +165,11 @@ func (s *Selector) getBias(voter *link, shared *peerpb.Peer) (bias time.Duration
 	}
 	if voter.peer.Region != s.self.Region {
 		bias += remoteBias
+	}
+	pair := peerpb.FilterByRegion(s.voters, voter.peer.Region)
+	hasWriter := slices.ContainsFunc(pair, func(peer *peerpb.Peer) bool { return peer.Name == voter.WriterName })
+	if len(pair) > 1 && !hasWriter && (voter.peer.Name == pair[0].Name) == (voter.peer.Region == s.self.Region) {
+		bias += pairBias
 	}
 	if voter.peer.Address == shared.GetAddress() {
 		bias += sharedBias

@@ -177,3 +177,18 @@ func TestVoterBoundsTheRelaysOfEachRegion(t *testing.T) {
 	}
 	require.ErrorIs(t, addRelay("east", addresses), ErrNoCapacity)
 }
+
+func TestRelayKeepsItsVoterAtAHighRateUnlessTheGainIsLarge(t *testing.T) {
+	h := newScriptedHost("tokyo", 160, 160, 90, 90, 140)
+	for _, step := range []struct {
+		delay    time.Duration
+		expected string
+	}{{90, "west-1"}, {150, "west-1"}, {400, "west-2"}} {
+		h.voters["west-1"].delay = step.delay * time.Millisecond
+		for range 20 {
+			h.local.AppliedBytes += uint64(2 * highRate * ReportInterval.Seconds())
+			h.runRounds(1)
+		}
+		require.Equal(t, step.expected, h.view.Upstream.Peer.Name, "%+v", step)
+	}
+}
