@@ -112,7 +112,7 @@ func (m *Member) getState(head *store.Head) *memberState {
 func (m *Member) IsListed(head *store.Head) bool {
 	state := m.getState(head)
 	inheritsEntry := state.servesStale && m.initialFloor != 0 && head.Index >= m.initialFloor
-	return state.isRegistered || inheritsEntry || head.FormatVersion < batch.FormatVersion2
+	return state.isRegistered || inheritsEntry || head.FormatVersion < batch.FormatVersion2 && m.initialFloor == 0
 }
 
 // GetLocation returns the location of the process's own entry, or false if head has none.

@@ -118,6 +118,8 @@ func TestStaleStartNeedsTheFloorOfItsPredecessor(t *testing.T) {
 
 	require.True(t, j.startMember("a", disk, true).IsListed(j.head))
 	require.False(t, j.startMember("a", disk, true).IsListed(olderHead), "the store has lost batches")
+	beforeUpgrade := &store.Head{Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}
+	require.False(t, j.startMember("a", disk, true).IsListed(beforeUpgrade), "the store has lost the upgrade")
 	require.False(t, j.startMember("a", faultfs.NewMemory(0), true).IsListed(j.head), "the disk was wiped")
 	j.startMember("a", disk, false)
 	require.False(t, j.startMember("a", disk, true).IsListed(j.head), "a process in between confirmed without syncing")
