@@ -40,7 +40,7 @@ var engines = map[string]func(directory string) (engine, error){
 
 const (
 	copyWorkerCount = 8
-	copyPieceBytes  = 2 << 20
+	copyChunkBytes  = 2 << 20
 )
 
 // journalEngine is the product's store, with its default settings.
@@ -114,12 +114,12 @@ func (j *journalEngine) copyIndex(joiner *journalEngine) error {
 
 func (j *journalEngine) copyValues(joiner *journalEngine) error {
 	head, missing := joiner.GetHead(), joiner.ListMissingValues()
-	pieceLength := int(math.Ceil(copyPieceBytes * float64(head.MissingCount) / float64(head.MissingBytes)))
+	chunkLength := int(math.Ceil(copyChunkBytes * float64(head.MissingCount) / float64(head.MissingBytes)))
 	var group errgroup.Group
 	group.SetLimit(copyWorkerCount)
-	for start := 0; start < missing.GetLength(); start += pieceLength {
+	for start := 0; start < missing.GetLength(); start += chunkLength {
 		group.Go(func() error {
-			refs := missing.GetRefs(start, min(start+pieceLength, missing.GetLength()))
+			refs := missing.GetRefs(start, min(start+chunkLength, missing.GetLength()))
 			records := make([]kv.Record, len(refs))
 			for i, value := range j.ReadValues(refs) {
 				records[i] = kv.Record{Key: refs[i].Key, Value: value, Metadata: kv.Metadata{Version: refs[i].Version}}

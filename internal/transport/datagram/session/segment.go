@@ -21,7 +21,7 @@ const (
 	handshakeWindowLength = 64
 )
 
-// segment is a piece of the byte stream that fits in one datagram. Its symbol for
+// segment is a range of the byte stream that fits in one datagram. Its symbol for
 // the erasure code is the payload after its size, so a repair restores both.
 type segment [maxSymbolSize]byte
 

@@ -112,7 +112,7 @@ func (s *sender) releaseSegments(next uint64) {
 }
 
 // markLost queues the segments in the gaps of a that a later datagram has
-// overtaken. a describes the fate of what was sent until horizon.
+// overtaken. a reports the arrival or loss of what was sent until horizon.
 func (s *sender) markLost(a ack, horizon time.Duration) {
 	previousCount := len(s.lost)
 	for _, missing := range a.gaps {
