@@ -97,7 +97,7 @@ func startDev(t *testing.T, directory string) *devProcess {
 	return d
 }
 
-func (d *devProcess) getNodes() []devcluster.Node {
+func (d *devProcess) getNodes() []devcluster.NodeSpec {
 	manifest, err := devcluster.LoadManifest(d.directory)
 	require.NoError(d.t, err)
 	return manifest.Nodes

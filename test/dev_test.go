@@ -140,7 +140,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 	startDev(t, otherDev.directory)
 }
 
-func isListening(node devcluster.Node) bool {
+func isListening(node devcluster.NodeSpec) bool {
 	connection, err := net.Dial("tcp", node.Address)
 	if err == nil {
 		connection.Close()

@@ -31,7 +31,7 @@ const farthestRegion = "ap-south"
 // TestEtcdClients runs unmodified etcd software against the farthest replica.
 func TestEtcdClients(t *testing.T) {
 	nodes := startCluster(t, devcluster.Options{}).cluster.GetNodes()
-	address := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool {
+	address := nodes[slices.IndexFunc(nodes, func(node devcluster.NodeSpec) bool {
 		return node.Region == farthestRegion && node.Role == devcluster.RoleReplica
 	})].Address
 	t.Run("etcdctl", func(t *testing.T) { checkEtcdctl(t, address) })

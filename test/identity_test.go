@@ -22,7 +22,7 @@ const exitRetired = 7
 
 // unsupervisedVoter is a voter's process that the cluster does not know of.
 type unsupervisedVoter struct {
-	devcluster.Node
+	devcluster.NodeSpec
 	command *exec.Cmd
 	exited  chan struct{}
 }
@@ -34,9 +34,9 @@ func (s *scenario) startUnsupervisedVoter(settings *config.Voter) unsupervisedVo
 	require.NoError(s.t, err)
 	defer logFile.Close()
 	v := unsupervisedVoter{
-		Node:    devcluster.Node{Name: settings.Name, Address: settings.Listen, LogFile: logFile.Name()},
-		command: newCommand(s.t.Context(), s.t, "voter", "--config", writeFile(s.t, string(content))),
-		exited:  make(chan struct{}),
+		NodeSpec: devcluster.NodeSpec{Name: settings.Name, Address: settings.Listen, LogFile: logFile.Name()},
+		command:  newCommand(s.t.Context(), s.t, "voter", "--config", writeFile(s.t, string(content))),
+		exited:   make(chan struct{}),
 	}
 	v.command.Stderr = logFile
 	require.NoError(s.t, v.command.Start())
@@ -58,11 +58,11 @@ func (s *scenario) moveVoter(settings config.Voter, slots []config.Slot) unsuper
 	settings.Listen, settings.HTTPListen = testnode.ReserveAddress(s.t), ""
 	slots[settings.GetSlotIndex()].Address = settings.Listen
 	moved := s.startUnsupervisedVoter(&settings)
-	s.waitForAdmission(moved.Node)
+	s.waitForAdmission(moved.NodeSpec)
 	return moved
 }
 
-func (s *scenario) waitForAdmission(node devcluster.Node) {
+func (s *scenario) waitForAdmission(node devcluster.NodeSpec) {
 	require.Eventually(s.t, func() bool {
 		status, _ := node.GetStatus(s.t.Context())
 		return status.GetAdmitted()

@@ -37,7 +37,7 @@ var (
 type overload struct {
 	*flood
 	scenario *scenario
-	target   devcluster.Node
+	target   devcluster.NodeSpec
 }
 
 func startOverload(s *scenario, name string) overload {

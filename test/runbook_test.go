@@ -88,7 +88,7 @@ func TestVoterOfALostRegionMovesToAnother(t *testing.T) {
 }
 
 // startReplacementVoter starts a blank voter outside the cluster's supervision.
-func (s *scenario) startReplacementVoter(oldName, region string) devcluster.Node {
+func (s *scenario) startReplacementVoter(oldName, region string) devcluster.NodeSpec {
 	settings, err := config.LoadVoter(s.cluster.GetConfigPath(oldName))
 	require.NoError(s.t, err)
 	// It takes over the old voter's address, which the workload already calls.
@@ -96,5 +96,5 @@ func (s *scenario) startReplacementVoter(oldName, region string) devcluster.Node
 	slot.Name, slot.Region = region+"-voter-1", region
 	settings.Name, settings.DataDirectory = slot.Name, filepath.Join(s.t.TempDir(), "data")
 	s.startUnsupervisedVoter(settings)
-	return devcluster.Node{Name: slot.Name, Region: region, Address: slot.Address}
+	return devcluster.NodeSpec{Name: slot.Name, Region: region, Address: slot.Address}
 }

@@ -125,7 +125,7 @@ func (s *scenario) injectFault(fault devcluster.Fault) []string {
 	return devcluster.GetNames(nodes)
 }
 
-func (s *scenario) logFault(fault devcluster.Fault, nodes []devcluster.Node) {
+func (s *scenario) logFault(fault devcluster.Fault, nodes []devcluster.NodeSpec) {
 	s.t.Logf("%s %s %v", time.Now().Format("15:04:05.000"), fault.Action, devcluster.GetNames(nodes))
 	if !slices.Contains([]devcluster.Action{devcluster.ActionStart, devcluster.ActionResume, devcluster.ActionHeal}, fault.Action) {
 		s.faultCount++
@@ -176,7 +176,7 @@ func (s *scenario) getAddresses(names []string) (addresses []string) {
 	return addresses
 }
 
-func (s *scenario) getNode(name string) devcluster.Node {
+func (s *scenario) getNode(name string) devcluster.NodeSpec {
 	node, err := s.cluster.GetNode(name)
 	require.NoError(s.t, err)
 	return node

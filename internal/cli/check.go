@@ -111,12 +111,12 @@ func (o checkOptions) waitOrInjectFaults(ctx context.Context, progress io.Writer
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(manifest.Nodes, func(node devcluster.Node) bool { return node.PID == 0 }); index >= 0 {
+	if index := slices.IndexFunc(manifest.Nodes, func(node devcluster.NodeSpec) bool { return node.PID == 0 }); index >= 0 {
 		return fmt.Errorf("--faults needs all nodes, but %s is down", manifest.Nodes[index].Name)
 	}
 	start := time.Now()
 	schedule := devcluster.Schedule{Injector: manifest, Nodes: manifest.Nodes, Seed: o.workload.Seed}
-	schedule.OnFault = func(fault devcluster.Fault, nodes []devcluster.Node) {
+	schedule.OnFault = func(fault devcluster.Fault, nodes []devcluster.NodeSpec) {
 		fmt.Fprintf(progress, "%5.1f s  %s\n", time.Since(start).Seconds(), describeFault(fault, nodes))
 	}
 	return schedule.Run(ctx, o.duration)

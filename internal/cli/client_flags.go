@@ -114,10 +114,10 @@ func (f *clientFlags) resolveEndpoints() ([]string, error) {
 }
 
 // resolveNodes returns at least one node. Those of --endpoint are named by their address.
-func (f *clientFlags) resolveNodes() ([]devcluster.Node, error) {
-	var nodes []devcluster.Node
+func (f *clientFlags) resolveNodes() ([]devcluster.NodeSpec, error) {
+	var nodes []devcluster.NodeSpec
 	for _, address := range f.splitEndpoints() {
-		nodes = append(nodes, devcluster.Node{Name: address, Address: address})
+		nodes = append(nodes, devcluster.NodeSpec{Name: address, Address: address})
 	}
 	if len(nodes) > 0 {
 		return nodes, nil
@@ -128,7 +128,7 @@ func (f *clientFlags) resolveNodes() ([]devcluster.Node, error) {
 	}
 	nodes = manifest.Nodes
 	if f.region != "" {
-		nodes = slices.DeleteFunc(nodes, func(node devcluster.Node) bool { return node.Region != f.region })
+		nodes = slices.DeleteFunc(nodes, func(node devcluster.NodeSpec) bool { return node.Region != f.region })
 	}
 	if len(nodes) == 0 {
 		return nil, newUsageError("the local cluster has no node in region %q", f.region)

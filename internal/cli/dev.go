@@ -171,6 +171,6 @@ func newFaultCommand() *cobra.Command {
 	return command
 }
 
-func describeFault(fault devcluster.Fault, nodes []devcluster.Node) string {
+func describeFault(fault devcluster.Fault, nodes []devcluster.NodeSpec) string {
 	return strings.Join(append([]string{string(fault.Action)}, devcluster.GetNames(nodes)...), " ")
 }

@@ -21,7 +21,7 @@ const (
 	samplePolicyValue = `{"allow":["POST /charge"]}`
 )
 
-func printNodes(output io.Writer, nodes []devcluster.Node) {
+func printNodes(output io.Writer, nodes []devcluster.NodeSpec) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tSTATUS PAGE")
 	for _, node := range nodes {
@@ -32,7 +32,7 @@ func printNodes(output io.Writer, nodes []devcluster.Node) {
 
 // regionReader reads from the newest node of one region.
 type regionReader struct {
-	node     devcluster.Node
+	node     devcluster.NodeSpec
 	client   *client.Client
 	servedAt time.Time
 }

@@ -106,7 +106,7 @@ func (f *clientFlags) runWithEndpoints(ctx context.Context, run func(pool *trans
 
 // probeEndpoints probes nodes concurrently. One that answers is identified by its
 // advertised address, which may differ from the one that was dialed.
-func (f *clientFlags) probeEndpoints(ctx context.Context, pool *transport.Pool, nodes []devcluster.Node) []replica.FleetNode {
+func (f *clientFlags) probeEndpoints(ctx context.Context, pool *transport.Pool, nodes []devcluster.NodeSpec) []replica.FleetNode {
 	ctx, cancel := f.withTimeout(ctx)
 	defer cancel()
 	endpoints := make([]replica.FleetNode, len(nodes))

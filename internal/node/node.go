@@ -41,7 +41,7 @@ var errShutdown = errors.New("shutdown was requested")
 type Node struct {
 	maxConnectionAge time.Duration
 	settings         config.Node
-	identity         service.Node
+	identity         service.NodeInfo
 	logger           *slog.Logger
 
 	environment Environment
@@ -59,7 +59,7 @@ type Node struct {
 
 	store     *store.Store
 	liveness  *liveness.Tracker
-	replica   *replica.Node
+	replica   *replica.Replicator
 	forwarder *forward.Forwarder
 	admission *admission.Controller
 	roster    *roster.Agent
@@ -157,7 +157,7 @@ func (n *Node) newNetwork(serverRoles ...auth.Role) transport.Network {
 	}
 }
 
-func (n *Node) describeNode() service.Node {
+func (n *Node) describeNode() service.NodeInfo {
 	description := n.identity
 	replication := n.replica.GetStatus()
 	description.Upstream, description.Phase = replication.Upstream, string(replication.Phase)

@@ -28,7 +28,7 @@ const (
 // It asks a voter directly, because a replica that made up a batch could make up a report as well.
 // See journal/unsaved-batches.md.
 type auditor struct {
-	node *Node
+	node *Replicator
 	// pool connects to voters only.
 	pool *transport.Pool
 	// voters is the membership as a voter last reported it, in order of preference. The store's may be made up.
@@ -39,7 +39,7 @@ type auditor struct {
 }
 
 // requestAudit asks for a voter's verdict on a batch that the store has rejected.
-func (n *Node) requestAudit(rejection *subscription.MismatchError) {
+func (n *Replicator) requestAudit(rejection *subscription.MismatchError) {
 	select {
 	case n.rejections <- rejection:
 	default: // The next subscription meets the same batch.
@@ -47,7 +47,7 @@ func (n *Node) requestAudit(rejection *subscription.MismatchError) {
 }
 
 // runAudits stops the replica if it holds a batch that the voters did not save, or rejects one that they did.
-func (n *Node) runAudits(ctx context.Context) {
+func (n *Replicator) runAudits(ctx context.Context) {
 	a := &auditor{node: n, pool: transport.NewPool(n.options.VoterNetwork)}
 	defer a.pool.Close()
 	for ticks := time.Tick(auditInterval); ; {

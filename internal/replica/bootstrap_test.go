@@ -176,7 +176,7 @@ func TestCorruptValueIsRepaired(t *testing.T) {
 	}
 	require.Positive(t, corruptedCount)
 
-	response, err := inspectionServer{node: replica.Node}.Verify(t.Context(), &peerpb.VerifyRequest{WithValues: true})
+	response, err := inspectionServer{node: replica.Replicator}.Verify(t.Context(), &peerpb.VerifyRequest{WithValues: true})
 	require.NoError(t, err)
 	require.Equal(t, response.Position.Digest, response.ComputedDigest)
 	require.Positive(t, response.MissingValueCount)

@@ -17,7 +17,7 @@ import (
 // supply it. It returns once the store is complete and has reached a recent
 // head of that node, whether or not the cluster has a writer. Run must be
 // running, and nothing else may call Store.Apply meanwhile.
-func (n *Node) CatchUp(ctx context.Context, addresses []string) error {
+func (n *Replicator) CatchUp(ctx context.Context, addresses []string) error {
 	defer n.catchUpSource.Store(nil)
 	failures := []error{errors.New("no node could supply saved data")}
 	startIndex := n.options.Store.GetHead().Index
@@ -32,7 +32,7 @@ func (n *Node) CatchUp(ctx context.Context, addresses []string) error {
 	return errors.Join(failures...)
 }
 
-func (n *Node) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) error {
+func (n *Replicator) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) error {
 	source, err := n.probePeer(ctx, peer, &peerpb.ProbeRequest{})
 	if err != nil {
 		return err

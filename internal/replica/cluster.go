@@ -25,7 +25,7 @@ const (
 var errForeignNode = errors.New("node of another cluster")
 
 // getClusterID returns the ID of the store's cluster, or of the one that an empty replica has selected, or nil.
-func (n *Node) getClusterID() []byte {
+func (n *Replicator) getClusterID() []byte {
 	if head := n.options.Store.GetHead(); !head.ClusterID.IsZero() {
 		return head.ClusterID[:]
 	}
@@ -33,14 +33,14 @@ func (n *Node) getClusterID() []byte {
 }
 
 // getClusterName returns "" on a replica that has not heard the name from a node of its cluster yet.
-func (n *Node) getClusterName() string {
+func (n *Replicator) getClusterName() string {
 	if n.options.IsVoter {
 		return n.options.ClusterName
 	}
 	return *cmp.Or(n.learnedClusterName.Load(), new(""))
 }
 
-func (n *Node) hasOtherClusterID(status *peerpb.NodeStatus) bool {
+func (n *Replicator) hasOtherClusterID(status *peerpb.NodeStatus) bool {
 	own := n.getClusterID()
 	return own != nil && len(status.GetClusterId()) > 0 && !bytes.Equal(own, status.ClusterId)
 }
@@ -53,7 +53,7 @@ func describeCluster(status *peerpb.NodeStatus) string {
 }
 
 // checkCluster returns errForeignNode if status comes from another cluster.
-func (n *Node) checkCluster(status *peerpb.NodeStatus) error {
+func (n *Replicator) checkCluster(status *peerpb.NodeStatus) error {
 	switch {
 	case areDifferentNames(n.options.ClusterName, status.ClusterName):
 		return fmt.Errorf("%w: %s, expected cluster %q", errForeignNode, describeCluster(status), n.options.ClusterName)
@@ -66,7 +66,7 @@ func (n *Node) checkCluster(status *peerpb.NodeStatus) error {
 }
 
 // selectCluster returns once the seeds of an empty replica agree on a cluster, or ctx ends.
-func (n *Node) selectCluster(ctx context.Context) {
+func (n *Replicator) selectCluster(ctx context.Context) {
 	defer n.options.Liveness.ClearFault(clusterFault)
 	// A seed's answer stands until its next one, so that an outage does not settle a disagreement.
 	answers := make([]*peerpb.NodeStatus, len(n.options.Seeds))
@@ -96,7 +96,7 @@ func (n *Node) selectCluster(ctx context.Context) {
 
 // isConclusive reports whether the other seeds need not be awaited: the seed's
 // cluster is running, and it has the configured name or counts every seed among its nodes.
-func (n *Node) isConclusive(seed *peerpb.NodeStatus) bool {
+func (n *Replicator) isConclusive(seed *peerpb.NodeStatus) bool {
 	if seed == nil || !seed.IsLive() {
 		return false
 	}
@@ -141,7 +141,7 @@ func selectSeed(answers []*peerpb.NodeStatus, clusterName string) (selected *pee
 }
 
 // monitorCluster stops a replica whose data belongs to a cluster that it must not serve.
-func (n *Node) monitorCluster(ctx context.Context) {
+func (n *Replicator) monitorCluster(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
 		if n.view.Load().Upstream == nil && !n.options.Store.GetHead().ClusterID.IsZero() {
 			n.stopOnMismatch(n.checkClusterExists(ctx))
@@ -151,7 +151,7 @@ func (n *Node) monitorCluster(ctx context.Context) {
 
 // checkClusterExists returns store.ErrClusterMismatch if another cluster has replaced the
 // store's, as after a restore, or if the store's cluster does not have the configured name.
-func (n *Node) checkClusterExists(ctx context.Context) error {
+func (n *Replicator) checkClusterExists(ctx context.Context) error {
 	head, addresses := n.options.Store.GetHead(), slices.Clone(n.options.Seeds)
 	for _, voter := range peerpb.ListVoters(head.Membership) {
 		addresses = append(addresses, voter.Address)

@@ -57,7 +57,7 @@ func (n FleetNode) AddSilence(detail string) string {
 }
 
 // WalkFleet returns the nodes that can be found from this one. See the function WalkFleet.
-func (n *Node) WalkFleet(ctx context.Context) []FleetNode {
+func (n *Replicator) WalkFleet(ctx context.Context) []FleetNode {
 	return WalkFleet(ctx, n.pool, n.buildNodeStatus())
 }
 

@@ -68,7 +68,7 @@ type publishedBatch struct {
 }
 
 type testNode struct {
-	*Node
+	*Replicator
 	disk   *faultfs.Memory
 	server *grpc.Server
 	// stop ends the node without a handover. It is idempotent.
@@ -241,7 +241,7 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 		options.Network.Dialer = c
 	}
 	options.VoterNetwork.Dialer = cmp.Or(options.VoterNetwork.Dialer, options.Network.Dialer)
-	node := &testNode{Node: New(options), disk: disk, server: transport.NewServer(nil), result: make(chan error, 1)}
+	node := &testNode{Replicator: New(options), disk: disk, server: transport.NewServer(nil), result: make(chan error, 1)}
 	node.Register(node.server)
 	node.stop = c.runUntilCleanup(func(ctx context.Context) {
 		var group sync.WaitGroup

@@ -17,7 +17,7 @@ const (
 )
 
 // monitorDisk marks the node stale from the store's first failed write, long before its memory is full and batches stop.
-func (n *Node) monitorDisk(ctx context.Context) {
+func (n *Replicator) monitorDisk(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, diskCheckInterval) {
 		if err := n.options.Store.GetDiskError(); err != nil {
 			n.options.Liveness.SetFault(diskFault, n.self.Name+" cannot store batches: "+err.Error())
@@ -29,7 +29,7 @@ func (n *Node) monitorDisk(ctx context.Context) {
 
 // checkOwnAddress tells the operator of an advertised address that accepts no connections. It decides
 // nothing, because some networks keep a host from reaching its own external address.
-func (n *Node) checkOwnAddress(ctx context.Context) {
+func (n *Replicator) checkOwnAddress(ctx context.Context) {
 	defer n.addressError.Store(nil)
 	for ; ctx.Err() == nil && !n.children.HasChildren(); clock.Sleep(ctx, addressCheckInterval) {
 		_, err := n.probePeer(ctx, n.self, &peerpb.ProbeRequest{})

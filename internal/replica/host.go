@@ -22,7 +22,7 @@ import (
 
 // treeHost implements tree.Host with goroutines and sockets.
 type treeHost struct {
-	node  *Node
+	node  *Replicator
 	ctx   context.Context
 	group sync.WaitGroup
 	// mutex serializes the calls into the selector.
@@ -30,7 +30,7 @@ type treeHost struct {
 }
 
 // followJournal keeps a replica in the tree until ctx ends.
-func (n *Node) followJournal(ctx context.Context) {
+func (n *Replicator) followJournal(ctx context.Context) {
 	host := &treeHost{node: n, ctx: ctx}
 	selector := tree.NewSelector(tree.Options{
 		Self: n.self, Seeds: n.options.Seeds, Voters: peerpb.ListVoters(n.options.Store.GetHead().Membership), Referral: n.selectedSeed.Load(),
@@ -98,7 +98,7 @@ func (h *treeHost) AttachToPeer(peer *peerpb.Peer, request *peerpb.AttachRequest
 }
 
 // receiveReports passes each report of an Attach stream to onReport, and returns why the stream ended.
-func (n *Node) receiveReports(ctx context.Context, connection *grpc.ClientConn, request *peerpb.AttachRequest, onReport func(tree.Report)) error {
+func (n *Replicator) receiveReports(ctx context.Context, connection *grpc.ClientConn, request *peerpb.AttachRequest, onReport func(tree.Report)) error {
 	stream, err := peerpb.NewReplicationClient(connection).Attach(ctx)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 type inspectionServer struct {
 	peerpb.UnsafeInspectionServer
-	node *Node
+	node *Replicator
 }
 
 func (s inspectionServer) Probe(_ context.Context, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {

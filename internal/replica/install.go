@@ -13,7 +13,7 @@ var errNoProgress = fmt.Errorf("no batch has arrived for %v", remoteTimeout)
 
 // installSnapshot replaces the store's index with that of source. Unless it fails, it calls subscribe,
 // and keeps the source's pin until that subscription has delivered the batches that arrived meanwhile.
-func (n *Node) installSnapshot(ctx context.Context, source *peerpb.NodeStatus, subscribe func()) error {
+func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeStatus, subscribe func()) error {
 	n.isInstalling.Store(true)
 	startedAt := n.options.Clock.GetElapsed()
 	n.options.Logger.Info("copying the index, because the journal cannot be replayed", "source", source.Peer.Name,
@@ -41,7 +41,7 @@ func (n *Node) installSnapshot(ctx context.Context, source *peerpb.NodeStatus, s
 }
 
 // waitForIndex returns once the store has reached index, or has not changed for remoteTimeout.
-func (n *Node) waitForIndex(ctx context.Context, index uint64) error {
+func (n *Replicator) waitForIndex(ctx context.Context, index uint64) error {
 	for {
 		changed := n.options.Store.GetChangeChannel()
 		if n.options.Store.GetHead().Index >= index {

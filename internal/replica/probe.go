@@ -30,7 +30,7 @@ func ProbeAddress(ctx context.Context, pool *transport.Pool, address string, req
 
 // probePeer returns the status of peer, of which only Address needs to be set.
 // It returns errForeignNode if the peer belongs to another cluster.
-func (n *Node) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+func (n *Replicator) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
 	status, err := n.probeAnyCluster(ctx, peer, request)
 	if err == nil {
 		err = n.checkCluster(status)
@@ -41,7 +41,7 @@ func (n *Node) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb
 	return status, nil
 }
 
-func (n *Node) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+func (n *Replicator) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.getTimeout(peer))
 	defer cancel()
 	status, err := ProbeAddress(ctx, n.pool, peer.Address, request)
@@ -59,7 +59,7 @@ type probeResult struct {
 }
 
 // probeAddresses probes all addresses at once, and yields the results as they arrive. The nodes may be of any cluster.
-func (n *Node) probeAddresses(ctx context.Context, addresses []string) iter.Seq[probeResult] {
+func (n *Replicator) probeAddresses(ctx context.Context, addresses []string) iter.Seq[probeResult] {
 	return func(yield func(probeResult) bool) {
 		results := make(chan probeResult, len(addresses))
 		for index, address := range addresses {
@@ -76,9 +76,9 @@ func (n *Node) probeAddresses(ctx context.Context, addresses []string) iter.Seq[
 	}
 }
 
-func (n *Node) isRemote(peer *peerpb.Peer) bool { return peer.Region != n.self.Region }
+func (n *Replicator) isRemote(peer *peerpb.Peer) bool { return peer.Region != n.self.Region }
 
-func (n *Node) getTimeout(peer *peerpb.Peer) time.Duration {
+func (n *Replicator) getTimeout(peer *peerpb.Peer) time.Duration {
 	if n.isRemote(peer) {
 		return remoteTimeout
 	}

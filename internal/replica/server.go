@@ -18,7 +18,7 @@ type replicationServer struct {
 	peerpb.UnsafeReplicationServer
 	*snapshot.Server
 	subscriptions *subscription.Server
-	node          *Node
+	node          *Replicator
 }
 
 func (s replicationServer) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
@@ -60,7 +60,7 @@ func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error 
 }
 
 // sendReports answers Attach requests until the stream fails, and resets silence at each.
-func (n *Node) sendReports(stream peerpb.Replication_AttachServer, silence *time.Timer) error {
+func (n *Replicator) sendReports(stream peerpb.Replication_AttachServer, silence *time.Timer) error {
 	for receivedAt := n.options.Clock.GetElapsed(); ; {
 		held := n.options.Clock.GetElapsed() - receivedAt
 		livenessChanged, statusChanged := n.options.Liveness.GetChangeChannel(), n.statusChanged.GetChannel()

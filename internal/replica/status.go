@@ -38,7 +38,7 @@ type Status struct {
 }
 
 // GetStatus returns the current status.
-func (n *Node) GetStatus() Status {
+func (n *Replicator) GetStatus() Status {
 	view, head := n.view.Load(), n.options.Store.GetHead()
 	status := Status{
 		Upstream:     view.Upstream.GetPeer().GetName(),
@@ -62,7 +62,7 @@ func (n *Node) GetStatus() Status {
 }
 
 // buildNodeStatus returns what this node tells other nodes.
-func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
+func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 	// The proofs come first, so that the head is no older than they are.
 	view, lagBound := n.view.Load(), time.Duration(0)
 	if n.options.IsVoter {
@@ -109,7 +109,7 @@ func (n *Node) buildNodeStatus() *peerpb.NodeStatus {
 }
 
 // GetParents returns the nodes that feed this one, the primary first. A relay's primary is a voter.
-func (n *Node) GetParents() (parents []*peerpb.Peer, isRelay bool) {
+func (n *Replicator) GetParents() (parents []*peerpb.Peer, isRelay bool) {
 	view := n.view.Load()
 	for _, parent := range [...]*peerpb.Peer{view.Upstream.GetPeer(), view.Backup} {
 		if parent != nil {
@@ -120,10 +120,10 @@ func (n *Node) GetParents() (parents []*peerpb.Peer, isRelay bool) {
 }
 
 // GetChildren returns the replicas whose primary parent is this node, or on a voter the relays of all regions.
-func (n *Node) GetChildren() []*peerpb.Peer {
+func (n *Replicator) GetChildren() []*peerpb.Peer {
 	children, _ := n.children.GetChildren()
 	return children
 }
 
 // GetProofTime returns an elapsed time such that a replica's store has every batch that was saved before it.
-func (n *Node) GetProofTime() time.Duration { return n.view.Load().Lag.ProvenAt }
+func (n *Replicator) GetProofTime() time.Duration { return n.view.Load().Lag.ProvenAt }

@@ -17,7 +17,7 @@ const (
 
 // copyTopology implements snapshot.Topology.
 type copyTopology struct {
-	node *Node
+	node *Replicator
 }
 
 // ListCopySources names voters only for a voter or a relay. Every other replica
@@ -75,7 +75,7 @@ func (t copyTopology) CountBootstrapBytes(peer *peerpb.Peer, size int) {
 	t.node.countBootstrapBytes(peer, size)
 }
 
-func (n *Node) countBootstrapBytes(source *peerpb.Peer, size int) {
+func (n *Replicator) countBootstrapBytes(source *peerpb.Peer, size int) {
 	if n.isRemote(source) {
 		n.wanBootstrapBytes.Add(uint64(size))
 	}

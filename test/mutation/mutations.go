@@ -351,7 +351,7 @@ var mutations = []mutation{
 	},
 	{
 		"keep following after a mismatch",
-		[]edit{{"replica/node.go", "if store.IsMismatch(err) {", "if store.IsMismatch(err) && err == nil {"}},
+		[]edit{{"replica/replicator.go", "if store.IsMismatch(err) {", "if store.IsMismatch(err) && err == nil {"}},
 		"replica.TestReplicaStopsOnMismatch",
 	},
 	{

@@ -36,8 +36,8 @@ func TestReadiness(t *testing.T) {
 		"starting":     {status: service.Status{}},
 		"copying":      {status: service.Status{IsServing: true}, serving: true},
 		"stale":        {service.Status{IsServing: true, IsComplete: true, Header: service.Header{StaleReason: "no quorum"}}, true, true, false},
-		"not admitted": {service.Status{IsServing: true, IsComplete: true, Node: service.Node{IsVoter: true}}, true, true, false},
-		"full disk":    {status: service.Status{IsServing: true, IsComplete: true, Node: service.Node{DiskError: syscall.ENOSPC}}},
+		"not admitted": {service.Status{IsServing: true, IsComplete: true, NodeInfo: service.NodeInfo{IsVoter: true}}, true, true, false},
+		"full disk":    {status: service.Status{IsServing: true, IsComplete: true, NodeInfo: service.NodeInfo{DiskError: syscall.ENOSPC}}},
 		"recovered":    {service.Status{IsServing: true, IsComplete: true}, true, true, true},
 	} {
 		isReady := func(mustBeComplete bool, target string) bool {
@@ -61,7 +61,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 	monitor.callDurations.WithLabelValues("/tidemark.v1.Tidemark/Get", "OK").Observe(0)
 	metrics := serveGet(monitor.NewMetricsHandler(Sources{
 		Endpoint:         datagram.NewEndpoint(nil),
-		GetService:       func() service.Status { return service.Status{Node: service.Node{IsVoter: true}} },
+		GetService:       func() service.Status { return service.Status{NodeInfo: service.NodeInfo{IsVoter: true}} },
 		GetStore:         func() store.Stats { return store.Stats{} },
 		GetReplication:   func() replica.Status { return replica.Status{} },
 		Admission:        admission.NewController(admission.Limits{}, slog.Default()),

@@ -25,7 +25,7 @@ import (
 
 func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
-func startClient(t *testing.T) (*testnode.Node, *clientv3.Client, context.Context) {
+func startClient(t *testing.T) (*testnode.Instance, *clientv3.Client, context.Context) {
 	node := testnode.Start(t, testnode.Options{})
 	return node, testnode.ConnectEtcdClient(t, node.Address), testnode.NewContext(t)
 }

@@ -26,7 +26,7 @@ import (
 // smallMemory is far below the size of the responses in these tests.
 var smallMemory = testnode.Options{Limits: admission.Limits{ResponseMemorySize: 6 << 20, TransitMemorySize: 16 << 20}}
 
-func putLargeValues(t *testing.T, node *testnode.Node, keyCount int) {
+func putLargeValues(t *testing.T, node *testnode.Instance, keyCount int) {
 	for i := range keyCount {
 		node.Put(t, fmt.Sprintf("key/%03d", i), strings.Repeat(fmt.Sprintf("key/%03d", i), kv.MaxValueSize/7))
 	}

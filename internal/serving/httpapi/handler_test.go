@@ -32,7 +32,7 @@ type exchange struct {
 	expectedText string
 }
 
-func sendRequest(t *testing.T, node *testnode.Node, e exchange) *http.Response {
+func sendRequest(t *testing.T, node *testnode.Instance, e exchange) *http.Response {
 	method := http.MethodGet
 	if e.body != "" {
 		method = http.MethodPost
@@ -49,7 +49,7 @@ func sendRequest(t *testing.T, node *testnode.Node, e exchange) *http.Response {
 	return response
 }
 
-func runExchanges(t *testing.T, node *testnode.Node, exchanges []exchange) {
+func runExchanges(t *testing.T, node *testnode.Instance, exchanges []exchange) {
 	t.Helper()
 	for _, e := range exchanges {
 		response := sendRequest(t, node, e)

@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) { testtls.RunWithoutAndWithTLS(m.Run) }
 
-func startClient(t *testing.T) (*testnode.Node, api.TidemarkClient) {
+func startClient(t *testing.T) (*testnode.Instance, api.TidemarkClient) {
 	node := testnode.Start(t, testnode.Options{})
 	return node, api.NewTidemarkClient(node.Connect(t, nil))
 }

@@ -60,7 +60,7 @@ func isDenied(err error) bool {
 }
 
 type securedNode struct {
-	*testnode.Node
+	*testnode.Instance
 	authority *testtls.Authority
 }
 

@@ -35,7 +35,7 @@ var (
 	largeGet   = &api.GetBatch{Keys: largeKey, KeySizes: []uint32{uint32(len(largeKey))}}
 )
 
-func startTransitNode(t *testing.T) *testnode.Node {
+func startTransitNode(t *testing.T) *testnode.Instance {
 	node := testnode.Start(t, testnode.Options{Limits: admission.Limits{TransitMemorySize: transitLimit}})
 	node.Put(t, string(largeKey), string(largeValue))
 	return node
@@ -62,22 +62,22 @@ func TestUnaryRequestsAreBoundedInSum(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
-	for name, fillStreams := range map[string]func(context.Context, *testnode.Node, *grpc.ClientConn){
-		"native responses": func(ctx context.Context, _ *testnode.Node, connection *grpc.ClientConn) {
+	for name, fillStreams := range map[string]func(context.Context, *testnode.Instance, *grpc.ClientConn){
+		"native responses": func(ctx context.Context, _ *testnode.Instance, connection *grpc.ClientConn) {
 			for range 2 * transitLimit / kv.MaxValueSize {
 				if stream, err := api.NewTidemarkClient(connection).StreamGets(ctx); err == nil {
 					_ = stream.Send(largeGet)
 				}
 			}
 		},
-		"native requests": func(ctx context.Context, _ *testnode.Node, connection *grpc.ClientConn) {
+		"native requests": func(ctx context.Context, _ *testnode.Instance, connection *grpc.ClientConn) {
 			request := &api.GetBatch{Keys: append([]byte("large"), largeValue[:kv.MaxKeySize]...), KeySizes: []uint32{5, kv.MaxKeySize}}
 			stream, err := api.NewTidemarkClient(connection).StreamGets(ctx)
 			for err == nil {
 				err = stream.Send(request)
 			}
 		},
-		"etcd responses": func(ctx context.Context, node *testnode.Node, connection *grpc.ClientConn) {
+		"etcd responses": func(ctx context.Context, node *testnode.Instance, connection *grpc.ClientConn) {
 			for i := range 2 * transitLimit / kv.MaxValueSize {
 				key := fmt.Append(nil, "unshared/", i)
 				node.Service.Write(ctx, service.WriteRequest{Request: forward.Request{Transaction: txn.New(txn.NewPut(key, largeValue))}})
@@ -169,7 +169,7 @@ func TestUnsentHTTPResponsesAreBounded(t *testing.T) {
 }
 
 // connectWithSmallWindow returns a connection whose unread responses stay on the node.
-func connectWithSmallWindow(t *testing.T, node *testnode.Node) *grpc.ClientConn {
+func connectWithSmallWindow(t *testing.T, node *testnode.Instance) *grpc.ClientConn {
 	connection, err := transport.Network{Dialer: &net.Dialer{}}.Connect(node.Address, grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })

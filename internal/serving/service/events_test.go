@@ -45,7 +45,7 @@ func TestEachEventIsEncodedOnceForAllWatches(t *testing.T) {
 	firstCursor := j.journal.GetCursor() + 1
 	require.NoError(t, j.Store.Apply(j.journal.BuildBatch(writes...)))
 	for _, prefix := range []string{"", "n", "new/", "new/"} {
-		watch := openWatch(t, j.Node, service.WatchOptions{Keys: kv.NewPrefixRange([]byte(prefix)), FirstCursor: firstCursor, Format: format})
+		watch := openWatch(t, j.Instance, service.WatchOptions{Keys: kv.NewPrefixRange([]byte(prefix)), FirstCursor: firstCursor, Format: format})
 		require.Len(t, pollTextThrough(t, watch, j.journal.GetCursor()), eventCount)
 	}
 	require.Equal(t, eventCount, encodedCount)

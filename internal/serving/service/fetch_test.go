@@ -25,7 +25,7 @@ const joinerKeyCount = 100
 
 // joiner is a service over a store that has a snapshot's index but none of its values.
 type joiner struct {
-	*testnode.Node
+	*testnode.Instance
 	journal *batchtest.Journal
 	// onFetch runs before each fetch, and its error fails that fetch.
 	onFetch    func() error
@@ -51,7 +51,7 @@ func copyIndex(t *testing.T, source, target *store.Store) {
 }
 
 func newJoiner(t *testing.T) *joiner {
-	j := &joiner{Node: &testnode.Node{Store: openStore(t)}, journal: batchtest.NewJournal(), onFetch: func() error { return nil }}
+	j := &joiner{Instance: &testnode.Instance{Store: openStore(t)}, journal: batchtest.NewJournal(), onFetch: func() error { return nil }}
 	peer := openStore(t)
 	for i := range joinerKeyCount {
 		require.NoError(t, peer.Apply(j.journal.BuildBatch(batchtest.Write{Key: fmt.Sprint("key/", i), Value: fmt.Append(nil, "value ", i)})))
@@ -93,7 +93,7 @@ func TestMissingValuesOfAPageAreFetchedTogether(t *testing.T) {
 func TestValueThatNoPeerSuppliesFailsTheRead(t *testing.T) {
 	j := newJoiner(t)
 	j.onFetch = func() error { return errors.New("no peer answers") }
-	_, _, err := getValue(t.Context(), j.Node, "key/1", service.ReadOptions{})
+	_, _, err := getValue(t.Context(), j.Instance, "key/1", service.ReadOptions{})
 	require.ErrorIs(t, err, service.ErrUnavailable)
 	require.ErrorContains(t, err, "no peer answers")
 }
@@ -106,12 +106,12 @@ func TestOverwrittenValueThatNoPeerHoldsIsTrimmedHistory(t *testing.T) {
 		require.NoError(t, j.Store.Apply(j.journal.BuildBatch(batchtest.Write{Key: "key/1", Value: []byte("newer")})))
 		return errors.New("no peer holds the value")
 	}
-	value, header, err := getValue(t.Context(), j.Node, "key/1", service.ReadOptions{})
+	value, header, err := getValue(t.Context(), j.Instance, "key/1", service.ReadOptions{})
 	require.NoError(t, err)
 	require.Equal(t, "newer", value)
 	require.Equal(t, oldCursor+1, header.Cursor)
 
-	_, _, err = getValue(t.Context(), j.Node, "key/1", service.ReadOptions{AtCursor: oldCursor})
+	_, _, err = getValue(t.Context(), j.Instance, "key/1", service.ReadOptions{AtCursor: oldCursor})
 	require.ErrorIs(t, err, store.ErrTrimmed)
 }
 

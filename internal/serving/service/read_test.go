@@ -30,7 +30,7 @@ func newShortContext(t *testing.T) context.Context {
 	return ctx
 }
 
-func getValue(ctx context.Context, node *testnode.Node, key string, options service.ReadOptions) (string, service.Header, error) {
+func getValue(ctx context.Context, node *testnode.Instance, key string, options service.ReadOptions) (string, service.Header, error) {
 	var record kv.Record
 	header, err := node.Service.Read(ctx, options, func(view service.View) (err error) {
 		record, err = view.Get([]byte(key), nil)
@@ -39,7 +39,7 @@ func getValue(ctx context.Context, node *testnode.Node, key string, options serv
 	return string(record.Value), header, err
 }
 
-func startWithLimits(t *testing.T, limits admission.Limits) *testnode.Node {
+func startWithLimits(t *testing.T, limits admission.Limits) *testnode.Instance {
 	return testnode.Start(t, testnode.Options{Limits: limits})
 }
 

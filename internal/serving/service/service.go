@@ -47,7 +47,7 @@ type Options struct {
 	// FetchValues copies missing values from peers into Store.
 	FetchValues func(context.Context, []store.ValueRef) error
 	// DescribeNode returns what only the node knows about itself.
-	DescribeNode func() Node
+	DescribeNode func() NodeInfo
 	// Permissions is nil if every caller may do everything.
 	Permissions *auth.Permissions
 	// Roster is nil on a node that belongs to no fleet, as in tests.

@@ -38,8 +38,8 @@ func (s *Service) observeHead(state liveness.State) (Header, *store.Head) {
 	return Header{ClusterID: s.getClusterID(), Epoch: head.Epoch, Cursor: head.Cursor, StaleReason: state.Reason}, head
 }
 
-// Node is the part of Status that comes from the node's configuration and replication.
-type Node struct {
+// NodeInfo is the part of Status that comes from the node's configuration and replication.
+type NodeInfo struct {
 	Name    string
 	Region  string
 	Address string
@@ -61,7 +61,7 @@ type Node struct {
 
 // Status describes a node. It holds no keys or values.
 type Status struct {
-	Node
+	NodeInfo
 	Header
 	IsServing  bool
 	IsComplete bool
@@ -89,7 +89,7 @@ func (s *Service) GetStatus() Status {
 		node.Warnings = append(node.Warnings, upgradeWarning)
 	}
 	return Status{
-		Node:             node,
+		NodeInfo:         node,
 		Header:           header,
 		IsServing:        isServing,
 		IsComplete:       isServing && head.IsComplete(),

@@ -31,7 +31,7 @@ type testWatch struct {
 	ready syncutil.Wakeup
 }
 
-func openWatch(t *testing.T, node *testnode.Node, options service.WatchOptions) testWatch {
+func openWatch(t *testing.T, node *testnode.Instance, options service.WatchOptions) testWatch {
 	ready := syncutil.NewWakeup()
 	watch, err := node.Service.OpenWatch(t.Context(), options, ready.Notify)
 	require.NoError(t, err)

@@ -16,14 +16,14 @@ import (
 const LogDirectoryName = "logs"
 
 // GetURL returns the URL of path on the node's HTTP listener.
-func (n Node) GetURL(path string) string {
+func (n Endpoint) GetURL(path string) string {
 	if n.TLS == nil {
 		return "http://" + n.HTTPAddress + path
 	}
 	return "https://" + n.HTTPAddress + path
 }
 
-func (n Node) fetchPath(ctx context.Context, path string) ([]byte, error) {
+func (n Endpoint) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetURL(path), nil)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (n Node) fetchPath(ctx context.Context, path string) ([]byte, error) {
 }
 
 // saveResponses stores the response of each Tidemark node to path, if the run keeps artifacts.
-func (r *Run) saveResponses(ctx context.Context, nodes []Node, path, extension string) {
+func (r *Run) saveResponses(ctx context.Context, nodes []Endpoint, path, extension string) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	for _, node := range nodes {
@@ -60,7 +60,7 @@ func (r *Run) saveResponses(ctx context.Context, nodes []Node, path, extension s
 }
 
 // saveProfiles profiles the CPU for cpuDuration, then records an execution trace and the allocations.
-func (r *Run) saveProfiles(ctx context.Context, nodes []Node, cpuDuration time.Duration) {
+func (r *Run) saveProfiles(ctx context.Context, nodes []Endpoint, cpuDuration time.Duration) {
 	if r.SavesProfiles {
 		r.saveResponses(ctx, nodes, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(cpuDuration.Seconds(), 1)), ".cpu.pprof")
 		r.saveResponses(ctx, nodes, "/debug/pprof/trace?seconds=3", ".trace")

@@ -42,7 +42,7 @@ func (r *Run) Import(ctx context.Context) error {
 }
 
 // waitForVoter returns once node, if it is a voter, has every saved write. One outside the quorum may be seconds behind an import.
-func (r *Run) waitForVoter(ctx context.Context, node Node) error {
+func (r *Run) waitForVoter(ctx context.Context, node Endpoint) error {
 	if !node.IsVoter {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (r *Run) waitForVoter(ctx context.Context, node Node) error {
 		return err
 	}
 	defer client.Close()
-	return r.waitForSavedWrites(ctx, Gateway{Node: node, Client: client})
+	return r.waitForSavedWrites(ctx, Gateway{Endpoint: node, Client: client})
 }
 
 func (r *Run) importDataset(ctx context.Context) error {

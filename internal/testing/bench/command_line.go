@@ -22,7 +22,7 @@ import (
 // commandLine runs the command-line client against one node.
 type commandLine struct {
 	executable string
-	node       Node
+	node       Endpoint
 }
 
 // measureCommandLine imports the data set from a file, and exports it twice: from the disk, then from the page cache.

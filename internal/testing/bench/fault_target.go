@@ -20,7 +20,7 @@ type faultTarget struct {
 
 // candidate is a node of the affected region.
 type candidate struct {
-	Node
+	Endpoint
 	isWriter bool
 	// status is nil for a peer's node.
 	status *peerpb.NodeStatus
@@ -60,12 +60,12 @@ func getRemoteVoterRegion(layout topology.Topology) string {
 
 // populateRegion returns the nodes of the target's region, after raising its replicas to affectedReplicaCount
 // in a Tidemark cluster that the benchmark controls. The newest replica, a leaf, becomes the region's gateway.
-func (r *Run) populateRegion(ctx context.Context, target faultTarget) ([]Node, error) {
+func (r *Run) populateRegion(ctx context.Context, target faultTarget) ([]Endpoint, error) {
 	region := target.getRegion(r.Topology)
-	nodes := slices.DeleteFunc(slices.Clone(r.Cluster.GetNodes()), func(node Node) bool { return node.Region != region })
+	nodes := slices.DeleteFunc(slices.Clone(r.Cluster.GetNodes()), func(node Endpoint) bool { return node.Region != region })
 	if target.matchesNode == nil {
 		for _, gateway := range slices.Clone(r.Gateways) { // etcd's clients in other regions may use these nodes too.
-			if slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == gateway.Address }) {
+			if slices.ContainsFunc(nodes, func(node Endpoint) bool { return node.Address == gateway.Address }) {
 				r.removeGateway(gateway.Region)
 			}
 		}
@@ -80,14 +80,14 @@ func (r *Run) populateRegion(ctx context.Context, target faultTarget) ([]Node, e
 			return nil, err
 		}
 		r.removeGateway(region)
-		r.Gateways, nodes = append(r.Gateways, joiner.Gateway), append(nodes, joiner.Node)
+		r.Gateways, nodes = append(r.Gateways, joiner.Gateway), append(nodes, joiner.Endpoint)
 	}
 	return nodes, nil
 }
 
 // selectFailedNodes returns, of the nodes that match target and are not gateways, the one with the most children.
 // With FailedNodeNames, it checks that those match.
-func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes []Node) ([]Node, error) {
+func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes []Endpoint) ([]Endpoint, error) {
 	if target.matchesNode == nil {
 		return nodes, nil
 	}
@@ -99,7 +99,7 @@ func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes [
 	defer inspector.pool.Close()
 	var selected *candidate
 	for _, node := range nodes {
-		next := candidate{Node: node, isWriter: node.Name == writer.Name}
+		next := candidate{Endpoint: node, isWriter: node.Name == writer.Name}
 		if !r.System.IsPeer {
 			if next.status, err = inspector.probeNode(ctx, node); err != nil {
 				return nil, err
@@ -113,5 +113,5 @@ func (r *Run) selectFailedNodes(ctx context.Context, target faultTarget, nodes [
 	if selected == nil {
 		return nil, fmt.Errorf("no node in %s that may fail is %s", target.getRegion(r.Topology), target.summary)
 	}
-	return []Node{selected.Node}, nil
+	return []Endpoint{selected.Endpoint}, nil
 }

@@ -28,7 +28,7 @@ func fillRelaySlots(ctx context.Context, run *Run) error {
 
 // measureFootprint reports the resources of a replica that has just become complete and serves no
 // reads: first while its history grows, then in steady state.
-func measureFootprint(ctx context.Context, run *Run, node Node) error {
+func measureFootprint(ctx context.Context, run *Run, node Endpoint) error {
 	if err := addFootprintFigures(ctx, run, node, "after_join", afterJoinIntervalCount*run.Duration); err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func measureFootprint(ctx context.Context, run *Run, node Node) error {
 	return err
 }
 
-func addFootprintFigures(ctx context.Context, run *Run, node Node, prefix string, duration time.Duration) error {
+func addFootprintFigures(ctx context.Context, run *Run, node Endpoint, prefix string, duration time.Duration) error {
 	before, err := SampleUsage(node.PID)
 	if err != nil {
 		return err

@@ -18,14 +18,14 @@ func (r *Run) newInspector() inspector {
 	return inspector{pool: transport.NewPool(transport.Network{Dialer: &net.Dialer{}, TLS: r.Gateways[0].TLS})}
 }
 
-func (i inspector) probeNode(ctx context.Context, node Node) (*peerpb.NodeStatus, error) {
+func (i inspector) probeNode(ctx context.Context, node Endpoint) (*peerpb.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	return replica.ProbeAddress(ctx, i.pool, node.Address, &peerpb.ProbeRequest{})
 }
 
 // listReplicas returns the status of every replica that can be found from start and answers.
-func (i inspector) listReplicas(ctx context.Context, start Node) ([]*peerpb.NodeStatus, error) {
+func (i inspector) listReplicas(ctx context.Context, start Endpoint) ([]*peerpb.NodeStatus, error) {
 	status, err := i.probeNode(ctx, start)
 	if err != nil {
 		return nil, err

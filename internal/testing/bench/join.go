@@ -27,10 +27,10 @@ func (r *Run) StartJoiner(ctx context.Context, region string) (*Joiner, error) {
 	joiner := &Joiner{startedAt: time.Now()}
 	joiner.RegionIndex = slices.Index(r.Topology.Regions, region)
 	var err error
-	if joiner.Node, err = r.Cluster.AddReplica(ctx, region); err != nil {
+	if joiner.Endpoint, err = r.Cluster.AddReplica(ctx, region); err != nil {
 		return nil, err
 	}
-	if joiner.Client, err = r.Cluster.Connect(joiner.Node); err != nil {
+	if joiner.Client, err = r.Cluster.Connect(joiner.Endpoint); err != nil {
 		return nil, err
 	}
 	random := r.NewRandom()

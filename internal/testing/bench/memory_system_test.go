@@ -31,7 +31,7 @@ const conditionalPutDelay = 200 * time.Millisecond
 // memoryStore is a single copy of the data that acts as a cluster and as every client of it.
 type memoryStore struct {
 	defect  defect
-	nodes   []Node
+	nodes   []Endpoint
 	changed syncutil.Signal
 
 	mutex sync.Mutex
@@ -46,23 +46,23 @@ func newMemorySystem(defect defect) System {
 	return System{Name: "memory", Start: func(_ context.Context, options ClusterOptions) (Cluster, error) {
 		store := &memoryStore{defect: defect, latest: map[string]workload.Record{}}
 		for _, region := range options.Topology.Regions {
-			store.nodes = append(store.nodes, Node{Name: region, Region: region, Address: region, PID: os.Getpid(), DataDirectory: options.Directory})
+			store.nodes = append(store.nodes, Endpoint{Name: region, Region: region, Address: region, PID: os.Getpid(), DataDirectory: options.Directory})
 		}
 		return store, nil
 	}}
 }
 
-func (m *memoryStore) GetNodes() []Node                          { return m.nodes }
-func (m *memoryStore) GetWriter(context.Context) (Node, error)   { return m.nodes[0], nil }
-func (m *memoryStore) Connect(Node) (Client, error)              { return m, nil }
-func (m *memoryStore) RemoveReplica(context.Context, Node) error { return nil }
-func (m *memoryStore) Close() error                              { return nil }
+func (m *memoryStore) GetNodes() []Endpoint                          { return m.nodes }
+func (m *memoryStore) GetWriter(context.Context) (Endpoint, error)   { return m.nodes[0], nil }
+func (m *memoryStore) Connect(Endpoint) (Client, error)              { return m, nil }
+func (m *memoryStore) RemoveReplica(context.Context, Endpoint) error { return nil }
+func (m *memoryStore) Close() error                                  { return nil }
 
-func (m *memoryStore) InjectFault(context.Context, Fault, Node) (Recovery, error) {
+func (m *memoryStore) InjectFault(context.Context, Fault, Endpoint) (Recovery, error) {
 	return SkipRecovery, nil
 }
 
-func (m *memoryStore) AddReplica(_ context.Context, region string) (Node, error) {
+func (m *memoryStore) AddReplica(_ context.Context, region string) (Endpoint, error) {
 	node := m.nodes[0]
 	node.Name, node.Region = region+"-joiner", region
 	return node, nil

@@ -70,7 +70,7 @@ func (s Settings) NewReport(scenario Scenario, system System) *report.Report {
 
 // Gateway is a node with a client connected to it.
 type Gateway struct {
-	Node
+	Endpoint
 	Client Client
 	// RegionIndex is the index of the node's region in the topology.
 	RegionIndex int
@@ -194,7 +194,7 @@ func (r *Run) connectGateways(ctx context.Context) error {
 		return err
 	}
 	for regionIndex, region := range r.Topology.Regions {
-		var selected Node
+		var selected Endpoint
 		for _, node := range r.Cluster.GetNodes() {
 			isBetter := selected.Name == "" || selected.Name == writer.Name || selected.IsVoter && !node.IsVoter
 			if node.Region == region && isBetter && !slices.Contains(r.FailedNodeNames, node.Name) {
@@ -208,25 +208,25 @@ func (r *Run) connectGateways(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.Gateways = append(r.Gateways, Gateway{Node: selected, Client: client, RegionIndex: regionIndex})
+		r.Gateways = append(r.Gateways, Gateway{Endpoint: selected, Client: client, RegionIndex: regionIndex})
 	}
 	return nil
 }
 
-func (r *Run) isGateway(node Node) bool {
+func (r *Run) isGateway(node Endpoint) bool {
 	return slices.ContainsFunc(r.Gateways, func(gateway Gateway) bool { return gateway.Name == node.Name })
 }
 
 // removeGateway leaves region without clients, and returns the node that they used.
-func (r *Run) removeGateway(region string) (node Node, isFound bool) {
+func (r *Run) removeGateway(region string) (node Endpoint, isFound bool) {
 	index := slices.IndexFunc(r.Gateways, func(gateway Gateway) bool { return gateway.Region == region })
 	if index < 0 {
-		return Node{}, false
+		return Endpoint{}, false
 	}
 	gateway := r.Gateways[index]
 	_ = gateway.Client.Close()
 	r.Gateways = slices.Delete(r.Gateways, index, index+1)
-	return gateway.Node, true
+	return gateway.Endpoint, true
 }
 
 // countElections runs measure, and reports the epochs that began meanwhile.

@@ -54,7 +54,7 @@ func measureChurn(ctx context.Context, run *Run) error {
 	}
 	load := run.StartLoad(ctx, churnBacklog)
 	defer load.Stop()
-	connection, err := openIdleWatchers(ctx, run.Gateways[0].Node)
+	connection, err := openIdleWatchers(ctx, run.Gateways[0].Endpoint)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func measureChurn(ctx context.Context, run *Run) error {
 	run.AddVisibilityFigures(observers)
 	c.addFigures()
 	load.AddFigures()
-	return run.readEveryKey(ctx, c.running[0].gateway.Node)
+	return run.readEveryKey(ctx, c.running[0].gateway.Endpoint)
 }
 
 func (c *churn) replaceReplicas(ctx context.Context) error {
@@ -119,7 +119,7 @@ func (c *churn) addJoiner(ctx context.Context) error {
 // terminateJoiner selects a relay one time in three, and otherwise any joiner. Half get SIGKILL without warning.
 func (c *churn) terminateJoiner(ctx context.Context) error {
 	isRelay := func(observer *Observer) bool {
-		status, err := c.inspector.probeNode(ctx, observer.gateway.Node)
+		status, err := c.inspector.probeNode(ctx, observer.gateway.Endpoint)
 		return err == nil && len(status.Path) == 1
 	}
 	index := -1
@@ -143,7 +143,7 @@ func (c *churn) terminateJoiner(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.run.Cluster.RemoveReplica(ctx, victim.gateway.Node)
+	return c.run.Cluster.RemoveReplica(ctx, victim.gateway.Endpoint)
 }
 
 func shutDownProcess(ctx context.Context, pid int) error {
@@ -176,7 +176,7 @@ func (c *churn) startStalledJoiner(ctx context.Context) error {
 }
 
 // openIdleWatchers opens watches of every key that are never read. They end with the connection.
-func openIdleWatchers(ctx context.Context, node Node) (*grpc.ClientConn, error) {
+func openIdleWatchers(ctx context.Context, node Endpoint) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient(node.Address,
 		grpc.WithTransportCredentials(transport.NewCredentials(node.TLS)), grpc.WithStaticStreamWindowSize(idleWatcherWindow))
 	if err != nil {
@@ -206,7 +206,7 @@ func (c *churn) sampleResources(ctx context.Context, table *report.Table, elapse
 	return nil
 }
 
-func countGoroutines(ctx context.Context, node Node) (count float64, err error) {
+func countGoroutines(ctx context.Context, node Endpoint) (count float64, err error) {
 	profile, err := node.fetchPath(ctx, "/debug/pprof/goroutine?debug=1")
 	if err != nil {
 		return 0, err

@@ -36,7 +36,7 @@ func measureConfirmations(ctx context.Context, run *Run, hasChurn bool) error {
 	if err := run.Import(ctx); err != nil {
 		return err
 	}
-	replicas, err := inspector.listReplicas(ctx, run.Gateways[0].Node)
+	replicas, err := inspector.listReplicas(ctx, run.Gateways[0].Endpoint)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func connectDeepestReplicas(run *Run, replicas []*peerpb.NodeStatus) (deepest []
 				gateway.Name, gateway.Address, depth = status.Peer.Name, status.Peer.Address, len(status.Path)
 			}
 		}
-		if gateway.Client, err = run.Cluster.Connect(gateway.Node); err != nil {
+		if gateway.Client, err = run.Cluster.Connect(gateway.Endpoint); err != nil {
 			return deepest, err
 		}
 		deepest = append(deepest, gateway)
@@ -124,7 +124,7 @@ func sampleWriter(ctx context.Context, run *Run, table *report.Table) error {
 }
 
 // fetchMetricValues returns the values of metrics without labels.
-func fetchMetricValues(ctx context.Context, node Node, names []string) ([]float64, error) {
+func fetchMetricValues(ctx context.Context, node Endpoint, names []string) ([]float64, error) {
 	text, err := node.fetchPath(ctx, "/metrics")
 	if err != nil {
 		return nil, err

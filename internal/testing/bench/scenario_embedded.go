@@ -27,7 +27,7 @@ func measureEmbedded(ctx context.Context, run *Run) error {
 	}
 	load := run.StartLoad(ctx, peakBacklog)
 	defer load.Stop()
-	replica, stop, err := run.StartEmbeddedReplica(ctx, run.GetHomeGateway().Node)
+	replica, stop, err := run.StartEmbeddedReplica(ctx, run.GetHomeGateway().Endpoint)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func measureEmbedded(ctx context.Context, run *Run) error {
 }
 
 // StartEmbeddedReplica returns a complete replica in the region of seed. stop closes it and deletes its data.
-func (r *Run) StartEmbeddedReplica(ctx context.Context, seed Node) (replica *embed.Replica, stop func() error, err error) {
+func (r *Run) StartEmbeddedReplica(ctx context.Context, seed Endpoint) (replica *embed.Replica, stop func() error, err error) {
 	directory, err := os.MkdirTemp(r.Directory, "tidemark-embedded-")
 	if err != nil {
 		return nil, nil, err

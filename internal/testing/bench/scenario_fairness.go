@@ -161,7 +161,7 @@ func measureCase(ctx context.Context, run *Run, table *report.Table, name string
 	}
 	load := run.StartLoad(ctx, RequestTimeout)
 	defer load.Stop()
-	probe, err := startNodeProbe(ctx, run, home.Node)
+	probe, err := startNodeProbe(ctx, run, home.Endpoint)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ type nodeProbe struct {
 	running               sync.WaitGroup
 }
 
-func startNodeProbe(ctx context.Context, run *Run, node Node) (*nodeProbe, error) {
+func startNodeProbe(ctx context.Context, run *Run, node Endpoint) (*nodeProbe, error) {
 	client, err := run.Cluster.Connect(node)
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func measureWatchFanout(ctx context.Context, run *Run) error {
 func measureFanoutLayout(ctx context.Context, run *Run, figurePrefix string, options heavy.WatcherOptions) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	node := run.GetHomeGateway().Node
+	node := run.GetHomeGateway().Endpoint
 	task, err := run.newHeavyTask("")
 	if err != nil {
 		return err

@@ -71,7 +71,7 @@ func measureFault(ctx context.Context, run *Run, target faultTarget, fault Fault
 			return err
 		}
 		defer client.Close()
-		observed = append(observed, Gateway{Node: node, Client: client, RegionIndex: slices.Index(run.Topology.Regions, node.Region)})
+		observed = append(observed, Gateway{Endpoint: node, Client: client, RegionIndex: slices.Index(run.Topology.Regions, node.Region)})
 	}
 	observers, err := run.observeNodes(ctx, observed)
 	if err != nil {
@@ -87,7 +87,7 @@ func measureFault(ctx context.Context, run *Run, target faultTarget, fault Fault
 		return err
 	}
 	observers = slices.DeleteFunc(observers, func(observer *Observer) bool {
-		isFailed := slices.Contains(failed, observer.gateway.Node)
+		isFailed := slices.Contains(failed, observer.gateway.Endpoint)
 		if isFailed {
 			observer.endWatch()
 		}
@@ -109,7 +109,7 @@ func measureFault(ctx context.Context, run *Run, target faultTarget, fault Fault
 }
 
 // holdFault keeps fault on the nodes for the run's duration. It returns the time at which the fault was in place on all.
-func (r *Run) holdFault(ctx context.Context, fault Fault, nodes []Node) (injectedAt time.Duration, err error) {
+func (r *Run) holdFault(ctx context.Context, fault Fault, nodes []Endpoint) (injectedAt time.Duration, err error) {
 	remaining := r.Topology
 	for _, node := range nodes {
 		slog.Info("fault begins", "fault", fault, "node", node.Name)

@@ -41,7 +41,7 @@ func measureFleet(ctx context.Context, run *Run) error {
 	for end := load.MeasuredFrom + fleetWindow; end <= load.MeasuredFrom+run.Duration; end += fleetWindow {
 		err := waitForDuration(ctx, end-workload.GetTime())
 		if err == nil {
-			replicas, err = inspector.listReplicas(ctx, run.Gateways[0].Node)
+			replicas, err = inspector.listReplicas(ctx, run.Gateways[0].Endpoint)
 		}
 		if err := errors.Join(err, watchers.watchReplicas(ctx, replicas)); err != nil {
 			return err

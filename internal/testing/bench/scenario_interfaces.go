@@ -52,7 +52,7 @@ type InterfaceCluster interface {
 	GetExecutable() string
 	// ConnectInterfaces returns the interfaces of node.
 	// The caller closes the clients, which it also receives with an error.
-	ConnectInterfaces(ctx context.Context, run *Run, node Node) ([]Interface, error)
+	ConnectInterfaces(ctx context.Context, run *Run, node Endpoint) ([]Interface, error)
 }
 
 // measureInterfaces times one operation at a time on an otherwise idle cluster. Each time includes the checks of the answers.
@@ -61,7 +61,7 @@ func measureInterfaces(ctx context.Context, run *Run) error {
 	if !isSupported {
 		return fmt.Errorf("%w: the scenario needs a Tidemark cluster that the benchmark starts", errors.ErrUnsupported)
 	}
-	node := run.GetHomeGateway().Node
+	node := run.GetHomeGateway().Endpoint
 	if err := measureCommandLine(ctx, run, commandLine{executable: cluster.GetExecutable(), node: node}); err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func measureJoin(ctx context.Context, run *Run) error {
 	if err := waitForDuration(ctx, run.Duration); err != nil {
 		return err
 	}
-	before, err := inspector.probeNode(ctx, source.Node)
+	before, err := inspector.probeNode(ctx, source.Endpoint)
 	if err != nil {
 		return err
 	}
@@ -91,8 +91,8 @@ func measureJoin(ctx context.Context, run *Run) error {
 	if err := joiner.WaitUntilComplete(ctx); err != nil {
 		return err
 	}
-	after, sourceErr := inspector.probeNode(ctx, source.Node)
-	joined, joinerErr := inspector.probeNode(ctx, joiner.Node)
+	after, sourceErr := inspector.probeNode(ctx, source.Endpoint)
+	joined, joinerErr := inspector.probeNode(ctx, joiner.Endpoint)
 	if err := errors.Join(sourceErr, joinerErr, addJoinerFigures(run, joiner)); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func measureJoin(ctx context.Context, run *Run) error {
 	}
 	run.AddVisibilityFigures([]*Observer{observer})
 	load.AddFigures()
-	return run.readEveryKey(ctx, joiner.Node)
+	return run.readEveryKey(ctx, joiner.Endpoint)
 }
 
 func addJoinerFigures(run *Run, joiner *Joiner) error {
@@ -127,7 +127,7 @@ func addJournalFigures(run *Run, before, after, joined *peerpb.NodeStatus) {
 }
 
 // readEveryKey checks the whole contents of node, once no write is in flight.
-func (r *Run) readEveryKey(ctx context.Context, node Node) error {
+func (r *Run) readEveryKey(ctx context.Context, node Endpoint) error {
 	slog.Info("reading every key", "node", node.Name)
 	const window = 128 // Keeps the responses in flight small with large values.
 	group, ctx := errgroup.WithContext(ctx)
@@ -138,7 +138,7 @@ func (r *Run) readEveryKey(ctx context.Context, node Node) error {
 				return err
 			}
 			defer client.Close()
-			if err := r.waitForSavedWrites(ctx, Gateway{Node: node, Client: client}); err != nil {
+			if err := r.waitForSavedWrites(ctx, Gateway{Endpoint: node, Client: client}); err != nil {
 				return err
 			}
 			reader := r.NewReader(client, window)

@@ -136,7 +136,7 @@ func (a *autoscaler) replaceReplica(ctx context.Context) error {
 			return err
 		}
 		_ = a.joiners[count-1].Client.Close()
-		if err := a.run.Cluster.RemoveReplica(ctx, a.joiners[count-1].Node); err != nil {
+		if err := a.run.Cluster.RemoveReplica(ctx, a.joiners[count-1].Endpoint); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,7 @@ func (a *autoscaler) replaceReplica(ctx context.Context) error {
 		return err
 	}
 	a.joiners = append(a.joiners, joiner)
-	go a.run.saveProfiles(ctx, []Node{joiner.Node}, time.Second)
+	go a.run.saveProfiles(ctx, []Endpoint{joiner.Endpoint}, time.Second)
 	observer, err := a.run.StartObserver(ctx, joiner.Gateway, 0)
 	if err != nil {
 		return err

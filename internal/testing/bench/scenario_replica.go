@@ -40,10 +40,10 @@ func measureReplica(ctx context.Context, run *Run) error {
 		return err
 	}
 	run.AddJoinFigures([]*Joiner{joiner})
-	if err := measureFootprint(ctx, run, joiner.Node); err != nil {
+	if err := measureFootprint(ctx, run, joiner.Endpoint); err != nil {
 		return err
 	}
-	if err := measureReads(ctx, run, joiner.Node); err != nil {
+	if err := measureReads(ctx, run, joiner.Endpoint); err != nil {
 		return err
 	}
 	load.Stop()
@@ -54,7 +54,7 @@ func measureReplica(ctx context.Context, run *Run) error {
 // measureReads finds the highest read rate in a closed loop, first from an empty page cache and then
 // again. It then measures latency in an open loop at half of targetReadRate, or at half of the highest
 // rate if that is lower. The CPU figure includes the cost of applying the concurrent writes.
-func measureReads(ctx context.Context, run *Run, node Node) error {
+func measureReads(ctx context.Context, run *Run, node Endpoint) error {
 	readers := make([]*Reader, readerCount)
 	for index := range readers {
 		client, err := run.Cluster.Connect(node)

@@ -51,7 +51,7 @@ func measureTransfers(ctx context.Context, run *Run) error {
 	}
 	run.AddJoinFigures([]*Joiner{joiner})
 	load.AddFigures()
-	return run.readEveryKey(ctx, joiner.Node)
+	return run.readEveryKey(ctx, joiner.Endpoint)
 }
 
 // measurePhase also reports the rate that the busiest path delivered, with headers, parity and retransmissions.

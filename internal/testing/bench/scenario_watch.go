@@ -24,7 +24,7 @@ func measureWatchCatchUp(ctx context.Context, run *Run) error {
 	if err != nil {
 		return err
 	}
-	if home.Client, err = run.Cluster.Connect(home.Node); err != nil { // The backlog must not share a connection with a live watch.
+	if home.Client, err = run.Cluster.Connect(home.Endpoint); err != nil { // The backlog must not share a connection with a live watch.
 		return err
 	}
 	defer home.Client.Close()

@@ -65,8 +65,8 @@ type FleetOptions struct {
 	PreloadDirectory string `json:",omitempty"`
 }
 
-// Node is one server process.
-type Node struct {
+// Endpoint is one server process.
+type Endpoint struct {
 	Name, Region, Address string
 	IsVoter               bool
 	// PID and DataDirectory are set for a node on this machine.
@@ -102,17 +102,17 @@ func SkipRecovery() error { return nil }
 // errors.ErrUnsupported if the system lacks the feature.
 type Cluster interface {
 	// GetNodes returns the nodes that the cluster started with.
-	GetNodes() []Node
+	GetNodes() []Endpoint
 	// GetWriter returns the node that orders writes.
-	GetWriter(context.Context) (Node, error)
+	GetWriter(context.Context) (Endpoint, error)
 	// Connect returns a client that sends every request to node, which may still be starting.
-	Connect(node Node) (Client, error)
+	Connect(node Endpoint) (Client, error)
 	// AddReplica starts an empty replica in region, and returns without waiting for it to serve.
-	AddReplica(ctx context.Context, region string) (Node, error)
+	AddReplica(ctx context.Context, region string) (Endpoint, error)
 	// RemoveReplica kills a replica and deletes its data.
-	RemoveReplica(context.Context, Node) error
+	RemoveReplica(context.Context, Endpoint) error
 	// InjectFault returns once the fault is in place.
-	InjectFault(context.Context, Fault, Node) (Recovery, error)
+	InjectFault(context.Context, Fault, Endpoint) (Recovery, error)
 	Close() error
 }
 

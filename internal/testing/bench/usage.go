@@ -85,7 +85,7 @@ func (u Usage) GetCoresSince(earlier Usage) float64 {
 // trackUsage runs measure, and reports the disk's sync latency meanwhile and the resources of the
 // load generator and of every initial node that runs on this machine.
 func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
-	nodes := append([]Node{{Name: "load generator", PID: os.Getpid()}}, r.Cluster.GetNodes()...)
+	nodes := append([]Endpoint{{Name: "load generator", PID: os.Getpid()}}, r.Cluster.GetNodes()...)
 	earlier := make([]Usage, len(nodes))
 	for index, node := range nodes {
 		earlier[index], _ = SampleUsage(node.PID) // The second sample fails too.

@@ -45,12 +45,12 @@ type Options struct {
 	// VoterRetention goes into each voter's configuration.
 	VoterRetention config.Retention
 	// PrepareVoter, if set, runs after a voter of a new cluster is formatted, before it starts.
-	PrepareVoter func(Node) error
-	// UsesTLS issues certificates and turns on TLS. Node.TLS then admits a client.
+	PrepareVoter func(NodeSpec) error
+	// UsesTLS issues certificates and turns on TLS. NodeSpec.TLS then admits a client.
 	UsesTLS bool
 	// CreateHost, if set, returns the host of a new node. The network between the hosts
 	// then replaces the delays and partitions of the fault layer.
-	CreateHost func(Node) (Host, error)
+	CreateHost func(NodeSpec) (Host, error)
 	// OmitsFaultLayer starts the nodes as in production. Inject then fails for the faults that need the layer.
 	OmitsFaultLayer bool
 	// Prepare, if set, runs when all nodes serve, before the manifest admits other clients.
@@ -183,7 +183,7 @@ func (c *Cluster) GetTopology() topology.Topology {
 
 // GetNodes returns all nodes, including those that are down: voters first, then
 // replicas in the order of their creation.
-func (c *Cluster) GetNodes() []Node {
+func (c *Cluster) GetNodes() []NodeSpec {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.listNodes()
@@ -197,7 +197,7 @@ func (c *Cluster) GetExitedNodes() []string {
 }
 
 // GetNames returns the name of each node.
-func GetNames(nodes []Node) []string {
+func GetNames(nodes []NodeSpec) []string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
 		names[index] = node.Name
@@ -207,14 +207,14 @@ func GetNames(nodes []Node) []string {
 
 // AddReplicas starts count empty replicas in region. It returns as soon as they
 // are in the manifest; WaitUntilServing waits for their bootstrap.
-func (c *Cluster) AddReplicas(region string, count int) ([]Node, error) {
+func (c *Cluster) AddReplicas(region string, count int) ([]NodeSpec, error) {
 	if err := c.layout.Topology.CheckRegion(region); err != nil {
 		return nil, err
 	}
 	if count < 1 || count > maxReplicaCount {
 		return nil, fmt.Errorf("replica count is %d, expected 1 to %d", count, maxReplicaCount)
 	}
-	var added []Node
+	var added []NodeSpec
 	err := c.updateState(func() error {
 		firstIndex := len(c.members)
 		if err := errors.Join(c.addMembers(RoleReplica, region, count), c.saveLayout()); err != nil {
@@ -224,7 +224,7 @@ func (c *Cluster) AddReplicas(region string, count int) ([]Node, error) {
 			if err := c.startMember(member); err != nil {
 				return err
 			}
-			added = append(added, member.Node)
+			added = append(added, member.NodeSpec)
 		}
 		return nil
 	})
@@ -258,10 +258,10 @@ func (c *Cluster) removeReplicas(names []string, endProcess func(*Process)) erro
 	return err
 }
 
-func (c *Cluster) listNodes() []Node {
-	nodes := make([]Node, len(c.members))
+func (c *Cluster) listNodes() []NodeSpec {
+	nodes := make([]NodeSpec, len(c.members))
 	for index, member := range c.members {
-		nodes[index] = member.Node
+		nodes[index] = member.NodeSpec
 	}
 	return nodes
 }

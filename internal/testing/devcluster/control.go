@@ -27,10 +27,10 @@ func (c *Cluster) startControlServer() error {
 	secretPath := "/" + rand.Text()
 	mux := http.NewServeMux()
 	mux.Handle("POST "+secretPath+"/fault", newControlHandler(c.Inject))
-	mux.Handle("POST "+secretPath+"/add-replicas", newControlHandler(func(_ context.Context, request addReplicasRequest) ([]Node, error) {
+	mux.Handle("POST "+secretPath+"/add-replicas", newControlHandler(func(_ context.Context, request addReplicasRequest) ([]NodeSpec, error) {
 		return c.AddReplicas(request.Region, request.Count)
 	}))
-	mux.Handle("POST "+secretPath+"/remove-replicas", newControlHandler(func(_ context.Context, names []string) ([]Node, error) {
+	mux.Handle("POST "+secretPath+"/remove-replicas", newControlHandler(func(_ context.Context, names []string) ([]NodeSpec, error) {
 		return nil, c.removeReplicas(names, (*Process).terminateAndWait) // They then leave the roster.
 	}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
@@ -40,10 +40,10 @@ func (c *Cluster) startControlServer() error {
 	return nil
 }
 
-func newControlHandler[Request any](execute func(context.Context, Request) ([]Node, error)) http.HandlerFunc {
+func newControlHandler[Request any](execute func(context.Context, Request) ([]NodeSpec, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
-		var nodes []Node
+		var nodes []NodeSpec
 		err := json.NewDecoder(httpRequest.Body).Decode(&request)
 		if err == nil {
 			nodes, err = execute(httpRequest.Context(), request)
@@ -57,12 +57,12 @@ func newControlHandler[Request any](execute func(context.Context, Request) ([]No
 }
 
 // Inject calls Cluster.Inject in the process that runs the cluster.
-func (m Manifest) Inject(ctx context.Context, fault Fault) ([]Node, error) {
+func (m Manifest) Inject(ctx context.Context, fault Fault) ([]NodeSpec, error) {
 	return m.callCluster(ctx, "/fault", fault)
 }
 
 // AddReplicas calls Cluster.AddReplicas in the process that runs the cluster.
-func (m Manifest) AddReplicas(ctx context.Context, region string, count int) ([]Node, error) {
+func (m Manifest) AddReplicas(ctx context.Context, region string, count int) ([]NodeSpec, error) {
 	return m.callCluster(ctx, "/add-replicas", addReplicasRequest{Region: region, Count: count})
 }
 
@@ -72,7 +72,7 @@ func (m Manifest) RemoveReplicas(ctx context.Context, names ...string) error {
 	return err
 }
 
-func (m Manifest) callCluster(ctx context.Context, path string, request any) ([]Node, error) {
+func (m Manifest) callCluster(ctx context.Context, path string, request any) ([]NodeSpec, error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func (m Manifest) callCluster(ctx context.Context, path string, request any) ([]
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(string(bytes.TrimSpace(body)))
 	}
-	var nodes []Node
+	var nodes []NodeSpec
 	err = json.Unmarshal(body, &nodes)
 	return nodes, err
 }

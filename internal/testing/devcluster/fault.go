@@ -113,14 +113,14 @@ func (f Fault) Validate() error {
 
 // Inject returns once the fault is in place, with the nodes that it applied to.
 // An invalid fault or an unknown target changes nothing.
-func (c *Cluster) Inject(ctx context.Context, fault Fault) ([]Node, error) {
+func (c *Cluster) Inject(ctx context.Context, fault Fault) ([]NodeSpec, error) {
 	nodes, _, err := c.InjectTimed(ctx, fault)
 	return nodes, err
 }
 
 // InjectTimed is Inject, and also returns the instant just before the fault's first
 // signal or command. Finding the writer and writing the plan come before start.
-func (c *Cluster) InjectTimed(ctx context.Context, fault Fault) (nodes []Node, start time.Time, err error) {
+func (c *Cluster) InjectTimed(ctx context.Context, fault Fault) (nodes []NodeSpec, start time.Time, err error) {
 	if err := fault.Validate(); err != nil {
 		return nil, start, err
 	}
@@ -134,7 +134,7 @@ func (c *Cluster) InjectTimed(ctx context.Context, fault Fault) (nodes []Node, s
 			fault.Targets[index] = writer.Name
 		}
 	}
-	if err := c.updateMembers(fault.Targets, func(m *member) error { nodes = append(nodes, m.Node); return nil }); err != nil {
+	if err := c.updateMembers(fault.Targets, func(m *member) error { nodes = append(nodes, m.NodeSpec); return nil }); err != nil {
 		return nil, start, err
 	}
 	if err := c.prepareFault(fault, GetNames(nodes)); err != nil {

@@ -30,7 +30,7 @@ type layout struct {
 	// ClusterName is random, so that local clusters never accept each other's nodes.
 	ClusterName string            `json:"cluster_name"`
 	Topology    topology.Topology `json:"topology"`
-	Nodes       []Node            `json:"nodes"`
+	Nodes       []NodeSpec        `json:"nodes"`
 	// LastNumbers holds the last number used with each name prefix; names are never reused.
 	LastNumbers map[string]int `json:"last_numbers"`
 }
@@ -112,18 +112,18 @@ func (c *Cluster) addMembers(role, region string, count int) error {
 	for range count {
 		c.layout.LastNumbers[prefix]++
 		name := fmt.Sprintf("%s-%d", prefix, c.layout.LastNumbers[prefix])
-		if err := c.addMember(Node{Name: name, Region: region, Role: role}); err != nil {
+		if err := c.addMember(NodeSpec{Name: name, Region: region, Role: role}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Cluster) addMember(node Node) error {
+func (c *Cluster) addMember(node NodeSpec) error {
 	node.PID, node.TLS = 0, c.security.client
 	node.DataDirectory = c.getPath("data", node.Name)
 	node.LogFile = c.getPath("logs", node.Name+".log")
-	member := &member{Node: node}
+	member := &member{NodeSpec: node}
 	if c.options.CreateHost != nil {
 		host, err := c.options.CreateHost(node)
 		if err != nil {
@@ -201,7 +201,7 @@ func (c *Cluster) configureVoter(ctx context.Context, voter *member, isNew bool)
 		return fmt.Errorf("format %s: %w: %s", voter.Name, err, output)
 	}
 	if c.options.PrepareVoter != nil {
-		return c.options.PrepareVoter(voter.Node)
+		return c.options.PrepareVoter(voter.NodeSpec)
 	}
 	return nil
 }

@@ -18,14 +18,14 @@ const DefaultDirectory = ".tidemark"
 
 const manifestFileName = "cluster.json"
 
-// The values of Node.Role.
+// The values of NodeSpec.Role.
 const (
 	RoleVoter   = "voter"
 	RoleReplica = "replica"
 )
 
-// Node describes one process of the cluster.
-type Node struct {
+// NodeSpec describes one process of the cluster.
+type NodeSpec struct {
 	Name        string `json:"name"`
 	Region      string `json:"region"`
 	Role        string `json:"role"`
@@ -42,7 +42,7 @@ type Node struct {
 // Manifest is the content of cluster.json, which exists from the moment that all
 // nodes serve until the cluster stops.
 type Manifest struct {
-	Nodes []Node `json:"nodes"`
+	Nodes []NodeSpec `json:"nodes"`
 	// ControlURL is where the cluster accepts faults and new replicas. Its path is a secret.
 	ControlURL string `json:"control_url"`
 }
@@ -101,7 +101,7 @@ func getPointerPath() (string, error) {
 }
 
 // GetAddresses returns the gRPC address of each node.
-func GetAddresses(nodes []Node) []string {
+func GetAddresses(nodes []NodeSpec) []string {
 	addresses := make([]string, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = node.Address

@@ -17,7 +17,7 @@ const seedCount = 2
 
 // member is a node with its process and ports. Cluster.mutex guards it.
 type member struct {
-	Node
+	NodeSpec
 	// A node has either ports on this machine or a host.
 	ports []*loopback.Reservation
 	host  Host

@@ -18,7 +18,7 @@ const (
 
 // Injector is a Cluster, or the Manifest of a cluster in another process.
 type Injector interface {
-	Inject(context.Context, Fault) ([]Node, error)
+	Inject(context.Context, Fault) ([]NodeSpec, error)
 }
 
 type scheduledAction struct {
@@ -39,10 +39,10 @@ var scheduledActions = []scheduledAction{
 // order, and the next round begins when all nodes have recovered.
 type Schedule struct {
 	Injector Injector
-	Nodes    []Node
+	Nodes    []NodeSpec
 	Seed     uint64
 	// OnFault is called after each action that begins or ends a fault.
-	OnFault func(Fault, []Node)
+	OnFault func(Fault, []NodeSpec)
 }
 
 // Run starts rounds until duration has passed or ctx ends, and completes the last one.
@@ -60,7 +60,7 @@ func (s Schedule) runRound(ctx context.Context, random *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	// Most gaps are short, so that a fault often hits the recovery from the last one.
-	inject := func(fault Fault) ([]Node, error) {
+	inject := func(fault Fault) ([]NodeSpec, error) {
 		nodes, err := s.Injector.Inject(ctx, fault)
 		if err == nil {
 			s.OnFault(fault, nodes)
@@ -75,7 +75,7 @@ func (s Schedule) runRound(ctx context.Context, random *rand.Rand) error {
 		if action.mustBeFirst && len(ends) > 0 {
 			continue
 		}
-		var nodes []Node
+		var nodes []NodeSpec
 		if nodes, err = inject(s.drawFault(action.begin, random)); err == nil {
 			ends = append(ends, Fault{Action: action.end})
 			if action.end != ActionHeal {

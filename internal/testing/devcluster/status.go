@@ -22,7 +22,7 @@ const (
 )
 
 // GetStatus asks one node for its status.
-func (n Node) GetStatus(ctx context.Context) (*api.NodeStatus, error) {
+func (n NodeSpec) GetStatus(ctx context.Context) (*api.NodeStatus, error) {
 	connection, err := transport.Network{Dialer: new(net.Dialer), TLS: n.TLS}.Connect(n.Address)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (n Node) GetStatus(ctx context.Context) (*api.NodeStatus, error) {
 }
 
 // checkStatus returns an error that shows the status unless isReady accepts it.
-func (n Node) checkStatus(ctx context.Context, isReady func(*api.NodeStatus) bool) (bool, error) {
+func (n NodeSpec) checkStatus(ctx context.Context, isReady func(*api.NodeStatus) bool) (bool, error) {
 	status, err := n.GetStatus(ctx)
 	if err != nil || !isReady(status) {
 		return false, errors.Join(fmt.Errorf("node %s is not ready: status {%v}", n.Name, status), err)
@@ -43,13 +43,13 @@ func (n Node) checkStatus(ctx context.Context, isReady func(*api.NodeStatus) boo
 }
 
 // GetNode returns the node with this name.
-func (c *Cluster) GetNode(name string) (Node, error) {
+func (c *Cluster) GetNode(name string) (NodeSpec, error) {
 	for _, node := range c.GetNodes() {
 		if node.Name == name {
 			return node, nil
 		}
 	}
-	return Node{}, fmt.Errorf("unknown node %q", name)
+	return NodeSpec{}, fmt.Errorf("unknown node %q", name)
 }
 
 // WaitUntilServing waits until the named nodes answer reads, are live and, if
@@ -85,7 +85,7 @@ func (c *Cluster) WaitForStatus(ctx context.Context, names []string, isReady fun
 
 // FindWriter returns the writer of the newest epoch that a running voter
 // reports. That writer may be down. It waits while no voter knows of an epoch.
-func (c *Cluster) FindWriter(ctx context.Context) (Node, error) {
+func (c *Cluster) FindWriter(ctx context.Context) (NodeSpec, error) {
 	var writerName string
 	err := pollUntilDone(ctx, func() (bool, error) {
 		var newestEpoch uint64
@@ -100,7 +100,7 @@ func (c *Cluster) FindWriter(ctx context.Context) (Node, error) {
 		return true, nil
 	})
 	if err != nil {
-		return Node{}, err
+		return NodeSpec{}, err
 	}
 	return c.GetNode(writerName)
 }
@@ -111,7 +111,7 @@ func (c *Cluster) collectVoterStatuses(ctx context.Context) []*api.NodeStatus {
 	c.mutex.Lock()
 	statuses := make([]*api.NodeStatus, len(c.listVoters()))
 	for index, voter := range c.listVoters() {
-		if node := voter.Node; voter.isResponsive() {
+		if node := voter.NodeSpec; voter.isResponsive() {
 			requests.Go(func() { statuses[index], _ = node.GetStatus(ctx) })
 		}
 	}

@@ -40,7 +40,7 @@ import (
 // Timeout bounds every wait of a test. It is long enough for a loaded machine.
 const Timeout = 30 * time.Second
 
-// Options configures a Node. The zero value is a plaintext node with the default limits.
+// Options configures an Instance. The zero value is a plaintext node with the default limits.
 type Options struct {
 	// Service may set Clock, ServeStale and FetchValues.
 	Service service.Options
@@ -53,8 +53,8 @@ type Options struct {
 	StartPaused bool
 }
 
-// Node is a running node. It stops when its test ends.
-type Node struct {
+// Instance is a running node. It stops when its test ends.
+type Instance struct {
 	Forwarder *forward.Forwarder
 	Service   *service.Service
 	Store     *store.Store
@@ -71,7 +71,7 @@ type Node struct {
 }
 
 // Start returns a node that is live and serving, unless options.StartPaused is set.
-func Start(t testing.TB, options Options) *Node {
+func Start(t testing.TB, options Options) *Instance {
 	t.Helper()
 	logger := slog.New(slog.DiscardHandler)
 	if options.Store.FS == nil {
@@ -88,7 +88,7 @@ func Start(t testing.TB, options Options) *Node {
 	})
 
 	// The tracker's clock stands still, so that only SetFault makes the node stale, never a slow machine.
-	node := &Node{Store: saved, Liveness: liveness.NewTracker(new(clock.Manual))}
+	node := &Instance{Store: saved, Liveness: liveness.NewTracker(new(clock.Manual))}
 	node.Writer = &Writer{t: t, store: saved, liveness: node.Liveness, isPaused: options.StartPaused}
 	peerServer := transport.NewServer(nil, grpc.WaitForHandlers(true)) // The store must outlive the writer.
 	peerpb.RegisterForwardingServer(peerServer, node.Writer)
@@ -98,7 +98,9 @@ func Start(t testing.TB, options Options) *Node {
 	node.Forwarder = forwarder
 	options.Service.Store, options.Service.Forwarder = saved.Reader, forwarder
 	options.Service.Liveness, options.Service.Clock = node.Liveness, cmp.Or[clock.Clock](options.Service.Clock, clock.System{})
-	options.Service.DescribeNode = func() service.Node { return service.Node{Name: "test-replica", Region: "test", Address: node.Address} }
+	options.Service.DescribeNode = func() service.NodeInfo {
+		return service.NodeInfo{Name: "test-replica", Region: "test", Address: node.Address}
+	}
 	node.Admission = admission.NewController(options.Limits, logger)
 	options.Service.Admission = node.Admission
 	var credentials *auth.Credentials
@@ -131,7 +133,7 @@ func loadSecurity(t testing.TB, authority *testtls.Authority, saved *store.Reade
 	})
 }
 
-func (n *Node) serveClients(t testing.TB, limiter *server.Limiter, credentials *auth.Credentials) {
+func (n *Instance) serveClients(t testing.TB, limiter *server.Limiter, credentials *auth.Credentials) {
 	grpcServer, registrar := limiter.NewServer(transport.NewCredentials(credentials.NewServerConfig(tls.RequireAndVerifyClientCert)))
 	nativeServer := native.Register(registrar, n.Service)
 	etcd.Register(registrar, n.Service)
@@ -164,13 +166,13 @@ func serveGRPC(t testing.TB, grpcServer *grpc.Server) (address string) {
 }
 
 // WaitUntilServing returns when the node has passed its first barrier.
-func (n *Node) WaitUntilServing(t testing.TB) {
+func (n *Instance) WaitUntilServing(t testing.TB) {
 	t.Helper()
 	WaitUntil(t, "the node is live", func() bool { return !n.Service.GetHeader().IsStale() })
 }
 
 // Connect returns a connection to Address. A nil tlsConfig selects testtls.GetClientConfig.
-func (n *Node) Connect(t testing.TB, tlsConfig *tls.Config) *grpc.ClientConn {
+func (n *Instance) Connect(t testing.TB, tlsConfig *tls.Config) *grpc.ClientConn {
 	t.Helper()
 	connection, err := transport.Network{Dialer: &net.Dialer{}, TLS: cmp.Or(tlsConfig, testtls.GetClientConfig())}.Connect(n.Address)
 	require.NoError(t, err)
@@ -179,24 +181,24 @@ func (n *Node) Connect(t testing.TB, tlsConfig *tls.Config) *grpc.ClientConn {
 }
 
 // Write saves operations as one transaction of an administrator, and returns its cursor.
-func (n *Node) Write(t testing.TB, operations ...*txn.Operation) uint64 {
+func (n *Instance) Write(t testing.TB, operations ...*txn.Operation) uint64 {
 	t.Helper()
 	return n.saveRequest(t, forward.Request{Transaction: txn.New(operations...)})
 }
 
 // Put is Write of one put.
-func (n *Node) Put(t testing.TB, key, value string) uint64 {
+func (n *Instance) Put(t testing.TB, key, value string) uint64 {
 	t.Helper()
 	return n.Write(t, txn.NewPut([]byte(key), []byte(value)))
 }
 
 // Compact moves the trim point to cursor.
-func (n *Node) Compact(t testing.TB, cursor uint64) {
+func (n *Instance) Compact(t testing.TB, cursor uint64) {
 	t.Helper()
 	n.saveRequest(t, forward.Request{CompactCursor: cursor})
 }
 
-func (n *Node) saveRequest(t testing.TB, request forward.Request) uint64 {
+func (n *Instance) saveRequest(t testing.TB, request forward.Request) uint64 {
 	t.Helper()
 	ctx := auth.WithIdentity(NewContext(t), auth.Identity{Role: auth.RoleAdministrator})
 	result := n.Service.Write(ctx, service.WriteRequest{Request: request})

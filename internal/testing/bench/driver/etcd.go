@@ -49,12 +49,12 @@ func AttachEtcd(manifest Manifest) bench.System {
 		if err != nil {
 			return nil, err
 		}
-		if !slices.EqualFunc(nodes, options.Topology.Voters, func(node devcluster.Node, region string) bool { return node.Region == region }) {
+		if !slices.EqualFunc(nodes, options.Topology.Voters, func(node devcluster.NodeSpec, region string) bool { return node.Region == region }) {
 			return nil, fmt.Errorf("%s must list etcd members in the regions %v, in that order", manifest.Path, options.Topology.Voters)
 		}
 		cluster := &etcdCluster{peerGroup: peerGroup{options: options, credentials: manifest.Credentials}, memberIDs: map[string]uint64{}}
 		for _, node := range nodes {
-			cluster.servers = append(cluster.servers, &peerServer{Node: convertNode(node, manifest.Credentials)})
+			cluster.servers = append(cluster.servers, &peerServer{Endpoint: convertNode(node, manifest.Credentials)})
 		}
 		cluster.members = cluster.servers
 		return attachedEtcd{cluster}, cluster.prepareMembers(ctx)
@@ -68,11 +68,11 @@ func newEtcdSystem(start func(context.Context, bench.ClusterOptions) (bench.Clus
 // attachedEtcd is a cluster whose processes this program does not control.
 type attachedEtcd struct{ *etcdCluster }
 
-func (attachedEtcd) AddReplica(context.Context, string) (bench.Node, error) {
-	return bench.Node{}, errAttached
+func (attachedEtcd) AddReplica(context.Context, string) (bench.Endpoint, error) {
+	return bench.Endpoint{}, errAttached
 }
 
-func (attachedEtcd) InjectFault(context.Context, bench.Fault, bench.Node) (bench.Recovery, error) {
+func (attachedEtcd) InjectFault(context.Context, bench.Fault, bench.Endpoint) (bench.Recovery, error) {
 	return nil, errAttached
 }
 
@@ -100,8 +100,8 @@ func (e *etcdCluster) startServers(ctx context.Context) (err error) {
 // prepareMembers waits until the members answer, and moves the leader to the preferred region.
 func (e *etcdCluster) prepareMembers(ctx context.Context) error {
 	for _, voter := range e.members {
-		e.initialNodes = append(e.initialNodes, voter.Node)
-		err := e.retryCall(ctx, voter.Node, func(ctx context.Context, client *etcdClient) error {
+		e.initialNodes = append(e.initialNodes, voter.Endpoint)
+		err := e.retryCall(ctx, voter.Endpoint, func(ctx context.Context, client *etcdClient) error {
 			status, err := client.getMemberStatus(ctx)
 			e.memberIDs[voter.Name] = status.GetHeader().GetMemberId()
 			return err
@@ -113,7 +113,7 @@ func (e *etcdCluster) prepareMembers(ctx context.Context) error {
 	if e.options.HasReplicas {
 		e.addRemoteGateways()
 	}
-	return e.moveLeader(ctx, e.getPreferredVoter().Node)
+	return e.moveLeader(ctx, e.getPreferredVoter().Endpoint)
 }
 
 func (e *etcdCluster) startMember(server *peerServer, clusterState string) error {
@@ -156,13 +156,13 @@ func (e *etcdCluster) addRemoteGateways() {
 	}
 	for _, region := range e.options.Topology.Regions {
 		if !slices.Contains(e.options.Topology.Voters, region) {
-			e.initialNodes = append(e.initialNodes, bench.Node{Name: region + "-remote-client", Region: region, Address: address, Credentials: e.credentials})
+			e.initialNodes = append(e.initialNodes, bench.Endpoint{Name: region + "-remote-client", Region: region, Address: address, Credentials: e.credentials})
 		}
 	}
 }
 
 // retryCall connects to node, and repeats call until it succeeds.
-func (e *etcdCluster) retryCall(ctx context.Context, node bench.Node, call func(context.Context, *etcdClient) error) error {
+func (e *etcdCluster) retryCall(ctx context.Context, node bench.Endpoint, call func(context.Context, *etcdClient) error) error {
 	client, err := connectEtcd(node)
 	if err != nil {
 		return err
@@ -171,7 +171,7 @@ func (e *etcdCluster) retryCall(ctx context.Context, node bench.Node, call func(
 	return bench.WaitUntil(ctx, peerStartTimeout, func(ctx context.Context) error { return call(ctx, client) })
 }
 
-func (e *etcdCluster) moveLeader(ctx context.Context, target bench.Node) error {
+func (e *etcdCluster) moveLeader(ctx context.Context, target bench.Endpoint) error {
 	return bench.WaitUntil(ctx, peerStartTimeout, func(ctx context.Context) error {
 		leader, err := e.GetWriter(ctx)
 		if err != nil || leader == target {
@@ -187,12 +187,12 @@ func (e *etcdCluster) moveLeader(ctx context.Context, target bench.Node) error {
 	})
 }
 
-func (e *etcdCluster) GetWriter(ctx context.Context) (leader bench.Node, err error) {
-	err = e.retryCall(ctx, e.getPreferredVoter().Node, func(ctx context.Context, client *etcdClient) error {
+func (e *etcdCluster) GetWriter(ctx context.Context) (leader bench.Endpoint, err error) {
+	err = e.retryCall(ctx, e.getPreferredVoter().Endpoint, func(ctx context.Context, client *etcdClient) error {
 		status, err := client.getMemberStatus(ctx)
 		for _, member := range e.members {
 			if e.memberIDs[member.Name] == status.GetLeader() {
-				leader = member.Node
+				leader = member.Endpoint
 				return nil
 			}
 		}
@@ -201,7 +201,7 @@ func (e *etcdCluster) GetWriter(ctx context.Context) (leader bench.Node, err err
 	return leader, err
 }
 
-func (e *etcdCluster) Connect(node bench.Node) (bench.Client, error) {
+func (e *etcdCluster) Connect(node bench.Endpoint) (bench.Client, error) {
 	member := e.members[slices.IndexFunc(e.members, func(member *peerServer) bool { return member.Address == node.Address })]
 	if node.Region == member.Region {
 		return connectEtcd(node)
@@ -219,21 +219,21 @@ func (e *etcdCluster) Connect(node bench.Node) (bench.Client, error) {
 	}))
 }
 
-func (e *etcdCluster) AddReplica(ctx context.Context, region string) (bench.Node, error) {
+func (e *etcdCluster) AddReplica(ctx context.Context, region string) (bench.Endpoint, error) {
 	learner, err := e.allocateServer(region, false)
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
-	err = e.retryCall(ctx, e.getPreferredVoter().Node, func(ctx context.Context, client *etcdClient) error {
+	err = e.retryCall(ctx, e.getPreferredVoter().Endpoint, func(ctx context.Context, client *etcdClient) error {
 		request := &etcdserverpb.MemberAddRequest{PeerURLs: []string{getPeerURL(learner)}, IsLearner: true}
 		response, err := etcdserverpb.NewClusterClient(client.connections[0]).MemberAdd(ctx, request)
 		e.memberIDs[learner.Name] = response.GetMember().GetID()
 		return err
 	})
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
 	e.members = append(e.members, learner)
 	err = e.startMember(learner, "existing")
-	return learner.Node, err
+	return learner.Endpoint, err
 }

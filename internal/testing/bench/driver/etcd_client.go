@@ -40,7 +40,7 @@ type etcdClient struct {
 	deadlines   deadlineSource
 }
 
-func connectEtcd(node bench.Node, extraOptions ...grpc.DialOption) (*etcdClient, error) {
+func connectEtcd(node bench.Endpoint, extraOptions ...grpc.DialOption) (*etcdClient, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport.NewCredentials(node.TLS)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),

@@ -20,7 +20,7 @@ type Manifest struct {
 	Credentials bench.Credentials
 }
 
-func (m Manifest) readNodes() ([]devcluster.Node, error) {
+func (m Manifest) readNodes() ([]devcluster.NodeSpec, error) {
 	content, err := os.ReadFile(m.Path)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (m Manifest) readNodes() ([]devcluster.Node, error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.Path, err)
 	}
-	if !slices.ContainsFunc(manifest.Nodes, func(node devcluster.Node) bool { return node.Role != roleJoiner }) {
+	if !slices.ContainsFunc(manifest.Nodes, func(node devcluster.NodeSpec) bool { return node.Role != roleJoiner }) {
 		return nil, fmt.Errorf("%s lists no running nodes", m.Path)
 	}
 	for index := range manifest.Nodes {

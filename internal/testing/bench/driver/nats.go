@@ -61,7 +61,7 @@ func (n *natsCluster) startServers(ctx context.Context) (err error) {
 		if err := n.startMember(voter); err != nil {
 			return err
 		}
-		n.initialNodes = append(n.initialNodes, voter.Node)
+		n.initialNodes = append(n.initialNodes, voter.Endpoint)
 	}
 	err = n.createStream(ctx, jetstream.StreamConfig{
 		Name: natsStreamName, Subjects: []string{natsSubjectPrefix + ">"}, Replicas: len(n.voters),
@@ -75,7 +75,7 @@ func (n *natsCluster) startServers(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := n.moveLeader(ctx, n.getPreferredVoter().Node); err != nil {
+	if err := n.moveLeader(ctx, n.getPreferredVoter().Endpoint); err != nil {
 		return err
 	}
 	return n.waitForMirrors(ctx)
@@ -103,7 +103,7 @@ func (n *natsCluster) waitForMirrors(ctx context.Context) error {
 
 // startMirrors adds a replica to every region. Each takes seconds, so they start concurrently.
 func (n *natsCluster) startMirrors(ctx context.Context) error {
-	mirrors := make([]bench.Node, len(n.options.Topology.Regions))
+	mirrors := make([]bench.Endpoint, len(n.options.Topology.Regions))
 	var group errgroup.Group
 	for index, region := range n.options.Topology.Regions {
 		group.Go(func() (err error) {
@@ -142,7 +142,7 @@ func (n *natsCluster) startMember(server *peerServer) error {
 
 // retryCall repeats a management call through the preferred voter until it succeeds.
 func (n *natsCluster) retryCall(ctx context.Context, call func(context.Context, jetstream.JetStream) error) error {
-	client, err := connectNATS(n.getPreferredVoter().Node)
+	client, err := connectNATS(n.getPreferredVoter().Endpoint)
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (n *natsCluster) createStream(ctx context.Context, config jetstream.StreamC
 	})
 }
 
-func (n *natsCluster) moveLeader(ctx context.Context, target bench.Node) error {
+func (n *natsCluster) moveLeader(ctx context.Context, target bench.Endpoint) error {
 	return n.retryCall(ctx, func(ctx context.Context, jetStream jetstream.JetStream) error {
 		leader, err := findNATSLeader(ctx, jetStream)
 		if err != nil || leader == target.Name {
@@ -184,30 +184,30 @@ func findNATSLeader(ctx context.Context, jetStream jetstream.JetStream) (string,
 	return "", errors.New("the stream has no leader")
 }
 
-func (n *natsCluster) GetWriter(ctx context.Context) (bench.Node, error) {
+func (n *natsCluster) GetWriter(ctx context.Context) (bench.Endpoint, error) {
 	var leader string
 	err := n.retryCall(ctx, func(ctx context.Context, jetStream jetstream.JetStream) (err error) {
 		leader, err = findNATSLeader(ctx, jetStream)
 		return err
 	})
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
-	return n.findServer(leader).Node, nil
+	return n.findServer(leader).Endpoint, nil
 }
 
-func (*natsCluster) Connect(node bench.Node) (bench.Client, error) { return connectNATS(node) }
+func (*natsCluster) Connect(node bench.Endpoint) (bench.Client, error) { return connectNATS(node) }
 
 // AddReplica starts a server, and creates on it a mirror that has the server's name.
-func (n *natsCluster) AddReplica(ctx context.Context, region string) (bench.Node, error) {
+func (n *natsCluster) AddReplica(ctx context.Context, region string) (bench.Endpoint, error) {
 	server, err := n.allocateServer(region, false)
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
 	if err := n.startMember(server); err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
-	return server.Node, n.createStream(ctx, jetstream.StreamConfig{
+	return server.Endpoint, n.createStream(ctx, jetstream.StreamConfig{
 		Name: server.Name, Mirror: &jetstream.StreamSource{Name: natsStreamName}, AllowDirect: true,
 		MaxMsgsPerSubject: 1, Placement: &jetstream.Placement{Tags: []string{server.Name}},
 	})

@@ -33,7 +33,7 @@ type natsClient struct {
 	stream      jetstream.Stream
 }
 
-func connectNATS(node bench.Node) (*natsClient, error) {
+func connectNATS(node bench.Endpoint) (*natsClient, error) {
 	options := []nats.Option{nats.RetryOnFailedConnect(true), nats.MaxReconnects(-1), nats.ReconnectWait(redialDelay), nats.IgnoreDiscoveredServers()}
 	if node.TLS != nil {
 		options = append(options, nats.Secure(node.TLS))

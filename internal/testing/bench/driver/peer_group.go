@@ -28,7 +28,7 @@ const (
 
 // peerServer is one process of etcd or NATS.
 type peerServer struct {
-	bench.Node
+	bench.Endpoint
 	// clusterAddress is where the server listens for other servers.
 	clusterAddress string
 	certificate    config.TLS
@@ -41,7 +41,7 @@ type peerGroup struct {
 	options    bench.ClusterOptions
 	executable string
 	// initialNodes is what GetNodes returns.
-	initialNodes []bench.Node
+	initialNodes []bench.Endpoint
 	// authority is nil without TLS.
 	authority   *auth.Authority
 	credentials bench.Credentials
@@ -72,7 +72,7 @@ func (g *peerGroup) allocateServer(region string, isVoter bool) (_ *peerServer, 
 		role = auth.RoleVoter
 	}
 	name := fmt.Sprintf("%s-%s-%d", region, role, len(g.servers)+1)
-	server := &peerServer{Node: bench.Node{
+	server := &peerServer{Endpoint: bench.Endpoint{
 		Name: name, Region: region, IsVoter: isVoter, DataDirectory: filepath.Join(g.options.Directory, name), Credentials: g.credentials,
 	}}
 	if server.machine, err = createMachine(g.options, region, server.DataDirectory); err != nil {
@@ -130,9 +130,9 @@ func (g *peerGroup) findServer(name string) *peerServer {
 	return g.servers[slices.IndexFunc(g.servers, func(server *peerServer) bool { return server.Name == name })]
 }
 
-func (g *peerGroup) GetNodes() []bench.Node { return g.initialNodes }
+func (g *peerGroup) GetNodes() []bench.Endpoint { return g.initialNodes }
 
-func (g *peerGroup) RemoveReplica(_ context.Context, node bench.Node) error {
+func (g *peerGroup) RemoveReplica(_ context.Context, node bench.Endpoint) error {
 	server := g.findServer(node.Name)
 	g.mutex.Lock()
 	g.servers = slices.DeleteFunc(g.servers, func(other *peerServer) bool { return other == server })
@@ -140,7 +140,7 @@ func (g *peerGroup) RemoveReplica(_ context.Context, node bench.Node) error {
 	return server.stopProcess()
 }
 
-func (g *peerGroup) InjectFault(ctx context.Context, fault bench.Fault, node bench.Node) (bench.Recovery, error) {
+func (g *peerGroup) InjectFault(ctx context.Context, fault bench.Fault, node bench.Endpoint) (bench.Recovery, error) {
 	return g.findServer(node.Name).machine.injectFault(ctx, fault, node.PID)
 }
 

@@ -36,11 +36,11 @@ func NewTidemark(name string, options TidemarkOptions) bench.System {
 
 // attachedTidemark is a cluster whose processes this program does not control.
 type attachedTidemark struct {
-	nodes       []devcluster.Node
+	nodes       []devcluster.NodeSpec
 	credentials bench.Credentials
 	usesEtcdAPI bool
 	// joiners are the nodes with roleJoiner that AddReplica has not returned yet.
-	joiners []devcluster.Node
+	joiners []devcluster.NodeSpec
 }
 
 var errAttached = fmt.Errorf("%w: this needs a cluster that the benchmark starts", errors.ErrUnsupported)
@@ -61,34 +61,34 @@ func attachTidemark(options TidemarkOptions) (bench.Cluster, error) {
 	return attached, nil
 }
 
-func convertNode(node devcluster.Node, credentials bench.Credentials) bench.Node {
-	return bench.Node{
+func convertNode(node devcluster.NodeSpec, credentials bench.Credentials) bench.Endpoint {
+	return bench.Endpoint{
 		Name: node.Name, Region: node.Region, Address: node.Address, IsVoter: node.Role == devcluster.RoleVoter,
 		PID: node.PID, DataDirectory: node.DataDirectory, HTTPAddress: node.HTTPAddress, Credentials: credentials,
 	}
 }
 
-func (a *attachedTidemark) GetNodes() []bench.Node {
-	nodes := make([]bench.Node, len(a.nodes))
+func (a *attachedTidemark) GetNodes() []bench.Endpoint {
+	nodes := make([]bench.Endpoint, len(a.nodes))
 	for index, node := range a.nodes {
 		nodes[index] = convertNode(node, a.credentials)
 	}
 	return nodes
 }
 
-func (a *attachedTidemark) GetWriter(ctx context.Context) (bench.Node, error) {
+func (a *attachedTidemark) GetWriter(ctx context.Context) (bench.Endpoint, error) {
 	status, err := a.nodes[0].GetStatus(ctx)
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
-	index := slices.IndexFunc(a.nodes, func(node devcluster.Node) bool { return node.Name == status.Writer })
+	index := slices.IndexFunc(a.nodes, func(node devcluster.NodeSpec) bool { return node.Name == status.Writer })
 	if index < 0 {
-		return bench.Node{}, fmt.Errorf("%s reports the writer %q, which is not a listed node", a.nodes[0].Name, status.Writer)
+		return bench.Endpoint{}, fmt.Errorf("%s reports the writer %q, which is not a listed node", a.nodes[0].Name, status.Writer)
 	}
 	return convertNode(a.nodes[index], a.credentials), nil
 }
 
-func (a *attachedTidemark) Connect(node bench.Node) (bench.Client, error) {
+func (a *attachedTidemark) Connect(node bench.Endpoint) (bench.Client, error) {
 	native, err := connectTidemark(node.Address, node.TLS)
 	if err != nil || !a.usesEtcdAPI {
 		return native, err
@@ -101,10 +101,10 @@ func (a *attachedTidemark) Connect(node bench.Node) (bench.Client, error) {
 }
 
 // AddReplica returns the next joiner of region. Its join is timed from this call, whenever it starts.
-func (a *attachedTidemark) AddReplica(_ context.Context, region string) (bench.Node, error) {
-	index := slices.IndexFunc(a.joiners, func(node devcluster.Node) bool { return node.Region == region })
+func (a *attachedTidemark) AddReplica(_ context.Context, region string) (bench.Endpoint, error) {
+	index := slices.IndexFunc(a.joiners, func(node devcluster.NodeSpec) bool { return node.Region == region })
 	if index < 0 {
-		return bench.Node{}, fmt.Errorf("%w: the manifest has no unused node with role %q in %s", errors.ErrUnsupported, roleJoiner, region)
+		return bench.Endpoint{}, fmt.Errorf("%w: the manifest has no unused node with role %q in %s", errors.ErrUnsupported, roleJoiner, region)
 	}
 	joiner := a.joiners[index]
 	a.joiners = slices.Delete(a.joiners, index, index+1)
@@ -112,14 +112,14 @@ func (a *attachedTidemark) AddReplica(_ context.Context, region string) (bench.N
 }
 
 // RemoveReplica accepts only a joiner, whose end it leaves to whatever started that node.
-func (a *attachedTidemark) RemoveReplica(_ context.Context, node bench.Node) error {
+func (a *attachedTidemark) RemoveReplica(_ context.Context, node bench.Endpoint) error {
 	if slices.Contains(a.GetNodes(), node) {
 		return errAttached
 	}
 	return nil
 }
 
-func (*attachedTidemark) InjectFault(context.Context, bench.Fault, bench.Node) (bench.Recovery, error) {
+func (*attachedTidemark) InjectFault(context.Context, bench.Fault, bench.Endpoint) (bench.Recovery, error) {
 	return nil, errAttached
 }
 
@@ -140,7 +140,7 @@ func startTidemark(ctx context.Context, options TidemarkOptions, clusterOptions 
 	devOptions := devcluster.Options{
 		Directory: clusterOptions.Directory, Executable: options.Executable, Topology: clusterOptions.Topology, Logger: slog.Default(),
 		UsesTLS: !clusterOptions.IsPlaintext, OmitsFaultLayer: !clusterOptions.HasFaultLayer,
-		CreateHost: func(node devcluster.Node) (devcluster.Host, error) {
+		CreateHost: func(node devcluster.NodeSpec) (devcluster.Host, error) {
 			machine, err := createMachine(clusterOptions, node.Region, node.DataDirectory)
 			local.machines.Store(node.Name, machine)
 			return machine, err
@@ -161,19 +161,19 @@ func startTidemark(ctx context.Context, options TidemarkOptions, clusterOptions 
 	return local, nil
 }
 
-func (l *localTidemark) AddReplica(_ context.Context, region string) (bench.Node, error) {
+func (l *localTidemark) AddReplica(_ context.Context, region string) (bench.Endpoint, error) {
 	nodes, err := l.cluster.AddReplicas(region, 1)
 	if err != nil {
-		return bench.Node{}, err
+		return bench.Endpoint{}, err
 	}
 	return convertNode(nodes[0], l.credentials), nil
 }
 
-func (l *localTidemark) RemoveReplica(_ context.Context, node bench.Node) error {
+func (l *localTidemark) RemoveReplica(_ context.Context, node bench.Endpoint) error {
 	return l.cluster.RemoveReplicas(node.Name)
 }
 
-func (l *localTidemark) InjectFault(ctx context.Context, fault bench.Fault, node bench.Node) (bench.Recovery, error) {
+func (l *localTidemark) InjectFault(ctx context.Context, fault bench.Fault, node bench.Endpoint) (bench.Recovery, error) {
 	switch fault {
 	case bench.Kill, bench.FailSync:
 		return bench.SkipRecovery, l.applyAction(ctx, devcluster.Action(fault), node.Name)

@@ -51,7 +51,7 @@ type httpResponse struct {
 	Cursor  uint64       `json:"cursor"`
 }
 
-func newHTTPClient(node bench.Node, native bench.Client) *httpClient {
+func newHTTPClient(node bench.Endpoint, native bench.Client) *httpClient {
 	return &httpClient{Client: native, baseURL: node.GetURL("/v1/"), transport: &http.Transport{TLSClientConfig: node.TLS, MaxIdleConnsPerHost: maxIdleConnectionCount}}
 }
 

@@ -20,7 +20,7 @@ const etcdPageSize = 2 << 20
 
 func (l *localTidemark) GetExecutable() string { return l.executable }
 
-func (l *localTidemark) ConnectInterfaces(ctx context.Context, run *bench.Run, node bench.Node) (interfaces []bench.Interface, err error) {
+func (l *localTidemark) ConnectInterfaces(ctx context.Context, run *bench.Run, node bench.Endpoint) (interfaces []bench.Interface, err error) {
 	connection, err := client.New(client.Options{Endpoints: []string{node.Address}, TLS: node.TLS})
 	if err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func applyFleetOptions(target *devcluster.Options, options bench.ClusterOptions)
 	return preload, err
 }
 
-func (p *preloader) prepareVoter(voter devcluster.Node) error {
+func (p *preloader) prepareVoter(voter devcluster.NodeSpec) error {
 	directory, err := filepath.Abs(filepath.Join(p.directory, voter.Name))
 	if err != nil {
 		return err

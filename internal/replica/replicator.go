@@ -33,7 +33,7 @@ const (
 	retryInterval = 100 * time.Millisecond
 )
 
-// Options configures a Node.
+// Options configures a Replicator.
 type Options struct {
 	// Address is where other nodes reach this one. It identifies the node.
 	Name, Region, Address string
@@ -57,8 +57,8 @@ type Options struct {
 	Logger                *slog.Logger
 }
 
-// Node is the replication side of a voter or a replica.
-type Node struct {
+// Replicator is the replication side of a voter or a replica.
+type Replicator struct {
 	options   Options
 	self      *peerpb.Peer
 	pool      *transport.Pool
@@ -92,8 +92,8 @@ type Node struct {
 }
 
 // New returns a node that does nothing until Register and Run.
-func New(options Options) *Node {
-	n := &Node{
+func New(options Options) *Replicator {
+	n := &Replicator{
 		options:    options,
 		self:       &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
 		pool:       transport.NewPool(options.Network),
@@ -113,7 +113,7 @@ func New(options Options) *Node {
 }
 
 // Register adds the Replication and Inspection services to registrar.
-func (n *Node) Register(registrar grpc.ServiceRegistrar) {
+func (n *Replicator) Register(registrar grpc.ServiceRegistrar) {
 	peerpb.RegisterReplicationServer(registrar, replicationServer{
 		Server: n.snapshots, subscriptions: &subscription.Server{Reader: n.options.Store.Reader, IsCompressing: n.options.IsVoter}, node: n,
 	})
@@ -123,7 +123,7 @@ func (n *Node) Register(registrar grpc.ServiceRegistrar) {
 // Run copies missing values and, on a replica, follows the journal. It returns
 // nil when ctx ends. An error means that the node's cluster ID, hash chain or
 // state digest contradicts the voters', and that it must stop serving (I8).
-func (n *Node) Run(ctx context.Context) error {
+func (n *Replicator) Run(ctx context.Context) error {
 	defer n.pool.Close()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -152,7 +152,7 @@ func (n *Node) Run(ctx context.Context) error {
 // Leave prepares a shutdown: the node detaches from the relay tree, and
 // keeps feeding its subscribers until they have another upstream. Call it
 // before ending Run's context. It returns within leaveTimeout.
-func (n *Node) Leave(ctx context.Context) {
+func (n *Replicator) Leave(ctx context.Context) {
 	if !n.isLeaving.Swap(true) {
 		close(n.leaving)
 	}
@@ -167,12 +167,12 @@ func (n *Node) Leave(ctx context.Context) {
 // FetchValues gets the values of references from peers and stores them, for a
 // read that met store.ErrValueMissing. Only Key and Version need to be set. If
 // it returns snapshot.ErrValueUnavailable, a read at a later cursor may succeed.
-func (n *Node) FetchValues(ctx context.Context, references []store.ValueRef) error {
+func (n *Replicator) FetchValues(ctx context.Context, references []store.ValueRef) error {
 	return n.copier.FetchValues(ctx, references)
 }
 
 // stopOnMismatch ends Run if err proves a divergence. Any other error is worth a retry.
-func (n *Node) stopOnMismatch(err error) {
+func (n *Replicator) stopOnMismatch(err error) {
 	if store.IsMismatch(err) {
 		select {
 		case n.mismatch <- err:
