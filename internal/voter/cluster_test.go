@@ -52,8 +52,8 @@ type testNode struct {
 	voter     *voter.Voter
 	forwarder *forward.Forwarder
 	// stopRun is nil while the node is stopped.
-	stopRun   func()
-	isRetired atomic.Bool
+	stopRun                      func()
+	expectsRetirement, isRetired atomic.Bool
 }
 
 // startCluster returns three admitted voters in three regions.
@@ -114,7 +114,7 @@ func (n *testNode) startNode() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := n.voter.Run(ctx); errors.Is(err, consensus.ErrRetired) {
+		if err := n.voter.Run(ctx); errors.Is(err, consensus.ErrRetired) && n.expectsRetirement.Load() {
 			n.isRetired.Store(true)
 		} else {
 			assert.NoError(t, err)

@@ -43,6 +43,7 @@ func TestReplaceVoterMovesTheWritersSlot(t *testing.T) {
 	require.ErrorContains(t, err, "would not survive its loss")
 
 	request.Replacement.Region = slot.Region
+	old.expectsRetirement.Store(true)
 	_, err = callAdmin(followers[0], peerpb.AdminClient.ReplaceVoter, request)
 	require.NoError(t, err)
 	replacement.startNode()

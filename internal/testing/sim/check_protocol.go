@@ -91,7 +91,7 @@ func (s *simulation) checkRecovered(p *process, recovered consensus.Recovered) {
 	state, head := recovered.State, p.store.GetHead()
 	hasLostState := state.Epoch < p.durableState.Epoch ||
 		state.Epoch == p.durableState.Epoch && !p.durableState.Vote.IsZero() && state.Vote != p.durableState.Vote
-	if !p.mayLackData() && !state.Retired && (state.LostData || hasLostState || head.Index < recovered.Base.Index) {
+	if !p.mayLackData() && (state.LostData && !state.Retired || hasLostState || head.Index < recovered.Base.Index) {
 		s.reportViolation("I6: %s recovers %+v after %+v, with its store at %v and its log after %v", p.name, state, p.durableState, head.Position, recovered.Base)
 	}
 	p.durableState = state

@@ -118,11 +118,9 @@ func (s *simulation) backUpDisk(m *machine) {
 	m.backup, m.backupDiskID = m.disk.Clone(s.random.Uint64()), m.diskID
 }
 
-// restoreBackup skips the backup of a disk that was replaced since: it is retired, and needs an operator.
 func (s *simulation) restoreBackup(m *machine) {
-	if m.backupDiskID == m.diskID {
-		s.swapDisk(m, m.backup.Clone(s.random.Uint64()), pathDiskRestored)
-	}
+	m.mayHaveRetiredDisk = m.mayHaveRetiredDisk || m.backupDiskID != m.diskID && s.canLoseData(m)
+	s.swapDisk(m, m.backup.Clone(s.random.Uint64()), pathDiskRestored)
 }
 
 func (s *simulation) swapDisk(m *machine, disk *faultfs.Memory, path Path) {

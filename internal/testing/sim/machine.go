@@ -36,6 +36,8 @@ type machine struct {
 	isPoweredOff bool
 	// isRetired is true for a voter that has lost its slot, or is about to.
 	isRetired bool
+	// mayHaveRetiredDisk is true once the backup of a disk that was wiped since has been restored.
+	mayHaveRetiredDisk bool
 	// hasTwin is true while the machine that had the slot before may still be admitted.
 	hasTwin bool
 

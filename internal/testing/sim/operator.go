@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // operatorInterval is how often the operator repeats a command that has not taken effect.
@@ -88,7 +89,7 @@ func (s *simulation) requestReplacement() {
 // the command. It may then wipe a disk and give it again. It respects the command's assumption that no disk is old.
 func (s *simulation) forceQuorum(target *machine) {
 	voters := s.listVoters()
-	if s.journal.membership == nil || !slices.Contains(voters, target) || slices.ContainsFunc(voters, (*machine).mayLackData) || s.now < s.faults.forcedUntil {
+	if !slices.Contains(voters, target) || slices.ContainsFunc(voters, (*machine).mayLackData) || s.now < s.faults.forcedUntil {
 		return
 	}
 	for _, m := range voters {
@@ -100,9 +101,14 @@ func (s *simulation) forceQuorum(target *machine) {
 	if len(voters) == 5 {
 		drawElement(s.random, voters...).heldUntil = s.faults.forcedUntil
 	}
+	isFirstEpoch := s.journal.membership == nil
+	for _, m := range voters {
+		// The first record names no disk for a voter that it leaves out, which then counts as having lost data.
+		m.hasLostData = isFirstEpoch && m.heldUntil == s.faults.forcedUntil
+	}
 	running := slices.DeleteFunc(voters, func(m *machine) bool { return m.heldUntil == s.faults.forcedUntil })
 	s.scheduleEvent(commandDelay, func() { s.requestForcedQuorum(drawElement(s.random, running...), pathForcedQuorum) })
-	if s.drawChance(0.5) {
+	if s.drawChance(0.5) && !isFirstEpoch {
 		s.scheduleEvent(2*commandDelay, func() {
 			s.replaceDisk(drawElement(s.random, running...), faultfs.NewMemory(s.random.Uint64()), pathDiskWiped)
 		})
@@ -118,5 +124,26 @@ func (s *simulation) requestForcedQuorum(m *machine, path Path) {
 				s.countPath(path)
 			}
 		})
+	}
+}
+
+func (s *simulation) wipeRetiredDisk(m *machine) {
+	s.replaceDisk(m, faultfs.NewMemory(s.random.Uint64()), pathDiskWiped)
+}
+
+// wipeDisksListedAsRetired does what the status asks for while an unsaved record retires a running voter's disk.
+func (s *simulation) wipeDisksListedAsRetired() {
+	for _, observer := range s.listVoters() {
+		if observer.process == nil {
+			continue
+		}
+		for _, voter := range observer.process.voter.core.GetStatus().Voters {
+			if voter.State != consensus.StateRetired {
+				continue
+			}
+			if m := s.findMachine(voter.Address); m.mayHaveRetiredDisk && m.hasLostData {
+				s.wipeRetiredDisk(m)
+			}
+		}
 	}
 }

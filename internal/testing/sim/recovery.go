@@ -28,6 +28,7 @@ func (s *simulation) checkRecovery() {
 		if s.now >= deadline {
 			s.reportViolation("no progress %v after the faults ended: %s", recoveryTimeout, unmet)
 		}
+		s.wipeDisksListedAsRetired()
 		s.runUntil(s.now + recoveryStep)
 	}
 }

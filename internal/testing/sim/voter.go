@@ -112,6 +112,10 @@ func (p *process) flushCore() {
 		s.powerOff(p.machine)
 		return
 	}
+	if p.mayHaveRetiredDisk && p.hasLostData && errors.Is(output.Halt, consensus.ErrRetired) {
+		s.wipeRetiredDisk(p.machine)
+		return
+	}
 	s.requireNoError(output.Halt, p.name+" halts")
 	p.reportStaleReason(v.core.GetStaleReason())
 	for _, b := range output.Applied {

@@ -17,6 +17,8 @@ func TestColdStartWithFullDiskKeepsTheBatchThatOnlyItHolds(t *testing.T) {
 	c.restoreDisk("B", backup)
 	c.getVoter("A").isDiskFull, c.isQuiet = true, false
 	c.startVoters("ABC")
+	c.dropUnless(func(p packet) bool { return !p.isAppend() })
+	c.requireNoNewEpoch()
 	c.healNetwork()
 	c.waitForPublication("ABC", c.saveBatch(c.waitForWriter("BC").Name))
 	c.waitForPublication("ABC", saved)

@@ -62,6 +62,7 @@ func TestOldMachinesAndRestoredVoterFormNoSecondCluster(t *testing.T) {
 	c.startVoters("BC")
 	c.requireNoNewEpoch()
 	require.Equal(t, StateRetired, c.getMachine("C").GetStatus().Voters[1].State)
+	require.Contains(t, c.getMachine("C").GetStaleReason(), "voter B is on a disk that was replaced")
 }
 
 func TestRetiredDiskHaltsEvenIfItsSlotIsVacant(t *testing.T) {

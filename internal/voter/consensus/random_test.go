@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +85,6 @@ func (s *randomSchedule) injectFault() {
 			s.restoreDisk(lossy.Name, backups[s.random.IntN(len(backups))])
 		}
 	case 7:
-		delete(s.backups, lossy.Name) // They are copies of a disk that is about to be retired.
 		s.wipeDisks(lossy.Name)
 		s.startVoters(lossy.Name)
 	case 8, 9:
@@ -119,12 +120,30 @@ func (s *randomSchedule) cutRandomLinks() {
 }
 
 func (s *randomSchedule) endFaults() {
+	s.wipeRetiredDisks()
 	s.healNetwork()
 	for _, v := range s.voters {
 		require.NoError(s.t, v.halt)
 		v.isDiskFull = false
 		if v.isPaused, v.isDiskStalled, v.isStoreStalled, v.nextSyncError = false, false, false, nil; v.machine == nil {
 			s.restartProcesses(v.Name)
+		}
+	}
+}
+
+// wipeRetiredDisks does what a voter's exit or status tells the operator to, after the backup of a wiped disk was restored.
+func (s *randomSchedule) wipeRetiredDisks() {
+	for _, v := range s.getVoters(s.lossyNames) {
+		asksForWipe := func(other *testVoter) bool {
+			return other.machine != nil && strings.Contains(other.machine.GetStaleReason(), "voter "+v.Name+" is on a disk that was replaced") &&
+				other.machine.peers.findPeer(v.Name).report.Disk == v.disk.Disk
+		}
+		if v.machine == nil && errors.Is(v.halt, ErrRetired) || slices.ContainsFunc(s.voters, asksForWipe) {
+			s.wipeDisks(v.Name)
+			s.startVoters(v.Name)
+		}
+		if errors.Is(v.halt, ErrRetired) {
+			v.halt = nil
 		}
 	}
 }
@@ -142,7 +161,10 @@ func (s *randomSchedule) runWithWrites(duration time.Duration) {
 
 func (s *randomSchedule) requireRecovery() {
 	s.endFaults()
-	s.waitForAdmission(s.names)
+	s.waitUntil("every voter is admitted", func() bool {
+		s.wipeRetiredDisks()
+		return !slices.ContainsFunc(s.voters, func(v *testVoter) bool { return v.machine.reporter.getAck() == 0 || v.disk.State.LostData })
+	})
 	publishedCount := len(s.journal)
 	s.waitUntil("every voter publishes a new batch", func() bool {
 		return !slices.ContainsFunc(s.voters, func(v *testVoter) bool { return len(v.disk.store) <= publishedCount })

@@ -127,9 +127,12 @@ func (s *peerSet) isSelfDuplicate() bool {
 func (s *peerSet) explainMissingWriter() string {
 	missingNames := s.listMissingVoters()
 	rejectedIndex := slices.IndexFunc(s.all, func(p *peer) bool { return p.rejection != nil })
+	retiredIndex := slices.IndexFunc(s.getVoters(), func(voter batch.Voter) bool { return s.getVoterState(voter) == StateRetired })
 	switch {
 	case rejectedIndex >= 0:
 		return fmt.Sprintf("no writer: %v", s.all[rejectedIndex].rejection)
+	case retiredIndex >= 0: // The record may be saved, so a cold start with that disk could fork the journal.
+		return "no writer: voter " + s.getVoters()[retiredIndex].Name + " is on a disk that was replaced; start it on the newer disk, or wipe its data directory"
 	case len(missingNames) > 0:
 		return "no writer: missing voters " + strings.Join(missingNames, ", ")
 	case s.checkColdStart(false) != nil:
