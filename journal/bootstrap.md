@@ -126,3 +126,9 @@ Both left a node incomplete for ever, and a voter that is incomplete is never ad
 1. A piece counted as done when its source answered, even without the values, on the theory that they must be superseded. A source
    can be *ahead* of a voter that cannot advance until it is admitted. The piece now goes to the other sources, costlier ones too.
 2. That fix made a pass wait for values of an index that a second snapshot had replaced. The pass now ends with its index.
+
+## Limits on a copy
+
+A node sends at most two
+indexes and eight value streams at a time, or 16 if it is a joiner. The copy slows down while the joiner lags its parent by 15 ms,
+or a voter in another region by 250 ms.

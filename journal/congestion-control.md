@@ -43,3 +43,13 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
 - At 160,000 offered writes/s five voters save 65,000/s, with the writer at three of 32 cores. We have not found the limit. Such a client's
   writes take the bulk connection, so the writer's pacing of that connection and the elastic budget's slow growth are the first suspects.
 - On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall.
+
+## Rates and thresholds
+
+| Priority | Traffic | Starts at | Slows down when |
+|---|---|---|---|
+| Control | Reports of voters, status of upstreams | Not limited | Never |
+| Journal | Live batches, forwarded writes | 48 MB/s, and grows | Loss persists or the queue has grown by 100 ms. During a bulk transfer, what exceeds 16 MB/s slows down with it |
+| Bulk | Snapshots, [bulk writes](../docs/fairness.md) | 32 MB/s, and grows by up to a quarter in each round trip | Loss persists or the queue has grown by 8 ms. It keeps a sixteenth of the journal's rate |
+
+Loss and delay that remain after a reduction are taken as the path's own, and ignored.

@@ -34,3 +34,12 @@ machine was shared and we did not trace them; none reached the round trip that a
 - Neither code hides a burst much longer than the repairs in one window. See [dark-paths.md](dark-paths.md).
 
 The block code is `experiments/transports/block-parity.patch`.
+
+## The redundancy that is sent
+
+| Condition | What is sent in addition |
+|---|---|
+| Always | One parity datagram for every 32, and at least one every 2 ms (20 ms for bulk traffic, and during congestion) |
+| Random loss | Ten more for every lost one: 13% in all at 1% loss |
+| A burst that parity cannot restore | The missing datagrams, one round trip later |
+| For 30 s after such a burst, without congestion | Everything in flight, as soon as an acknowledgement is late. If the path leads to the writer, each forwarded write also travels through a voter in a third region |

@@ -56,3 +56,10 @@ whose lock admits one process.
 - Draining clients beside the deregistration ended the gRPC server first, which stopped the forwarder. In the next
   evacuation 299 of 300 stopped replicas stayed in the roster, and every confirmation failed, as it should.
 - Random faults never caught the four mutations of `--serve-stale` in 200 seeds. Restarts aimed just after a confirmation catch two; the others have a test of their own.
+
+## The path of a report
+
+The write carries a request for reports, so it reaches every node with the journal. Each replica merges its position
+with its children's and sends one message to its parent. Relays and voters send theirs straight to the waiting node,
+which repeats the request every 400 ms while a member is missing. The writer only adds the request to a batch, whatever
+the size of the fleet. Once a second it requests reports for the voters, which is how they notice silence.

@@ -69,3 +69,28 @@ failed batch, and any protocol passes. The hazard needs a restart of all voters 
   new process before the killed one had released its port. The script was fixed and the whole schedule repeated.
 - Two test clusters saturate two cores, and the slowest notices then came close to the limit. The tests now run one
   cluster for every two cores, which takes 284 s on two cores instead of about 210 s.
+
+## The checks
+
+| Check | A violation is |
+|---|---|
+| P1 durability | A node whose final list of all keys differs from the replay of the saved writes |
+| P2 only saved | A read or a watch that shows a refused write, or bytes that no client sent |
+| P3, P5 one order | Two writes at one cursor, one write at two cursors, or a skipped cursor |
+| P3 conditions | A saved write whose condition was false, or a refused one whose conditions held |
+| P3 real time | A write or a linearizable read that is ordered before a cursor that any client had seen when it began |
+| P3 Porcupine | A key without a linearization. This ignores the order of cursors, and skips keys with over 16 concurrent operations |
+| F2 counters | A counter that differs from its saved increments |
+| F2 increments | A sum that is skipped or repeated, or that a retry changes |
+| I15 locks and leases | A guarded write after the loss of its lock; a lease that ends before its TTL |
+| P4 read state | A get, multi-get or paged list that differs from the state at its cursor |
+| P4 read options | A missed minimum cursor, exact cursor or maximum staleness |
+| I4 request IDs | Two attempts of one write, concurrent or not, with different outcomes |
+| I7 monotonicity | A read below a cursor that the same node or client had shown |
+| I8 watches | A missing, repeated or reordered event, or progress past an undelivered one |
+| I9 live reads | A read that is not marked stale and lacks a write from more than 2.25 s before: 2 s, plus the write's travel time |
+| I9 stale notices | A watch that has no notice 2 s after the first signal or command of a fault. Only the tests declare outages |
+| I13 confirmations | A read below a cursor whose confirmation had succeeded when the read began |
+| I6 recovery | After the last fault: an unresolved request ID, a refused write, or a node that does not catch up |
+
+`go test ./internal/testing/checker` corrupts a valid history in 35 ways, and requires that each check fails at least once.

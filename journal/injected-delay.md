@@ -42,3 +42,9 @@ The first version asked the kernel for those ports. In a test, another cluster w
 between a stop and a start, and a node could not listen. With 22 ports on each side, drawn from about 7,000, that happens
 7% of the time. Ports now come from below the kernel's ephemeral range, and the search starts at an offset that advances
 with the time of day.
+
+## Further limits of the injected faults
+
+- A bandwidth limit is shared by the connections that one node has dialed to another.
+- When a process is killed, the bytes in flight on connections that it dialed are lost, and those peers see the
+  connection close without the link's delay.

@@ -60,3 +60,26 @@ At first a failed read erased the value's location, on the grounds that a peer h
 two minutes on the main branch, made all eleven nodes of a soak test erase the same intact values, and compaction was free to delete them.
 Any correlated fault could do the same. A failed read now only sets a flag. The file stays, compaction skips it, checkpoints keep the location, and
 every read tries it again.
+
+## The costs of reads
+
+| Read | Cost |
+|---|---|
+| Get | One hash lookup, and one copy or decode. The value is checked against its hash in the index |
+| Get at a past cursor | The same, plus a search that is logarithmic in the key's retained revisions |
+| List | One ordered search, then linear in the keys returned |
+| Count | About 1/200 of a list |
+| Recent batches, for watches and replicas | Shared from memory, without a copy. Older ones take one direct read for each call |
+
+Long operations (lists, snapshots, checkpoints, compaction) release the index's lock after every few hundred keys. No lock
+that a read or an apply needs is held across disk I/O.
+
+## Thresholds of compaction and checkpoints
+
+Compaction starts when the garbage in trimmed segments exceeds 20% of the live data, counted uncompressed. It copies the live values out of the
+segments with the lowest live share, until 15% remain. Small files are merged the same way.
+
+A checkpoint is the index at the trim point, with the location of each value. One is written when obsolete files
+amount to an eighth of the live data, or the journal before the trim point has grown by 1 GiB, but not for less than 128 MiB or four
+times the checkpoint's own size. One is also written after a million changes, or one for every four keys if that is more.
+Each node lowers these thresholds by a jitter of up to a quarter, to stay out of step with the others.

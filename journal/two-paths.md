@@ -73,3 +73,8 @@ orphan attaches with its whole subtree. Moving a leaf into the failed node's pos
 
 When a paused voter *resumes*, writes that depend on the other voter of its region are late for about 30 ms: the slowest was 58 to 74 ms
 over the floor at 5,000 writes/s, with either kind of second path. No relay changes its feed at that moment.
+
+## At high rates
+
+Above 15 MB/s only each relay's first feed streams; the others
+announce, and a failed voter then costs a round trip. A relay then also keeps its voter unless another is 100 ms earlier.

@@ -58,3 +58,8 @@ With each host limited to 65 MB/s in namespaces, and with relays that stay with 
 On paper the cascade fits, at two streams for each voter, but only if something assigns all ten streams and paces catch-up. That is not built, so **random values at peak still need faster machines.**
 
 The first version counted retransmitted bytes toward the rate. A paused voter that resumed could then start a cascade at any load, through itself, while it was behind.
+
+## Bytes of one write
+
+A write of 1 KiB of JSON
+takes 730 bytes of a batch on disk. In transit that is 400 if one client sends all writes, 500 with six, and 730 if each has its own.
