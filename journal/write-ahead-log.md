@@ -62,3 +62,11 @@ with it, and 124 and 118 MB/s without (two alternating runs each), at the same r
 
 ## Found by fuzzing
 A header with a valid checksum and a payload size of 4 GiB made recovery resume 4 GiB past the end of the file.
+
+## The steps of recovery
+
+1. Test every 4 KiB block of every segment for a header, and take the one with the highest sequence number.
+2. Read the batches from its base through its confirmed position. Where several frames hold an index, the newest counts.
+3. Check that they form a hash chain from the base to exactly the confirmed position.
+4. Add the newest frame's payload if it was shipped and continues the chain to the shipped hash.
+5. Write and sync a new frame with that header and payload, because the one just read may itself not be durable.
