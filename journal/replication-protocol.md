@@ -58,3 +58,9 @@ recovery from two lost packets can exceed. So closed connections end the wait at
 ## Left as it was
 Replaced voters that returned could form a second cluster while they could not reach the first. That was judged to take a
 majority with lost data, but the manual's own procedure led there; see `voter-identity.md`.
+
+## The proof that a voter is live
+
+The writer's proof is a
+saved batch and the time at which it sealed it. A follower's is a watermark from the writer's report, which echoes the
+follower's own latest timestamp and states the writer's lag.

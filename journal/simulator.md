@@ -104,3 +104,61 @@ The last three are not caught at this size. The scripted tests in the consensus 
 | Voter's disk wiped | 17,376 | 6,595 |
 | Voter's disk restored from a backup | 5,668 | 3,449 |
 | Power loss on all nodes | 14,089 | 5,246 |
+
+## The storage fault layer
+
+All file access goes through `vfs.FS`. [`internal/testing/faultfs`](../internal/testing/faultfs) implements it twice, with one set of faults.
+`NewMemory` keeps a page cache image and a device image of each file, by 512-byte sector, and enforces the alignment of
+direct I/O. `NewOS` wraps the real file system for `tidemark dev fault`, and keeps an undo log of what is not yet synced.
+
+| Call | Effect |
+|---|---|
+| `FailNextSync` | One sync fails with `EIO` after a complete write. A filter can select the write |
+| `FailNextDirectorySync` | One directory sync fails, and its names stay volatile |
+| `CutPower` | Unsynced bytes, sizes and names are settled by an outcome |
+| `SetFull`, `SetDelay` | Writes fail with `ENOSPC`; writes and syncs stall |
+| `FlipBit` | One bit changes durably |
+| `SetHook` | A function runs before each changing call, and can fail it |
+| `SetUnreadable` | Reads of one block fail with `EIO` until it is written |
+| `Clone`, `EvictCache` | In memory only: takes a backup; drops clean pages |
+
+| Outcome of unsynced bytes | On the device | Buffered reads | Direct reads |
+|---|---|---|---|
+| Persist | All | New | New |
+| Vanish | None | New until eviction | Old |
+| Tear | Random sectors | New until eviction | Mixed |
+| Volatile | None | New until power loss | New until power loss |
+
+After a failed sync the pages are clean, as on ext4, so a second sync succeeds and writes nothing.
+
+`NewOS` is coarser. Removals, truncations and renames over a file are durable at once, a tear keeps a prefix, buffered bytes
+outlive a failed sync, and a process knows nothing of what its predecessor left unsynced.
+
+## The faults and the checks
+
+A seed draws three or five voters, up to 10 machines, link delays of 2-100 ms, a subset of the faults, and limits of a few KiB, so
+that seconds of load roll segments, trim, compact and outrun retention. Clients put, delete, compare-and-set, compact, retry
+through other nodes, and read at past cursors. Some faults are aimed at a voter just as its role or admission changes.
+
+| Faults | |
+|---|---|
+| Network | Loss, duplication, reordering, delays of up to 4 s, partitions in one or both directions, single broken links. An outage drops messages or delivers them late, and may affect batches only |
+| Process | Kill, graceful stop, pause, clock step, crash between two disk calls |
+| Disk | Failed sync, failed directory sync, full, slow, power loss on one node, a region or all nodes |
+| Data loss | Wiped disk, disk restored from a backup, clone beside its running original, flipped bits; on at most a minority of voters at a time (I6) |
+| Operator | New replica, `handover`, `replace-voter`, moving any number of voters and booting their old machines, `force-quorum` once or twice, start from a backup |
+
+| Invariant | Check |
+|---|---|
+| I1 | When any node first shows a batch, disk tasks on a majority in two regions have made it durable. A new writer has every saved batch |
+| I2 | After every event, the node's store is a prefix of one journal |
+| I3 | No batch is shipped, recovered or shown unless its writer's sync succeeded. No voter acknowledges what it has not confirmed |
+| I4 | An independent model evaluates each request. `saved` is in the journal once, at its cursor; `refused` never is; a retry gets the first result |
+| I5 | One writer for each epoch, one batch for each epoch and index, one durable vote for each incarnation and epoch |
+| I6 | Only an admitted incarnation acknowledges. One resumes only with all that it acknowledged. A disk that no fault damaged recovers everything |
+| I7 | Reads equal the model at their cursor, which never decreases on a machine. A barrier covers all that any node showed before |
+| I8 | After each snapshot and each recovery, the index equals the model |
+| I9 | A live node has applied a batch within 2 s, and lacks none that is older than 2 s |
+| I10 | The batches in a voter's memory stay within its limits |
+| I13 | After every event, a node that would answer a read has every batch that the fleet has confirmed |
+| Progress | Within 60 s after the faults end, every voter is admitted, and every node is live, saves a write and holds all values |

@@ -33,3 +33,22 @@ notices that its own cycles are late: at 5,000 writes/s, 653 and 876 ms, against
 When a paused voter resumes, other writes are late for a moment: 31 ms at 600 writes/s and 70 to 75 ms at 2,000. The guess was
 the backlog that the writer ships at once. Pacing it gave 33 and 58 ms (medians of three, with overlapping ranges), so it
 is only `experiments/replication/paced-backlog.patch`. In the slowest run every region was late, which suggests the writer or the shared machine.
+
+## The thresholds
+
+A voter gives up on the writer after:
+
+| Voter | Silence |
+|---|---|
+| In the writer's region | 250 ms |
+| Elsewhere | 400 ms, or 200 ms once one in the writer's region has given up |
+| That has seen long silences end in the last 10 s, as on an overloaded machine | Three times the longest, up to 600 ms |
+
+The writer hands over after:
+
+| Cause | Writes in progress |
+|---|---|
+| `tidemark admin handover`, or a graceful shutdown | Resent in the next epoch; none is refused |
+| A voter in `preferred_writer_region` has kept up for 2 s. Each further failure as writer within 30 minutes multiplies that by 4, up to 10 minutes | The same |
+| Writes to the writer's disk have each taken over 50 ms for 150 ms, or its process has waited 70 ms for a CPU three times in a row, and another voter has kept up for 2 s; or one write has taken 1 s | The same |
+| A storage error on the writer | Those that it had not shipped are refused, and every watcher is told `stale` |
