@@ -58,7 +58,7 @@ type Replica struct {
 func Start(ctx context.Context, options Options) (*Replica, error) {
 	settings := &config.Replica{
 		Region: options.Region, Join: options.Join, Cluster: options.Cluster, Advertise: options.Advertise,
-		Node: config.Node{
+		Common: config.Common{
 			Name: options.Name, DataDirectory: options.DataDirectory, Listen: options.Listen, HTTPListen: options.HTTPListen, Insecure: options.Insecure,
 			TLS: config.TLS{CAFile: options.TLSCAFile, CertificateFile: options.TLSCertificateFile, KeyFile: options.TLSKeyFile},
 		},

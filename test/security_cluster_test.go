@@ -43,7 +43,7 @@ type securedCluster struct {
 }
 
 type securedHost struct {
-	settings config.Node
+	settings config.Common
 	node     *node.Node
 	stopNode func()
 	// expectedError is what the node must have stopped with.
@@ -77,7 +77,7 @@ func (c *securedCluster) newHost(role auth.Role, certificateName, name string) *
 	directory := root + "/etc/tidemark/"
 	c.runScript(exitSuccess, fmt.Sprintf("mkdir -p %[1]s; cd tls; cp ca.pem permissions.toml %[1]s; cp %[2]s-%[3]s.pem %[1]snode.pem; cp %[2]s-%[3]s-key.pem %[1]snode-key.pem",
 		directory, role, certificateName))
-	return &securedHost{settings: config.Node{
+	return &securedHost{settings: config.Common{
 		Name: name, DataDirectory: root + "/data", Listen: testnode.ReserveAddress(c.t), HTTPListen: testnode.ReserveAddress(c.t),
 		TLS:             config.TLS{CAFile: directory + "ca.pem", CertificateFile: directory + "node.pem", KeyFile: directory + "node-key.pem"},
 		PermissionsFile: directory + "permissions.toml",
@@ -85,7 +85,7 @@ func (c *securedCluster) newHost(role auth.Role, certificateName, name string) *
 }
 
 func (c *securedCluster) getVoterSettings(voter *securedHost) *config.Voter {
-	return &config.Voter{Cluster: "test", Node: voter.settings, Voters: slices.Clone(c.slots), PreferredWriterRegion: "us-east"}
+	return &config.Voter{Cluster: "test", Common: voter.settings, Voters: slices.Clone(c.slots), PreferredWriterRegion: "us-east"}
 }
 
 func (c *securedCluster) startHosts(hosts ...*securedHost) {
@@ -100,7 +100,7 @@ func (c *securedCluster) startNode(host *securedHost) {
 	require.NoError(c.t, err)
 	environment := node.Environment{Logger: slog.New(slog.NewTextHandler(logFile, nil))}
 	if host == c.replica {
-		host.node, err = node.OpenReplica(&config.Replica{Node: host.settings, Region: "sa-east", Join: []string{c.slots[0].Address}}, environment)
+		host.node, err = node.OpenReplica(&config.Replica{Common: host.settings, Region: "sa-east", Join: []string{c.slots[0].Address}}, environment)
 	} else {
 		host.node, err = node.OpenVoter(c.getVoterSettings(host), environment)
 	}

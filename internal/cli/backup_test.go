@@ -96,7 +96,7 @@ func TestBackupAndExportAreCurrentUnlessStaleIsAllowed(t *testing.T) {
 	t.Parallel()
 	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
-	stale, _ := startReplica(t, cluster, config.Replica{Node: config.Node{DataDirectory: t.TempDir()}})
+	stale, _ := startReplica(t, cluster, config.Replica{Common: config.Common{DataDirectory: t.TempDir()}})
 	stale.runWrite("put a allow")
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	stale.runCommand("backup "+backupPath, "", exitSuccess)

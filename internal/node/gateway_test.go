@@ -77,7 +77,7 @@ func TestEtcdGatewayIsServedOnTheGRPCAddress(t *testing.T) {
 func TestGoClientReconnectsAtTheMaximumConnectionAge(t *testing.T) {
 	c := startTestCluster(t)
 	settings := &config.Replica{
-		Node:   c.newSettings(auth.RoleReplica, "second", testnode.ReserveAddress(t)),
+		Common: c.newSettings(auth.RoleReplica, "second", testnode.ReserveAddress(t)),
 		Region: "south", Join: c.replica.Join, MaxConnectionAge: 100 * time.Millisecond,
 	}
 	settings.Advertise = "[" + strings.Replace(settings.Listen, ":", "]:", 1)

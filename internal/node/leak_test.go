@@ -35,7 +35,7 @@ func TestRefusedWriteReachesNoJoiner(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRefused)
 	time.Sleep(time.Second) // For anything that the writer might derive from it in the background.
 
-	settings := &config.Replica{Node: c.newSettings(auth.RoleReplica, "joiner", "127.0.0.1:0"), Region: "south", Join: c.replica.Join}
+	settings := &config.Replica{Common: c.newSettings(auth.RoleReplica, "joiner", "127.0.0.1:0"), Region: "south", Join: c.replica.Join}
 	c.runNode(node.OpenReplica(settings, c.environment))
 	var paths []string
 	testnode.WaitUntil(t, "the joiner has a checkpoint", func() bool {

@@ -57,7 +57,7 @@ func (c *testCluster) startRemoteReplica() (*client.Client, *writerPath) {
 		}
 	}
 	environment.Dialer, environment.WrapPacketConn = path, func(socket net.PacketConn) net.PacketConn { return filteredSocket{socket, path} }
-	settings := &config.Replica{Node: c.newSettings(auth.RoleReplica, "edge", testnode.ReserveAddress(c.t)), Region: "remote", Join: c.replica.Join}
+	settings := &config.Replica{Common: c.newSettings(auth.RoleReplica, "edge", testnode.ReserveAddress(c.t)), Region: "remote", Join: c.replica.Join}
 	settings.Name, settings.DataDirectory = "remote", c.t.TempDir()
 	replica := c.runNode(node.OpenReplica(settings, environment))
 	testnode.WaitUntil(c.t, "the replica serves", func() bool { return replica.GetService().CheckServing() == nil })

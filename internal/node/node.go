@@ -40,7 +40,7 @@ var errShutdown = errors.New("shutdown was requested")
 // Node is an open voter or replica.
 type Node struct {
 	maxConnectionAge time.Duration
-	settings         config.Node
+	settings         config.Common
 	identity         service.NodeInfo
 	logger           *slog.Logger
 
@@ -55,7 +55,7 @@ type Node struct {
 
 	listener     net.Listener
 	endpoint     *datagram.Endpoint
-	httpListener net.Listener // nil without config.Node.HTTPListen
+	httpListener net.Listener // nil without config.Common.HTTPListen
 
 	store     *store.Store
 	liveness  *liveness.Tracker

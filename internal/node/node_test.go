@@ -50,12 +50,12 @@ func startLimitedCluster(t *testing.T, maxConnections int) *testCluster {
 	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
 	c.voters, cluster.Logger = cluster.Voters, c.environment.Logger
 	for _, settings := range c.voters {
-		settings.Node = c.newSettings(auth.RoleVoter, settings.Name, settings.Listen)
+		settings.Common = c.newSettings(auth.RoleVoter, settings.Name, settings.Listen)
 		settings.MaxConnections = maxConnections
 		require.NoError(t, node.FormatVoter(settings))
 	}
 	require.NoError(t, cluster.Start())
-	c.replica = &config.Replica{Node: c.newSettings(auth.RoleReplica, "edge", testnode.ReserveAddress(t)), Region: "south", Join: cluster.Endpoints[:1]}
+	c.replica = &config.Replica{Common: c.newSettings(auth.RoleReplica, "edge", testnode.ReserveAddress(t)), Region: "south", Join: cluster.Endpoints[:1]}
 	for _, n := range append(cluster.Nodes, c.runNode(node.OpenReplica(c.replica, c.environment))) {
 		testnode.WaitUntil(t, "every node serves", func() bool { return n.GetService().CheckServing() == nil })
 	}
@@ -76,8 +76,8 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 	return credentials
 }
 
-func (c *testCluster) newSettings(role auth.Role, name, address string) config.Node {
-	return config.Node{
+func (c *testCluster) newSettings(role auth.Role, name, address string) config.Common {
+	return config.Common{
 		Name: name, DataDirectory: filepath.Join(c.directory, name), Listen: address, HTTPListen: testnode.ReserveAddress(c.t),
 		TLS: c.issueFiles(role, name), PermissionsFile: c.getGrantsPath(),
 	}
@@ -103,7 +103,7 @@ func (c *testCluster) connectClient(name, address string) *client.Client {
 func TestOpenNamesAMistakeInTheSettings(t *testing.T) {
 	c := startTestCluster(t)
 	newReplica := func(change func(*config.Replica)) error {
-		settings := &config.Replica{Node: c.newSettings(auth.RoleReplica, "second", "127.0.0.1:0"), Region: "south", Join: c.replica.Join}
+		settings := &config.Replica{Common: c.newSettings(auth.RoleReplica, "second", "127.0.0.1:0"), Region: "south", Join: c.replica.Join}
 		change(settings)
 		_, err := node.OpenReplica(settings, c.environment)
 		return err

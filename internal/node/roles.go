@@ -33,7 +33,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 		return nil, err
 	}
 	slot := settings.Voters[settings.GetSlotIndex()]
-	n := &Node{settings: settings.Node, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
+	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
 	err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, GetLagBound: func() time.Duration { return n.voter.GetStatus().Lag }})
 	if err == nil {
 		n.voter, err = voter.New(voter.Options{
@@ -77,7 +77,7 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 	if _, err := os.Stat(filepath.Join(settings.DataDirectory, voter.LogDirectoryName)); err == nil {
 		return nil, fmt.Errorf("data directory %s belongs to a voter", settings.DataDirectory)
 	}
-	n := &Node{settings: settings.Node, identity: service.NodeInfo{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
+	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
 	n.maxConnectionAge = settings.MaxConnectionAge
 	if err := n.acquireResources(environment, replica.Options{ClusterName: settings.Cluster, Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
 		return nil, errors.Join(err, n.releaseResources())

@@ -73,7 +73,7 @@ func TestClientsCannotLockOutNodes(t *testing.T) {
 	require.ErrorContains(t, excess.Invoke(ctx, peerpb.Forwarding_Forward_FullMethodName, &peerpb.ForwardRequest{}, nil), "may not call")
 	require.ErrorContains(t, getStatus(excess), "limit of 1 client connections")
 
-	joiner := c.runNode(node.OpenReplica(&config.Replica{Node: c.newSettings(auth.RoleReplica, "joiner", "127.0.0.1:0"), Region: "up", Join: []string{address}}, c.environment))
+	joiner := c.runNode(node.OpenReplica(&config.Replica{Common: c.newSettings(auth.RoleReplica, "joiner", "127.0.0.1:0"), Region: "up", Join: []string{address}}, c.environment))
 	testnode.WaitUntil(t, "a new replica serves", func() bool { return joiner.GetService().CheckServing() == nil })
 	require.True(t, excess.WaitForStateChange(ctx, connectivity.Ready), "the excess connection stayed open")
 	require.NoError(t, admitted.Close())

@@ -23,7 +23,7 @@ func TestBlankAndDamagedDisksAreMarkedUntilFormatted(t *testing.T) {
 	fs := faultfs.NewMemory(1)
 	s, err := store.Open(store.Options{FS: fs, Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	options := DiskOptions{FS: fs, Store: s, Config: &config.Voter{Cluster: "test", Node: config.Node{Name: "a", DataDirectory: "/data"}}}
+	options := DiskOptions{FS: fs, Store: s, Config: &config.Voter{Cluster: "test", Common: config.Common{Name: "a", DataDirectory: "/data"}}}
 	recoverState := func(tasks ...consensus.DiskTask) consensus.State {
 		disk, recovered, err := OpenDisk(options)
 		require.NoError(t, err)

@@ -96,7 +96,7 @@ func TestRecordArchive(t *testing.T) {
 	require.Zero(t, cli.Run(backupArguments, nil, t.Output(), t.Output()))
 
 	// A replica that joins last gets a checkpoint and a values segment, which the voters lack.
-	settings := &config.Replica{Node: config.Node{DataDirectory: filepath.Join(directory, replicaDirectoryName)}, Region: "edge", Join: cluster.Endpoints}
+	settings := &config.Replica{Common: config.Common{DataDirectory: filepath.Join(directory, replicaDirectoryName)}, Region: "edge", Join: cluster.Endpoints}
 	replica, err := node.OpenReplica(settings, node.Environment{Logger: slog.Default()})
 	require.NoError(t, err)
 	replicaContext, stopReplica := context.WithCancel(ctx)

@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// Node holds the settings that voters and replicas share. A voter reads them
+// Common holds the settings that voters and replicas share. A voter reads them
 // from its file, and a replica from flags of the same names.
-type Node struct {
+type Common struct {
 	Name          string `toml:"name"`
 	DataDirectory string `toml:"data_dir"`
 	// Listen serves the native API, the etcd API and other nodes.
@@ -36,7 +36,7 @@ type Node struct {
 	EtcdProgressInterval Duration `toml:"etcd_progress_interval,omitempty"`
 }
 
-// The values of Node.ReadyWhen.
+// The values of Common.ReadyWhen.
 const (
 	ReadyWhenServing  = "serving"
 	ReadyWhenComplete = "complete"
@@ -85,7 +85,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 }
 
 // Validate returns an error that names the first invalid setting.
-func (n *Node) Validate() error {
+func (n *Common) Validate() error {
 	switch {
 	case n.DataDirectory == "":
 		return errors.New("the data directory is not set")
@@ -108,7 +108,7 @@ func (n *Node) Validate() error {
 	return n.TLS.Validate()
 }
 
-func (n *Node) validateListenAddress(address string) error {
+func (n *Common) validateListenAddress(address string) error {
 	if address == "" {
 		return nil
 	}

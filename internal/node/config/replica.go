@@ -9,7 +9,7 @@ import (
 
 // Replica holds a replica's settings.
 type Replica struct {
-	Node
+	Common
 	Region string
 	// Join holds the addresses of any nodes of the cluster.
 	Join []string
@@ -43,5 +43,5 @@ func (r *Replica) Validate() error {
 	if _, _, err := net.SplitHostPort(r.Advertise); r.Advertise != "" && err != nil {
 		return fmt.Errorf("advertise %w", err)
 	}
-	return r.Node.Validate()
+	return r.Common.Validate()
 }

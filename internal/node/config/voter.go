@@ -8,11 +8,11 @@ import (
 	"slices"
 )
 
-// Voter is a voter's configuration file. Everything outside Node is the same on all voters.
+// Voter is a voter's configuration file. Everything outside Common is the same on all voters.
 type Voter struct {
 	// Cluster is a name that keeps the voters and disks of different clusters apart.
 	Cluster string `toml:"cluster"`
-	Node
+	Common
 	// PreferredWriterRegion, if set, is the region that the writer moves back to.
 	PreferredWriterRegion string `toml:"preferred_writer_region,omitempty"`
 	// DisableCompression makes this voter, while it is the writer, store new values as they
@@ -68,7 +68,7 @@ func (v *Voter) Validate() error {
 	if v.PreferredWriterRegion != "" && !slices.ContainsFunc(v.Voters, isPreferred) {
 		return fmt.Errorf("preferred_writer_region %q has no voter", v.PreferredWriterRegion)
 	}
-	return v.Node.Validate()
+	return v.Common.Validate()
 }
 
 // ValidateSlots returns an error unless slots are distinct and survive the loss of any region (I1).

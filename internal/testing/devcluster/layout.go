@@ -177,7 +177,7 @@ func (c *Cluster) GetConfigPath(voterName string) string {
 func (c *Cluster) configureVoter(ctx context.Context, voter *member, isNew bool) error {
 	settings := config.Voter{
 		Cluster:               c.layout.ClusterName,
-		Node:                  config.Node{Name: voter.Name, DataDirectory: voter.DataDirectory, Listen: voter.Address, HTTPListen: voter.HTTPAddress},
+		Common:                config.Common{Name: voter.Name, DataDirectory: voter.DataDirectory, Listen: voter.Address, HTTPListen: voter.HTTPAddress},
 		PreferredWriterRegion: c.layout.Topology.PreferredWriterRegion,
 	}
 	settings.Retention = c.options.VoterRetention

@@ -87,7 +87,7 @@ func (s *simulation) addMachine(kind, region string) *machine {
 func (s *simulation) configureVoter(m *machine, slots []config.Slot) {
 	m.config = &config.Voter{
 		Cluster:               "simulation",
-		Node:                  config.Node{Name: m.voterName, DataDirectory: "data"},
+		Common:                config.Common{Name: m.voterName, DataDirectory: "data"},
 		PreferredWriterRegion: s.scenario.preferredRegion,
 		Voters:                slots,
 	}

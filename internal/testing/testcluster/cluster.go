@@ -44,9 +44,9 @@ func NewCluster(directory string) (*Cluster, error) {
 		}
 		name := fmt.Sprint("voter-", i+1)
 		slots[i] = config.Slot{Name: name, Region: fmt.Sprint("region-", i+1), Address: port.Address}
-		settings := config.Node{Name: name, DataDirectory: filepath.Join(directory, name), Listen: port.Address}
+		settings := config.Common{Name: name, DataDirectory: filepath.Join(directory, name), Listen: port.Address}
 		settings.TLS, settings.PermissionsFile = testtls.Current.GetFiles(auth.RoleVoter, name), testtls.Current.GetPermissionsFile()
-		c.Voters = append(c.Voters, &config.Voter{Cluster: "test", Node: settings, Voters: slots})
+		c.Voters = append(c.Voters, &config.Voter{Cluster: "test", Common: settings, Voters: slots})
 		c.Endpoints, c.ports = append(c.Endpoints, port.Address), append(c.ports, port)
 	}
 	return c, nil
