@@ -15,8 +15,9 @@ import (
 const (
 	expiryCostSize = 256
 	// Each expiryInterval allows a cost of expiryAllowance.
-	expiryInterval  = 4 * time.Millisecond
-	expiryAllowance = 250
+	expiryInterval        = 4 * time.Millisecond
+	expiryAllowance       = 250
+	searchRestartInterval = 100 * time.Millisecond
 	// maxAtomicKeyCount is the number of keys of one lease that are deleted at one cursor.
 	maxAtomicKeyCount = kv.MaxOperationCount
 	// maxPendingExpiryCost bounds the keys that visitLeased passes over because their deletes are not saved yet.
@@ -33,6 +34,10 @@ type expiryPacer struct {
 	refillTime time.Duration
 	// hasDueKeys is true if the last search for the keys of fixed leases may have left some.
 	hasDueKeys bool
+	// That search resumes at the lease with nextDeadline, to skip the keys whose deletes are
+	// pending. At restartTime it starts over, for keys that were saved after their deadline.
+	nextDeadline lease.Milliseconds
+	restartTime  time.Duration
 }
 
 // ExpireLeases deletes a bounded number of the keys whose leases have ended. emit is as for Add.
@@ -71,7 +76,12 @@ func (s *Sequencer) expireFixedLeases() {
 	}
 	var deletes []batch.Change
 	s.expiry.hasDueKeys = false
-	s.state.visitLeased(lease.FirstFixedID, lease.GetFixedID(lease.RoundDown(s.builder.GetCluster().Uptime)), maxScannedKeyCount, func(record kv.Record) bool {
+	uptime := s.builder.GetCluster().Uptime
+	if uptime >= s.expiry.restartTime {
+		s.expiry.nextDeadline, s.expiry.restartTime = 0, uptime+searchRestartInterval
+	}
+	s.state.visitLeased(lease.GetFixedID(s.expiry.nextDeadline), lease.GetFixedID(lease.RoundDown(uptime)), maxScannedKeyCount, func(record kv.Record) bool {
+		s.expiry.nextDeadline, _ = lease.ParseFixedID(record.Lease)
 		if s.expiry.hasDueKeys = allowance <= 0; !s.expiry.hasDueKeys {
 			deletes, allowance = append(deletes, newDelete(record)), allowance-getExpiryCost(record.Key)
 		}
