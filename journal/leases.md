@@ -54,6 +54,10 @@ One run each, in six emulated regions on 14 cores, beside 2,000 other writes a s
 | 40,000 leases, all renewed every 3.3 s | 28, 57 |
 | A lease of 100,000 keys is revoked, which takes 2.0 s | 28, 56 |
 
+For 100,000 TTLs that end together, the search first began at the oldest deadline every 4 ms, past up to 8,192 pending deletes. Resuming it
+lowered others' p99 from 9.2-11.7 to 7.8-8.9 ms (three alternating runs on 32 idle cores; 6.3-12.2 without any expiry). I had blamed
+that search for 100-200 ms seen on a busy machine, which the idle one did not reproduce.
+
 ## The suites of Kubernetes and etcd
 The first run led to `etcd_progress_interval`, to `Defragment`, and to a constant compact revision
 in `HashKV`; a later one found a remaining time equal to the whole TTL. Four tests expect a replay of 10 MiB in one watch response, and one
