@@ -2,8 +2,10 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 INSTALL := GOBIN=$(CURDIR)/.tools/bin go install
 
 # These packages run whole clusters against time bounds, so each needs the machine to itself.
-QUIET_PACKAGES := ./test ./test/audit ./internal/testing/bench/...
+QUIET_PACKAGES := ./internal/replica ./test ./test/audit ./internal/testing/bench/...
 PARALLEL_PACKAGES = $(filter-out $(shell go list $(QUIET_PACKAGES)),$(shell go list ./...))
+# These run on one goroutine, so the race detector has nothing to find in them.
+SEQUENTIAL_PACKAGES := %/testing/sim %/voter/consensus %/voter/wal %/store/index %/datagram/session
 GENERATED_FILES = $(shell find api internal -name '*.pb*.go')
 
 .NOTPARALLEL:
@@ -21,7 +23,8 @@ test-quiet:
 	go test -p 1 -timeout 60m $(QUIET_PACKAGES)
 
 test-race:
-	@go test -race -short $(PARALLEL_PACKAGES)
+	@go test -race -p 8 $(filter-out $(SEQUENTIAL_PACKAGES),$(PARALLEL_PACKAGES))
+	go test -race ./internal/replica
 	go build -race -o .tools/bin/tidemark-race ./cmd/tidemark
 	GORACE=halt_on_error=1 go test ./test -run 'TestRollingRestart' -executable $(CURDIR)/.tools/bin/tidemark-race
 

@@ -20,7 +20,7 @@ const (
 func (n *Replicator) monitorDisk(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, diskCheckInterval) {
 		if err := n.options.Store.GetDiskError(); err != nil {
-			n.options.Liveness.SetFault(diskFault, n.self.Name+" cannot store batches: "+err.Error())
+			n.options.Liveness.SetFault(diskFault, "storage failure: "+n.self.Name+" cannot store batches: "+err.Error())
 		} else {
 			n.options.Liveness.ClearFault(diskFault)
 		}
