@@ -29,6 +29,12 @@ the disk, a threshold of 250 ms gave 638 ms, and 150 ms gave 525 ms (two runs ea
 A writer with a tenth of a core still reports in time, and its disk is fast, so it was slow to give up the role: 2.5 s at peak. It now
 notices that its own cycles are late: at 5,000 writes/s, 653 and 876 ms, against 1.0 and 1.5 s.
 
+Those figures predate two corrections, which the full-size fault tests forced and which cost time that was not measured:
+- The slow writer did not wait for its outstanding sync. If that failed, the epoch was already planned, so the writes were resent (P2)
+  and no watcher was told. It now waits; after 1 s it hands over without the batch, and the epoch is unplanned.
+- With 61 nodes on 8 cores the role moved between equally slow voters, once or twice in each of three runs. Followers now have a
+  lower threshold than the writer, which waits 100 ms for their reports.
+
 ## A follower that resumes: not solved
 When a paused voter resumes, other writes are late for a moment: 31 ms at 600 writes/s and 70 to 75 ms at 2,000. The guess was
 the backlog that the writer ships at once. Pacing it gave 33 and 58 ms (medians of three, with overlapping ranges), so it
@@ -50,5 +56,5 @@ The writer hands over after:
 |---|---|
 | `tidemark admin handover`, or a graceful shutdown | Resent in the next epoch; none is refused |
 | A voter in `preferred_writer_region` has kept up for 2 s. Each further failure as writer within 30 minutes multiplies that by 4, up to 10 minutes | The same |
-| Writes to the writer's disk have each taken over 50 ms for 150 ms, or its process has waited 70 ms for a CPU three times in a row, and another voter has kept up for 2 s; or one write has taken 1 s | The same |
-| A storage error on the writer | Those that it had not shipped are refused, and every watcher is told `stale` |
+| Writes to the writer's disk have each taken over 50 ms for 150 ms, or its process has waited 70 ms for a CPU three times in a row; that still holds 100 ms later; and another voter has had no such write or wait for 2 s | The same |
+| A storage error on the writer, or a sync of a batch that has taken 1 s | Those that it had not shipped are refused, and every watcher is told `stale` |

@@ -22,7 +22,8 @@ func newCandidate(base *baseState, plan *coldStart, previous *Report) *candidate
 	switch {
 	case plan != nil:
 		c.cause = batch.EpochCause{ColdStart: true, Reason: "cold start: no majority of admitted voters was running"}
-	case handover.Successor != "":
+	// A writer that fails during a planned handover may leave batches whose sync has failed (P2).
+	case handover.Successor != "" && (!handover.Planned || base.log.getLastIndex() >= handover.Index):
 		c.cause = batch.EpochCause{Planned: handover.Planned, Reason: handover.Reason}
 	default:
 		c.cause = batch.EpochCause{Reason: fmt.Sprintf("writer %s stopped responding or lost its quorum", previous.Name)}

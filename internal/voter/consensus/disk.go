@@ -111,11 +111,6 @@ func (d *diskTracker) getSlowDuration(now time.Duration) (total time.Duration, i
 	return d.slowDuration, false
 }
 
-func (d *diskTracker) isSlow(now time.Duration) bool {
-	total, _ := d.getSlowDuration(now)
-	return total >= slowDiskTimeout
-}
-
 func (d *diskTracker) isStalled(now time.Duration) bool {
 	return d.outstanding != nil && now >= d.startTime+diskStallTimeout
 }

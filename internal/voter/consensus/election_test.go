@@ -36,6 +36,15 @@ func (c *testCluster) crashVoter(name string) {
 	}
 }
 
+// delaySync proposes a batch, and returns just before its sync ends, after duration.
+func (c *testCluster) delaySync(name string, duration time.Duration) {
+	c.waitUntil("the disk is idle", c.getMachine(name).IsDiskIdle)
+	c.getVoter(name).isDiskStalled = true
+	c.proposeBatch(name)
+	c.advanceTime(duration)
+	c.getVoter(name).isDiskStalled = false
+}
+
 // The durations are virtual. They bound the timeouts and round trips of a failover, not any machine's speed.
 func TestFailoverTakesOneElection(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -54,8 +63,8 @@ func TestFailoverTakesOneElection(t *testing.T) {
 		}, "B", 450 * time.Millisecond, false},
 		"pause":         {func(c *testCluster) { c.setPaused("A", true) }, "B", 700 * time.Millisecond, false},
 		"region loss":   {func(c *testCluster) { c.stopVoters("AB") }, "C", 1050 * time.Millisecond, false},
-		"stalled disk":  {func(c *testCluster) { c.getVoter("A").isDiskStalled = true; c.proposeBatch("A") }, "B", 1350 * time.Millisecond, true},
-		"slow disk":     {func(c *testCluster) { c.getVoter("A").isDiskStalled = true; c.proposeBatch("A") }, "B", 650 * time.Millisecond, true},
+		"stalled disk":  {func(c *testCluster) { c.getVoter("A").isDiskStalled = true; c.proposeBatch("A") }, "B", 1350 * time.Millisecond, false},
+		"slow disk":     {func(c *testCluster) { c.delaySync("A", 2*slowDiskTimeout) }, "B", 650 * time.Millisecond, true},
 		"stalled store": {func(c *testCluster) { c.getVoter("A").isStoreStalled = true; c.proposeBatch("A") }, "B", 5500 * time.Millisecond, true},
 		"shutdown":      {func(c *testCluster) { c.getMachine("A").Stop() }, "B", 350 * time.Millisecond, true},
 	} {
@@ -103,8 +112,29 @@ func TestWriterWithSlowDiskHandsOverOnce(t *testing.T) {
 	require.True(t, c.getLastCause().Planned)
 }
 
-func TestWriterThatIsShortOfCPUHandsOverOnce(t *testing.T) {
-	for _, names := range []string{"A", "ABCDE"} {
+// After a planned epoch the forwarders would resend the writes whose sync failed (P2).
+func TestSlowSyncThatFailsEndsInAnUnplannedEpoch(t *testing.T) {
+	for _, duration := range []time.Duration{2 * slowDiskTimeout, diskStallTimeout / 2, 2 * diskStallTimeout} {
+		c := newWideAreaCluster(t)
+		c.advanceTime(2 * successorTrialDuration)
+		c.delaySync("A", duration)
+		c.getVoter("A").nextSyncError = errInjected
+		c.waitForWriter("B")
+		require.False(t, c.getLastCause().Planned, "sync of %v", duration)
+	}
+}
+
+func TestPauseDuringAHandoverEndsInAnUnplannedEpoch(t *testing.T) {
+	c := newWideAreaCluster(t)
+	c.advanceTime(2 * successorTrialDuration)
+	c.delaySync("A", diskStallTimeout/2)
+	c.setPaused("A", true)
+	c.waitForWriter("B")
+	require.False(t, c.getLastCause().Planned)
+}
+
+func TestWriterThatIsShortOfCPUHandsOverOnlyToAFasterVoter(t *testing.T) {
+	for names, expectedWriterCount := range map[string]int{"A": 2, "ABCDE": 1} {
 		c := newWideAreaCluster(t)
 		c.advanceTime(2 * successorTrialDuration)
 		for range 50 {
@@ -113,8 +143,8 @@ func TestWriterThatIsShortOfCPUHandsOverOnce(t *testing.T) {
 			c.setPaused(names, false)
 			c.advanceTime(10 * time.Millisecond)
 		}
-		require.Len(t, c.writers, 2, names)
-		require.True(t, c.getLastCause().Planned)
+		require.Len(t, c.writers, expectedWriterCount, names)
+		require.Equal(t, expectedWriterCount > 1, c.getLastCause().Planned, names)
 	}
 }
 
@@ -303,7 +333,7 @@ func TestHandoverToVoterThatLacksTheEpochCanBeRetried(t *testing.T) {
 }
 
 // Followers receive nothing during the writer's stall, so they cannot know that their disks have stalled too.
-func TestStallOfEveryDiskEndsInAPlannedHandover(t *testing.T) {
+func TestStallOfEveryDiskEndsInAHandover(t *testing.T) {
 	for _, stallDuration := range []time.Duration{diskStallTimeout + 100*time.Millisecond, 3 * diskStallTimeout} {
 		c := newCluster(t, 5)
 		for _, v := range c.getVoters("ABCDE") {
@@ -315,7 +345,7 @@ func TestStallOfEveryDiskEndsInAPlannedHandover(t *testing.T) {
 			v.isDiskStalled = false
 		}
 		c.saveBatch(c.waitForWriter("ABCDE").Name)
-		require.True(t, c.getLastCause().Planned, "stall of %v", stallDuration)
+		require.False(t, c.getLastCause().Planned, "a sync can still fail after a stall of %v", stallDuration)
 		require.Equal(t, "the disk of writer A has stalled", c.getLastCause().Reason)
 	}
 }

@@ -92,6 +92,12 @@ func (w *Writer) startHandover(handover Handover) (isStarted bool) {
 
 // stepHandover returns false if a failed writer has waited in vain for its successor.
 func (w *Writer) stepHandover() bool {
+	if !w.self.report.Slow {
+		w.healthyTime = w.now
+	}
+	if w.handover.Planned && w.handover.Index > w.disk.synced && w.isStalled() {
+		w.startHandover(w.planStallHandover()) // The successor waits for a sync that may never end.
+	}
 	if w.handover.Successor != "" {
 		if w.now < w.handoverTime+handoverTimeout {
 			return true
@@ -108,23 +114,36 @@ func (w *Writer) stepHandover() bool {
 	return true
 }
 
-// planHandover returns the handover that is due, if any. A writer whose disk is the
-// cause does not wait for it: the forwarders resend the writes that it has not synced.
+// planHandover returns the handover that is due, if any. A planned one waits for the sync of
+// every batch: the forwarders resend what its epoch omits, so none of that may fail storage (P2).
 func (w *Writer) planHandover() Handover {
 	handover, name := Handover{Index: w.log.getLastIndex(), Planned: true}, w.self.name
 	switch {
+	case w.isStalled():
+		return w.planStallHandover()
 	case w.isStopping:
 		handover.Successor, handover.Reason = w.findSuccessor(w.isQualifiedSuccessor), "writer "+name+" is shutting down"
-	case w.self.report.Stalled && w.log.watermark.Index >= w.disk.synced:
-		handover.Successor, handover.Reason = w.findSuccessor(w.isQualifiedSuccessor), "the disk of writer "+name+" has stalled"
-		handover.Index = w.disk.synced
-	case w.self.report.Slow:
+	case w.now >= w.healthyTime+slowHandoverDelay:
 		handover.Successor, handover.Reason = w.findSuccessor(w.hasKeptUp), "the disk or CPU of writer "+name+" is slow"
-		handover.Index = w.disk.synced
 	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:
 		handover.Successor, handover.Reason = w.findSuccessor(w.isPreferredSuccessor), "the writer returns to the preferred region "+w.preferredRegion
 	}
 	return handover
+}
+
+// isStalled reports whether only the writer's own disk or store prevents progress.
+func (w *Writer) isStalled() bool {
+	return w.self.report.Stalled && w.log.watermark.Index >= w.disk.synced
+}
+
+// planStallHandover does not wait for the disk. It is unplanned if it omits a batch, whose sync may still fail.
+func (w *Writer) planStallHandover() Handover {
+	return Handover{
+		Successor: w.findSuccessor(w.isQualifiedSuccessor),
+		Index:     w.disk.synced,
+		Planned:   w.disk.synced == w.log.getLastIndex(),
+		Reason:    "the disk of writer " + w.self.name + " has stalled",
+	}
 }
 
 // handOverAfterFailure returns false if no voter can take over.

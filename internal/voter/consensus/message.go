@@ -108,7 +108,7 @@ type Health struct {
 	Intact bool
 	// Failed is true after a storage error. It lasts until the disk is reopened.
 	Failed bool
-	// Slow is true while every write to the log takes long, or the process is short of CPU time.
+	// Slow is true while writes to the log take long, or the process is short of CPU time. See reporter.isSlow.
 	Slow bool
 	// Stalled is true while a write to the log or the store is overdue.
 	Stalled bool

@@ -63,6 +63,9 @@ const (
 	lateTickGap      = ReportInterval + 20*time.Millisecond
 	starvedTickCount = 3
 	starvationWindow = 200 * time.Millisecond
+	// slowHandoverDelay is how long a writer is slow before it hands over. If the followers
+	// are slow for the same cause, their reports arrive meanwhile and disqualify them.
+	slowHandoverDelay = 100 * time.Millisecond
 	// extensionInterval separates a follower's attempts to extend its peers' logs.
 	extensionInterval = 250 * time.Millisecond
 	// restartDelay separates a storage failure from each attempt to use the disk again.

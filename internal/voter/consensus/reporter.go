@@ -27,7 +27,7 @@ func (m *StateMachine) updateOwnReport() {
 	report.Epoch, report.Role, report.Vote = m.state.Epoch, m.getRole(), m.follower.getReportedVote()
 	report.SeeksWriter, report.ForcesQuorum = m.isSeekingWriter(), m.now < m.forceQuorumEndTime
 	report.Progress = m.reporter.getProgress(m.follower.matched)
-	report.Health = m.reporter.getHealth()
+	report.Health = m.reporter.getHealth(m.writer != nil)
 	report.Ack = m.reporter.getAck()
 	if report.Handover = (Handover{}); m.writer != nil {
 		report.Handover = m.writer.handover
@@ -44,16 +44,26 @@ func (r *reporter) getProgress(matched uint64) Progress {
 	return progress
 }
 
-func (r *reporter) getHealth() Health {
+func (r *reporter) getHealth(isWriter bool) Health {
 	return Health{
 		Admitted:   r.log.admitsIncarnation(r.state.Incarnation),
 		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
 		Failed:     r.failure != nil,
-		Slow:       r.disk.isSlow(r.now) || r.starvation.isStarved(),
+		Slow:       r.isSlow(isWriter),
 		Stalled:    r.disk.isStalled(r.now) || r.apply.isStalled(r.now),
 		CatchingUp: r.apply.isCatchingUp,
 		Stopping:   r.isStopping,
 	}
+}
+
+// isSlow has a lower threshold for a follower, one slow task or late cycle,
+// so that the writer's role does not move between voters that are equally slow.
+func (r *reporter) isSlow(isWriter bool) bool {
+	slowDuration, _ := r.disk.getSlowDuration(r.now)
+	if isWriter {
+		return slowDuration >= slowDiskTimeout || r.starvation.lateCount >= starvedTickCount
+	}
+	return slowDuration > 0 || r.starvation.lateCount > 0
 }
 
 // getAck returns this voter's acknowledgement. It is 0 unless the last

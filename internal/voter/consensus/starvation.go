@@ -17,5 +17,3 @@ func (d *starvationDetector) recordTick(gap, now time.Duration) {
 		d.lateCount, d.lateTime = d.lateCount+1, now
 	}
 }
-
-func (d *starvationDetector) isStarved() bool { return d.lateCount >= starvedTickCount }

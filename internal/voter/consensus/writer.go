@@ -19,6 +19,8 @@ type Writer struct {
 	startTime  time.Duration
 	// quorumTime is when a quorum was last present.
 	quorumTime time.Duration
+	// healthyTime is when this voter was last not Slow.
+	healthyTime time.Duration
 	// followers holds the progress of each peer, by name.
 	followers map[string]*followerProgress
 
@@ -37,7 +39,7 @@ func newWriter(winner *candidate) *Writer {
 	epochStart := winner.buildEpochStart()
 	w := &Writer{
 		baseState: winner.baseState, startIndex: epochStart.GetIndex(), startTime: winner.now, quorumTime: winner.now,
-		followers: map[string]*followerProgress{}, isPinned: winner.isPinned,
+		healthyTime: winner.now, followers: map[string]*followerProgress{}, isPinned: winner.isPinned,
 	}
 	w.appendBatch(epochStart)
 	return w
