@@ -66,6 +66,31 @@ Two mistakes followed. A few barriers a second counted as other clients' writes,
 records instead of 9. A verdict now needs eight samples. And a client's small writes went into bulk behind its own import, with a p99 of 3.8 s, so the two sizes now count apart.
 A backlog of 3 MiB toward the quorum, instead of 256 KiB, gained nothing: 3.2 against 3.4 s for 300,000 records.
 
+## The throughput of small bulk writes
+One client that offers 160,000 writes/s exceeds its 8 MiB of pending writes on each node, so all its writes become bulk. The writer orders one bulk message
+at a time, and forwarders sent these messages without gathering. An execution trace showed 2,600 messages a second, and 10.6 of 12 streams waiting for `bulkGate.turn`.
+
+`throughput-voters --rate 160000 --records 20000 --loss 0`, for 4 or 5 s on 32 cores:
+
+| Build | Saved writes/s, thousands | Verdict |
+|---|---|---|
+| No gathering | 48, 56, 65 | |
+| Gather 64 writes or 0.5 ms, as for live writes | 60, 65, 73 | |
+| Gather 256 writes or 5 ms | 84, 94, 97 | Chosen |
+| The same, with a backlog limit of 25 ms of the journal's rate, up to 2.5 MiB | 92, 96, 106 | The ranges overlap, and it lengthens the queue for other clients |
+| Both, and no pacing of a client against its own live writes | 97, 103, 104 | Helps only a cluster with one client |
+| No gathering; that backlog limit, no pacer, and an initial elastic rate of 200 MB/s | 60 | The transport is not the cause |
+| No gathering; that backlog limit, no pacer, no limit for each sync, and the journal's priority | 57 | Nor are the gate's limits |
+| Small writes are never bulk | 145; 147 with that elastic rate | No fairness |
+
+Two causes remain. The turn still serializes messages. And the pacer takes the client's earlier live writes for another client's, so it
+allows 12 MB/s for the first 1.3 s. The import was not traced; its large writes fill a message, so gathering does not affect it.
+
+## Elections during large deletes
+Two concurrent deletes of 200,000 keys at peak caused an election in two of five runs while a busy writer could be silent for 200 ms.
+With 100 ms, there was none in three runs at peak on 20,000 records, and no write was refused in four runs at 8,000-10,000 writes/s on 14 cores. In the four instrumented runs,
+the writer's longest cycle took 68 ms, and no follower waited 140 ms for a report; the shortest timeout is 250 ms. The cause of the two elections is not established.
+
 ## What remains
 A delete of 200,000 keys delays the writes behind it by about 700 ms, most of it probably in `Apply`, at 1 µs a key on a voter and again on a replica.
 Admission cannot divide one entry of the journal. A range tombstone in the batch and in the index could; it was not built.

@@ -20,12 +20,16 @@ const (
 	tickInterval = 100 * time.Millisecond
 	readSize     = 1 << 20
 
-	// With busyPendingCount requests pending, the next ones arrive within microseconds. A message then
-	// waits up to gatherTimeout for gatherCount of them, since each message wakes threads on both nodes.
+	// With busyPendingCount requests pending, the next ones arrive within microseconds, and a message waits for them.
 	busyPendingCount = 2048
-	gatherCount      = 64
-	gatherTimeout    = 500 * time.Microsecond
 )
+
+// gatherLimits holds how long such a message waits, and for how many requests. Each message wakes
+// threads on both nodes. The writer orders one bulk message at a time, so their size bounds its throughput.
+var gatherLimits = [...]struct {
+	count   int
+	timeout time.Duration
+}{liveClass: {64, 500 * time.Microsecond}, bulkClass: {256, 5 * time.Millisecond}}
 
 var errStopped = fmt.Errorf("%w: the node is stopping", ErrUnavailable)
 
@@ -45,8 +49,8 @@ type Forwarder struct {
 	session   *Session
 	isStopped bool
 	barriers  barrierQueue
-	// isGathering is true while a timer is set to notify sendable.
-	isGathering bool
+	// isGathering is true for a class while a timer is set to notify its sendable.
+	isGathering [writeClassCount]bool
 
 	// activated wakes Run when the session gets its first pending request.
 	activated syncutil.Signal
@@ -112,12 +116,12 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
 	f.session.ClusterID = f.options.Store.GetHead().ClusterID[:]
 	update(f.session)
-	completions, isSendDue, hasBulk := f.session.TakeCompletions(), f.scheduleSend(), f.session.sendQueues[bulkClass].GetLength() > 0
+	completions, isLiveDue, isBulkDue := f.session.TakeCompletions(), f.scheduleSend(liveClass), f.scheduleSend(bulkClass)
 	f.mutex.Unlock()
-	if isSendDue {
+	if isLiveDue {
 		f.sendable[liveClass].Notify()
 	}
-	if hasBulk {
+	if isBulkDue {
 		f.sendable[bulkClass].Notify()
 	}
 	for _, completion := range completions {
@@ -125,24 +129,24 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 	}
 }
 
-// scheduleSend reports whether the live class should send now, and otherwise sets a timer for what is queued. It requires mutex.
-func (f *Forwarder) scheduleSend() (isDue bool) {
-	queuedCount := f.session.sendQueues[liveClass].GetLength()
-	if queuedCount == 0 || queuedCount >= gatherCount || f.session.GetPendingCount() < busyPendingCount {
+// scheduleSend reports whether a stream of class should send now, and otherwise sets a timer for what is queued. It requires mutex.
+func (f *Forwarder) scheduleSend(class writeClass) (isDue bool) {
+	queuedCount := f.session.sendQueues[class].GetLength()
+	if queuedCount == 0 || queuedCount >= gatherLimits[class].count || f.session.GetPendingCount() < busyPendingCount || class == bulkClass && f.session.hasFullMessage(class) {
 		return queuedCount > 0
 	}
-	if !f.isGathering {
-		f.isGathering = true
-		time.AfterFunc(gatherTimeout, f.endGathering)
+	if !f.isGathering[class] {
+		f.isGathering[class] = true
+		time.AfterFunc(gatherLimits[class].timeout, func() { f.endGathering(class) })
 	}
 	return false
 }
 
-func (f *Forwarder) endGathering() {
+func (f *Forwarder) endGathering(class writeClass) {
 	f.mutex.Lock()
-	f.isGathering = false
+	f.isGathering[class] = false
 	f.mutex.Unlock()
-	f.sendable[liveClass].Notify()
+	f.sendable[class].Notify()
 }
 
 // Run reads results from the store and keeps the connections to the writer, until ctx ends.

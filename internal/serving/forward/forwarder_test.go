@@ -113,3 +113,24 @@ func TestStoppedForwarderAnswersEveryWrite(t *testing.T) {
 	require.Equal(t, Result{Outcome: Unknown, Err: errStopped}, forwarder.Write(t.Context(), Request{Transaction: put}))
 	require.Equal(t, Result{Outcome: Refused, Err: errStopped}, forwarder.Write(t.Context(), Request{Transaction: put}))
 }
+
+func TestBusyForwarderGathersSmallBulkWrites(t *testing.T) {
+	forwarder := New(Options{Store: newTestCluster(t).store.Reader, Clock: &clock.Manual{}})
+	session := forwarder.session
+	submitWrites := func(writeCount, writeSize int) (isDue bool) {
+		forwarder.mutex.Lock()
+		defer forwarder.mutex.Unlock()
+		for range writeCount {
+			pending := newPendingRequest(Request{Transaction: put}, func(Result) {})
+			pending.size = writeSize
+			session.submitPending(pending, 0)
+		}
+		return forwarder.scheduleSend(bulkClass)
+	}
+	const writeSize = 1 << 10
+	require.False(t, submitWrites(maxLivePendingSize/writeSize+1, writeSize))
+	<-forwarder.sendable[bulkClass] // The timeout sends an incomplete message.
+
+	require.False(t, submitWrites(maxMessageSize/writeSize-2, writeSize))
+	require.True(t, submitWrites(1, writeSize))
+}

@@ -152,6 +152,13 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 	return message
 }
 
+// hasFullMessage estimates from the first request whether the queue of class fills a message. The queue must not be empty.
+func (s *Session) hasFullMessage(class writeClass) bool {
+	queue := &s.sendQueues[class]
+	first := s.findRequest(queue.PeekItem())
+	return first == nil || first.size*queue.GetLength() >= maxMessageSize
+}
+
 // TakeCompletions returns the results determined since the last call.
 func (s *Session) TakeCompletions() []Completion {
 	completions := s.completions
