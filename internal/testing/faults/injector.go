@@ -72,16 +72,11 @@ func (i *Injector) WrapPacketConn(socket net.PacketConn) net.PacketConn {
 	if _, isListener := i.plan.Peers[socket.LocalAddr().String()]; isListener || len(i.plan.Peers) == 0 {
 		return socket
 	}
-	wrapped, err := netfault.WrapPacketConn(socket, func(address net.Addr) *netfault.Link {
+	return netfault.WrapPacketConn(socket, func(address net.Addr) *netfault.Link {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		return i.links[i.plan.Peers[address.String()]]
 	})
-	if err != nil { // Out of descriptors. A closed socket loses every datagram, and so crosses no partition.
-		socket.Close()
-		return socket
-	}
-	return wrapped
 }
 
 // findLink returns nil for an address that the plan does not list.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// maxQueuedDatagrams are in flight in each direction of a socket: 230 MB/s at 100 ms.
+// maxQueuedDatagrams are in flight in each direction of a link: 230 MB/s at 100 ms.
 const maxQueuedDatagrams = 1 << 14
 
 type datagram struct {
@@ -17,36 +17,35 @@ type datagram struct {
 	dueAt   time.Time
 }
 
+// queueKey names one direction of a link. Each has its own queue, so that a datagram never waits for one with a longer delay.
+type queueKey struct {
+	link       *Link // nil for addresses without a link
+	isOutbound bool
+}
+
 // packetConn applies links to both directions of a socket.
 type packetConn struct {
 	net.PacketConn
 	findLink func(net.Addr) *Link
-	// Datagrams pass from inbound to arrived when they are due.
-	outbound, inbound, arrived chan *datagram
-	closed                     chan struct{}
-	closeOnce                  sync.Once
+	// arrived holds the inbound datagrams that are due.
+	arrived chan *datagram
+	closed  chan struct{}
+
+	mutex sync.Mutex
+	// queues is nil after Close.
+	queues     map[queueKey]chan *datagram
+	forwarders sync.WaitGroup
 }
 
 // WrapPacketConn applies to each datagram the link that findLink returns for its remote address, if any.
-// Datagrams stay in order, so a socket should have one peer. The result does not support deadlines.
-func WrapPacketConn(socket net.PacketConn, findLink func(net.Addr) *Link) (net.PacketConn, error) {
-	sendTimer, err := newPreciseTimer()
-	if err != nil {
-		return nil, err
+// The datagrams of one link stay in order. The result does not support deadlines.
+func WrapPacketConn(socket net.PacketConn, findLink func(net.Addr) *Link) net.PacketConn {
+	c := &packetConn{
+		PacketConn: socket, findLink: findLink, queues: map[queueKey]chan *datagram{},
+		arrived: make(chan *datagram, maxQueuedDatagrams), closed: make(chan struct{}),
 	}
-	receiveTimer, err := newPreciseTimer()
-	if err != nil {
-		sendTimer.closeDescriptor()
-		return nil, err
-	}
-	c := &packetConn{PacketConn: socket, findLink: findLink, closed: make(chan struct{})}
-	for _, queue := range []*chan *datagram{&c.outbound, &c.inbound, &c.arrived} {
-		*queue = make(chan *datagram, maxQueuedDatagrams)
-	}
-	go c.sendDatagrams(sendTimer)
 	go c.receiveDatagrams()
-	go c.deliverDatagrams(receiveTimer)
-	return c, nil
+	return c
 }
 
 // offerDatagram drops next if queue is full, as a network would.
@@ -57,66 +56,69 @@ func offerDatagram(queue chan<- *datagram, next *datagram) {
 	}
 }
 
-func (c *packetConn) queueDatagram(queue chan *datagram, data []byte, address net.Addr) {
-	var dueAt time.Time
-	if link := c.findLink(address); link != nil {
-		var isDelivered bool
-		direction := link.inbound
-		if queue == c.outbound {
-			direction = link.outbound
+func (c *packetConn) queueDatagram(data []byte, address net.Addr, isOutbound bool) error {
+	key, dueAt, isDelivered := queueKey{c.findLink(address), isOutbound}, time.Time{}, true
+	if key.link != nil {
+		direction := key.link.inbound
+		if isOutbound {
+			direction = key.link.outbound
 		}
-		if dueAt, isDelivered = direction.scheduleDatagram(len(data)); !isDelivered {
-			return
+		dueAt, isDelivered = direction.scheduleDatagram(len(data))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue, err := c.getQueue(key)
+	if err == nil && isDelivered {
+		offerDatagram(queue, &datagram{bytes.Clone(data), address, dueAt})
+	}
+	return err
+}
+
+// getQueue starts the queue of key on its first use. It requires mutex.
+func (c *packetConn) getQueue(key queueKey) (chan<- *datagram, error) {
+	if c.queues == nil {
+		return nil, net.ErrClosed
+	}
+	if c.queues[key] == nil {
+		timer, err := newPreciseTimer()
+		if err != nil {
+			return nil, err
+		}
+		queue := make(chan *datagram, maxQueuedDatagrams)
+		c.queues[key] = queue
+		c.forwarders.Go(func() { c.forwardDatagrams(queue, timer, key.isOutbound) })
+	}
+	return c.queues[key], nil
+}
+
+func (c *packetConn) forwardDatagrams(queue <-chan *datagram, timer *preciseTimer, isOutbound bool) {
+	defer timer.closeDescriptor()
+	for next := range queue {
+		if timer.sleepUntil(next.dueAt) != nil {
+			continue
+		}
+		if isOutbound {
+			_, _ = c.PacketConn.WriteTo(next.data, next.address) // An error is a lost datagram.
+		} else {
+			offerDatagram(c.arrived, next)
 		}
 	}
-	offerDatagram(queue, &datagram{bytes.Clone(data), address, dueAt})
 }
 
 func (c *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
-	select {
-	case <-c.closed:
-		return 0, net.ErrClosed
-	default:
-		c.queueDatagram(c.outbound, data, address)
-		return len(data), nil
+	if err := c.queueDatagram(data, address, true); err != nil {
+		return 0, err
 	}
-}
-
-// sendDatagrams closes the socket once the datagrams from before Close have arrived.
-func (c *packetConn) sendDatagrams(timer *preciseTimer) {
-	defer timer.closeDescriptor()
-	defer c.PacketConn.Close()
-	for {
-		select {
-		case next := <-c.outbound:
-			if timer.sleepUntil(next.dueAt) == nil {
-				_, _ = c.PacketConn.WriteTo(next.data, next.address) // An error is a lost datagram.
-			}
-		case <-c.closed:
-			if len(c.outbound) == 0 {
-				return
-			}
-		}
-	}
+	return len(data), nil
 }
 
 func (c *packetConn) receiveDatagrams() {
-	defer close(c.inbound)
 	for buffer := make([]byte, math.MaxUint16); ; {
 		size, address, err := c.PacketConn.ReadFrom(buffer)
 		if err != nil {
 			return
 		}
-		c.queueDatagram(c.inbound, buffer[:size], address)
-	}
-}
-
-func (c *packetConn) deliverDatagrams(timer *preciseTimer) {
-	defer timer.closeDescriptor()
-	for next := range c.inbound {
-		if timer.sleepUntil(next.dueAt) == nil {
-			offerDatagram(c.arrived, next)
-		}
+		_ = c.queueDatagram(buffer[:size], address, false) // An error is a lost datagram.
 	}
 }
 
@@ -129,7 +131,21 @@ func (c *packetConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	}
 }
 
+// Close closes the socket once the queued datagrams have arrived.
 func (c *packetConn) Close() error {
-	c.closeOnce.Do(func() { close(c.closed) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queues == nil {
+		return nil
+	}
+	for _, queue := range c.queues {
+		close(queue)
+	}
+	c.queues = nil
+	close(c.closed)
+	go func() {
+		c.forwarders.Wait()
+		c.PacketConn.Close()
+	}()
 	return nil
 }

@@ -10,14 +10,17 @@ import (
 
 // openSocketPair returns a socket that applies link, and a plain one.
 func openSocketPair(t *testing.T, link *Link) (wrapped, plain net.PacketConn) {
+	return openRoutedSocketPair(t, func(net.Addr) *Link { return link })
+}
+
+func openRoutedSocketPair(t *testing.T, findLink func(net.Addr) *Link) (wrapped, plain net.PacketConn) {
 	var sockets [2]net.PacketConn
 	for index := range sockets {
 		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 		require.NoError(t, err)
 		sockets[index] = socket
 	}
-	wrapped, err := WrapPacketConn(sockets[0], func(net.Addr) *Link { return link })
-	require.NoError(t, err)
+	wrapped = WrapPacketConn(sockets[0], findLink)
 	t.Cleanup(func() { wrapped.Close(); sockets[1].Close() })
 	return wrapped, sockets[1]
 }
@@ -45,6 +48,15 @@ func TestDatagramsAreDelayedBothWaysAndOutliveClose(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startedAt), 2*testDelay)
 	_, _, err := wrapped.ReadFrom(nil)
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestDatagramDoesNotWaitForLinkWithLongerDelay(t *testing.T) {
+	link := NewLink(5 * time.Second)
+	wrapped, plain := openRoutedSocketPair(t, func(net.Addr) *Link { return link })
+	sendText(t, wrapped, plain, "long delay")
+	link = NewLink(testDelay)
+	sendText(t, wrapped, plain, "short delay")
+	require.Equal(t, "short delay", receiveText(t, plain))
 }
 
 func TestPartitionAndLossDropDatagrams(t *testing.T) {
