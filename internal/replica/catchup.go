@@ -44,7 +44,8 @@ func (n *Replicator) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) err
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer n.feed.Wait()
 	defer cancel(nil)
-	subscribe := func() { n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassBulk), false, cancel) }
+	// The subscription must exceed the write rate, which ClassBulk may never reach on a path with jitter.
+	subscribe := func() { n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassJournal), false, cancel) }
 	if !tree.NeedsSnapshot(n.options.Store.GetHead().Index, source) {
 		subscribe()
 	} else if err := n.installSnapshot(ctx, source, subscribe); err != nil {
