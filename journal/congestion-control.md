@@ -35,6 +35,9 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
   a foreign queue of 20 ms for a quarter of the time gave a 30 MB/s journal a p99 of 1,008 ms. With that tolerance only during bulk transfers it is 20 ms.
   On the 32 cores, 60,000 writes/s then had a p99 of 88 and 49 ms instead of 4,675 and 1,082. Random values did not change beyond the noise (52 and 19 ms against 47 and 38).
 - **Parity took the competitor's share.** A real CUBIC flow got 19-34% of what the journal left. A congested path now sends a repair every 20 ms instead of 2, and no copies.
+- **One lossy sample behind 8 ms of queue counted as an overflow.** A receiver without CPU time causes both. In simulation, stalls of 20 to 70 ms
+  about every 0.6 s left a 4 MB/s journal 1.2 to 0.7 MB/s. Requiring two consecutive samples leaves it 3.95.
+- **A voter caught up over a bulk session.** On 8 saturated cores, jitter held that session near 0.3 MB/s for 30 s, below the write rate. It now has the journal's priority.
 
 ## What remains
 
@@ -42,7 +45,7 @@ In simulation (`go test ./internal/transport/datagram/session -v`), with an 80 m
   trips. Whole clusters therefore lose far more packets to overflow than one simulated path does.
 - At 160,000 offered writes/s five voters save 65,000/s, with the writer at three of 32 cores. We have not found the limit. Such a client's
   writes take the bulk connection, so the writer's pacing of that connection and the elastic budget's slow growth are the first suspects.
-- On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall.
+- On a machine whose CPUs are saturated, scheduling delays look like a queue, and the rates fall, that of bulk transfers to as little as 0.3 MB/s.
 
 ## Rates and thresholds
 

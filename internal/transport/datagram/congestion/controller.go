@@ -78,8 +78,9 @@ func (p *Path) evaluateSample(now time.Duration) {
 	r := measureRates(&p.previousSample, &p.sample, now)
 	p.sendRate = r.sent[reserved] + r.sent[elastic]
 	deliveryRate := r.delivered[reserved] + r.delivered[elastic]
-	// An outage loses as much, but without a queue.
-	isOverflowing := queueDelay > p.standingDelays[elastic]+delayTolerances[elastic] && p.sample.getLossRate() >= maxLossRate
+	// An outage loses as much, but without a queue. A stall of the receiver loses as much, but in only one sample.
+	isOverflowing := queueDelay > p.standingDelays[elastic]+delayTolerances[elastic] &&
+		min(p.sample.getLossRate(), p.previousSample.getLossRate()) >= maxLossRate
 	switch {
 	case (isLossy[reserved] || isDelayed[reserved] || isOverflowing) && r.sent[reserved] > backoffFactor*deliveryRate:
 		p.reduceBudget(reserved, r.sent[reserved], deliveryRate, now)

@@ -199,3 +199,25 @@ func TestJournalAboveItsReservedRateToleratesVaryingDelay(t *testing.T) {
 	t.Logf("the journal's p99 is %v", end.getDelay(0.99))
 	assert.Less(t, end.getDelay(0.99), 25*time.Millisecond)
 }
+
+// A receiver without CPU time reads late, and its socket drops a burst of datagrams. Neither depends on the send rate.
+func TestJournalKeepsItsRateWhileReceiverStallsRepeatedly(t *testing.T) {
+	for _, stallDuration := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond, 70 * time.Millisecond} {
+		s := newSimulation(t, 1, link{delay: oneWayDelay})
+		end := s.openSession(congestion.Journal)
+		s.runFor(time.Second)
+		goodput := s.measureGoodput(end, func() {
+			for range 15 {
+				s.runWithLoad(end, journalRate, 400*time.Millisecond)
+				end.node.delay = oneWayDelay + 20*time.Millisecond
+				s.runWithLoad(end, journalRate, 100*time.Millisecond)
+				end.node.lossRate = 1
+				s.runWithLoad(end, journalRate, stallDuration)
+				end.node.lossRate = 0
+				s.runWithLoad(end, journalRate, 50*time.Millisecond)
+				end.node.delay = oneWayDelay
+			}
+		})
+		assert.Greater(t, goodput, 0.95*journalRate, "stallDuration = %v", stallDuration)
+	}
+}
