@@ -97,3 +97,14 @@ Admission cannot divide one entry of the journal. A range tombstone in the batch
 
 A step of bulk work first waited for its turn after it had read a value. 3,072 get streams then each held 1 MiB that no limit counted, and a replica
 died under its 2 GiB cap. Only a read with reserved memory waits now, so get streams do not take turns.
+
+A replica then died again in the same test, rarely. Reading the code gave three gaps:
+- An evicted connection counts nothing, but its handlers ran on until gRPC found the socket closed. Its streams now fail at once.
+- A blocked send of 1 MiB counted two encodings, and held 5 MiB: each encoding has a buffer of 2 MiB, and the message stays too. It now counts 4 MiB, half of it before it encodes.
+- The collector parks goroutines between their allocations, so any number of streams could hold a value that they had not sent yet. A pool admits 64 such reads for a client.
+
+| Peak anonymous memory with 3,072 unread streams, 8 cores | MB |
+|---|---|
+| Before, six runs, none of which died | 645 to 949 |
+| The first change alone, six runs | 641 to 993 |
+| All three, ten runs | 405 to 541 |

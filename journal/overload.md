@@ -121,3 +121,5 @@ streams offered 165,000 writes a second, not the required 180,000. Those cores a
 - A stream's read-ahead request counts at its encoded size. One made of empty messages decodes to 100 times that.
 - A flood of large writes still keeps 128 MiB queued.
 - There is no quota for each client.
+- On 8 cores the test fails its own check of the load at `-full`, with no idle CPU time: 0.1.0 is offered 88,000 stream writes a second (one run), and
+  a node with [admission](admission.md) 35,000 (profiled) and 63,000. The latter serves the unpaged ranges that 0.1.0 refuses, and four in five of them time out.

@@ -93,6 +93,15 @@ func (c *Call) BeginScan(ctx context.Context) (Grant, error) {
 	return c.controller.scans.Acquire(ctx, c.client, 1)
 }
 
+// BeginBatchRead waits until a stream may read values that no limit counts until it sends them. The caller releases the grant
+// before it sends. The CPUs do not bound such reads, since the garbage collector parks goroutines between their allocations.
+func (c *Call) BeginBatchRead(ctx context.Context) (Grant, error) {
+	if c == nil {
+		return Grant{}, nil
+	}
+	return c.controller.batchReads.Acquire(ctx, c.client, 1)
+}
+
 // Go runs a part of the call's handler in a new goroutine, which End waits for.
 func (c *Call) Go(handle func()) { c.handlers.Go(handle) }
 

@@ -44,9 +44,9 @@ type Controller struct {
 	// WatchCacheSize bounds the bytes of events that all watches share.
 	WatchCacheSize int
 
-	// These three are used through a Call.
-	responseMemory, scans, bulkSlots *Pool
-	pools                            []*Pool
+	// These are used through a Call.
+	responseMemory, scans, batchReads, bulkSlots *Pool
+	pools                                        []*Pool
 }
 
 // NewController returns a controller for this process.
@@ -71,6 +71,7 @@ func newController(limits Limits, memoryFactor float64, logger *slog.Logger) *Co
 	c.responseMemory = addScaledPool("bytes of responses", limits.ResponseMemorySize, 128<<20)
 	c.PendingWrites = addScaledPool("bytes of pending writes", limits.PendingWriteSize, 128<<20)
 	c.scans = addScaledPool("large scans", 0, 512)
+	c.batchReads = addScaledPool("reads of get streams", 0, 64)
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
 	c.StartingCalls, c.bulkSlots = c.addPool("starting calls", 0), c.addPool("steps of bulk work", 0)
 	c.applyCPUCount()

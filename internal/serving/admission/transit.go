@@ -40,7 +40,8 @@ type TransitAccount struct {
 	privateSize int64
 	// holdCounts has the number of holds on each shared buffer.
 	holdCounts map[*SharedBuffer]int
-	isClosed   bool
+	// isClosed is written under mutex.
+	isClosed atomic.Bool
 }
 
 func newTransitMemory(limit int64, logger *slog.Logger) *TransitMemory {
@@ -68,8 +69,8 @@ func (m *TransitMemory) enforceLimit() {
 	defer m.mutex.Unlock()
 	for m.size.Load() > m.limit && len(m.accounts) > 0 {
 		victim, size := m.selectVictim()
+		m.removeAccount(victim) // This comes first, since the next two calls can yield the CPU to the victim's handlers.
 		m.logger.Warn("disconnecting the client with the most data in transit", "client", victim.client, "bytes", size, "node_limit", m.limit)
-		m.removeAccount(victim)
 		victim.evict()
 	}
 }
@@ -91,17 +92,21 @@ func (m *TransitMemory) removeAccount(account *TransitAccount) {
 	delete(m.accounts, account)
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
+	account.isClosed.Store(true)
 	for buffer := range account.holdCounts {
 		account.dropBuffer(buffer)
 	}
 	m.size.Add(-account.privateSize)
-	account.privateSize, account.isClosed = 0, true
+	account.privateSize = 0
 }
+
+// IsClosed reports whether the account was evicted or closed. Its holder must then buffer no more data, since none is counted.
+func (a *TransitAccount) IsClosed() bool { return a.isClosed.Load() }
 
 // AddBytes releases memory if delta is negative. Like the other methods, it has no effect on a closed account.
 func (a *TransitAccount) AddBytes(delta int) {
 	a.mutex.Lock()
-	if !a.isClosed {
+	if !a.IsClosed() {
 		a.privateSize += int64(delta)
 		a.memory.size.Add(int64(delta))
 	}
@@ -112,7 +117,7 @@ func (a *TransitAccount) AddBytes(delta int) {
 // HoldBuffer counts buffer until a matching call of ReleaseBuffer.
 func (a *TransitAccount) HoldBuffer(buffer *SharedBuffer) {
 	a.mutex.Lock()
-	if !a.isClosed {
+	if !a.IsClosed() {
 		if a.holdCounts[buffer]++; a.holdCounts[buffer] == 1 && buffer.holderCount.Add(1) == 1 {
 			a.memory.size.Add(int64(len(buffer.Data)))
 		}
@@ -125,7 +130,7 @@ func (a *TransitAccount) HoldBuffer(buffer *SharedBuffer) {
 func (a *TransitAccount) ReleaseBuffer(buffer *SharedBuffer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.isClosed {
+	if !a.IsClosed() {
 		if a.holdCounts[buffer]--; a.holdCounts[buffer] == 0 {
 			a.dropBuffer(buffer)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -83,8 +84,12 @@ func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *a
 	}
 	options := convertReadOptions(request.Options)
 	options.NoWait = true // Batches are answered in order, so a wait would delay unrelated reads.
-	result := &scratch.result
+	result, call := &scratch.result, admission.GetCall(stream.Context())
 	for keys := scratch.keys; len(keys) > 0; keys = keys[len(result.Versions):] {
+		grant, err := call.BeginBatchRead(stream.Context())
+		if err != nil {
+			return err
+		}
 		header, err := s.service.Read(stream.Context(), options, func(view service.View) error {
 			result.Versions, result.ValueSizes, result.Values = result.Versions[:0], result.ValueSizes[:0], result.Values[:0]
 			return view.VisitRecords(keys, func(record kv.Record) bool {
@@ -94,10 +99,11 @@ func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *a
 				return len(result.Values) < getResultSize
 			})
 		})
+		result.Header = convertHeader(header)
+		grant.Release()
 		if err != nil {
 			return stream.Send(&api.GetResultBatch{Failed: true})
 		}
-		result.Header = convertHeader(header)
 		// Send has encoded result when it returns, so the buffers can be reused.
 		if err := stream.Send(result); err != nil {
 			return err

@@ -27,6 +27,7 @@ type meteredCall struct {
 	mutex        sync.Mutex
 	receivedSize int
 	unsentSize   int
+	sendingSize  int // What the handler holds during a send.
 	heldBuffers  []*admission.SharedBuffer
 	// startGrant is a unit of StartingCalls, from the arrival of the request until the handler runs.
 	startGrant admission.Grant
@@ -62,7 +63,7 @@ func (c *meteredCall) endStream() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isEnded = true
-	if size := c.receivedSize + c.unsentSize; size != 0 {
+	if size := c.receivedSize + c.unsentSize + c.sendingSize; size != 0 {
 		c.connection.account.AddBytes(-size)
 	}
 	for _, buffer := range c.heldBuffers {
@@ -88,7 +89,7 @@ func (c *meteredCall) replaceStartGrant(grant admission.Grant) {
 	grant.Release()
 }
 
-// addBytes adds delta to counter, which is receivedSize or unsentSize, and keeps it from becoming negative.
+// addBytes adds delta to counter, which is receivedSize, unsentSize or sendingSize, and keeps it from becoming negative.
 func (c *meteredCall) addBytes(counter *int, delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -14,6 +14,14 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
+// sendOverheadFactor is the memory that a blocked send holds beside its encoding, relative
+// to that: the message itself, and the unused part of a buffer whose capacity is a power of two.
+const sendOverheadFactor = 2
+
+// errConnectionClosed ends the streams of an evicted connection. gRPC cancels them only when its
+// reading goroutine finds the socket closed, and thousands of handlers can run before that goroutine.
+var errConnectionClosed = status.Error(codes.Unavailable, "the connection is closed")
+
 // limitedStream counts a stream's messages as transit memory. A handler may read one
 // request ahead (see StartReceiving), so a request counts until the next RecvMsg,
 // and again while a send blocks the handler that holds it.
@@ -28,17 +36,28 @@ func (s *limitedStream) RecvMsg(message any) (err error) {
 	s.call.addBytes(&s.call.receivedSize, -s.readAheadSize)
 	s.handledSize.Store(int64(s.readAheadSize))
 	s.readAheadSize, err = receiveWithinLimits(s.ServerStream.RecvMsg, message)
+	if err == nil && s.call.connection.account.IsClosed() {
+		return errConnectionClosed
+	}
 	return err
 }
 
 func (s *limitedStream) SendMsg(message any) error {
+	heldSize := int(s.handledSize.Load())
+	if generated, isGenerated := message.(interface{ SizeVT() int }); isGenerated {
+		heldSize += sendOverheadFactor * generated.SizeVT()
+	}
+	// This precedes the encoding, whose allocation can wait for the garbage collector.
+	s.call.addBytes(&s.call.sendingSize, heldSize)
+	defer s.call.addBytes(&s.call.sendingSize, -heldSize)
+	if s.call.connection.account.IsClosed() {
+		return errConnectionClosed
+	}
 	buffers, privateSize, err := encodeForCall(s.call, message)
 	if err != nil {
 		return err
 	}
-	handledSize := int(s.handledSize.Load())
-	s.call.addBytes(&s.call.unsentSize, messagePrefixSize+privateSize+handledSize)
-	defer s.call.addBytes(&s.call.unsentSize, -handledSize)
+	s.call.addBytes(&s.call.unsentSize, messagePrefixSize+privateSize)
 	return s.ServerStream.SendMsg(encodedResponse(buffers))
 }
 
