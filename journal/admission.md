@@ -83,6 +83,8 @@ at a time, and forwarders sent these messages without gathering. An execution tr
 | No gathering; that backlog limit, no pacer, no limit for each sync, and the journal's priority | 57 | Nor are the gate's limits |
 | Small writes are never bulk | 145; 147 with that elastic rate | No fairness |
 
+Beside `fairness --cases small-values --scale 0.15`, the others' p99 is 155-180 ms with gathering and 161-273 ms without, in three alternating runs.
+
 Two causes remain. The turn still serializes messages. And the pacer takes the client's earlier live writes for another client's, so it
 allows 12 MB/s for the first 1.3 s. The import was not traced; its large writes fill a message, so gathering does not affect it.
 
