@@ -13,7 +13,8 @@ import (
 
 const (
 	// responseAllowance is left of a call's deadline, so that the client receives the names of the unconfirmed nodes.
-	responseAllowance = 250 * time.Millisecond
+	// It covers a round trip from another region, and the queues of a busy node.
+	responseAllowance = time.Second
 	// maxFleetRegionCount bounds the work of one confirmation.
 	maxFleetRegionCount = 64
 )
@@ -129,7 +130,7 @@ func getFleetTimeout(ctx context.Context, requested time.Duration) time.Duration
 	timeout := defaultTimeout
 	deadline, hasDeadline := ctx.Deadline()
 	if remaining := time.Until(deadline); hasDeadline {
-		timeout = remaining - min(responseAllowance, remaining/10)
+		timeout = remaining - min(responseAllowance, remaining/4)
 	}
 	if requested != 0 && (!hasDeadline || requested < timeout) {
 		return requested
