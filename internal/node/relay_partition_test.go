@@ -2,9 +2,7 @@ package node_test
 
 import (
 	"context"
-	"fmt"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +11,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -62,8 +60,7 @@ func TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter(t *testing.
 	waitUntilServing(t, c.runNode(node.OpenReplica(settings, c.environment)))
 	relayClient, voterClient := c.connectClient("billing", settings.Listen), c.connectClient("billing", c.voters[0].Listen)
 
-	var staleError error
-	for deadline := time.Now().Add(time.Minute); staleError == nil && time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * roster.DefaultMemberTimeout); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
 		status, err := voterClient.GetStatus(testnode.NewContext(t))
 		require.NoError(t, err)
 		for _, voter := range c.voters { // The partition follows a change of the writer.
@@ -75,9 +72,6 @@ func TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter(t *testing.
 		result, err := relayClient.Get(testnode.NewContext(t), "billing/rule", client.WithMinCursor(cursor))
 		require.NoError(t, err)
 		require.Equal(t, cursor, result.Version)
-		if strings.Contains(result.StaleReason, evictionReason) { // Another reason can be transient, while the relay changes its source.
-			staleError = fmt.Errorf("the relay has the latest write, but is stale: %s", result.StaleReason)
-		}
+		require.NotContains(t, result.StaleReason, evictionReason) // Another reason can be transient, while the relay changes its source.
 	}
-	knownbug.ExpectFailure(t, "K200", staleError, evictionReason)
 }

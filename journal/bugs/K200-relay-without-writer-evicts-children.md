@@ -11,11 +11,18 @@ A member that is marked although it kept reporting sends its reports itself for 
 
 That alone left one stale read for each child. So a marked member now turns stale 3 s after its last proof. No proof counts after the mark, and a member expires at least 3.03 s after it. Staleness bounds use the same rule.
 
+That still let the relay itself expire, and refuse the keys with a bound, although it had every write. Its reports do reach the other voters.
+So before each heartbeat the writer asks them about the members that missed the last one, and counts silence from the latest report to any voter.
+Taking their word for the position too was rejected: a voter's key could then decide a confirmation for any replica.
+
 ## Cost
-Such children connect to each voter. The relay itself still expires, and is stale, because it can neither report nor register. A confirmation in the first seconds of the fault, or of each further 15 minutes, waits for the mark.
+While a member is overdue, the writer opens one connection a second to each other voter. A confirmation that is called on the writer fails and names such a relay,
+as on any node that the relay cannot reach; before, it succeeded and reported the relay as expired. Children whose relay reaches no voter connect to each voter.
 
 ## Test
 `roster.TestChildBypassesAParentThatLosesItsReports`, `TestChildThatWasPausedKeepsReportingToItsParent` and `TestChildStaysLiveAfterItsMarkUntilItsProofExpires`, and a mutation of the 3 s.
 With real processes, none of 800 reads was stale and the confirmation succeeded, with and without a bound of 5 s.
 
-`node.TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter` is expected to fail: the relay itself has the latest write, but turns stale.
+For the relay: `node.TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter`, `roster.TestMemberThatReportsOnlyToAFollowerIsNeitherEvictedNorConfirmed` and
+`TestFollowerDoesNotDelayTheExpiryOfASilentMember`, with a mutation. With real processes and a blackhole route, it answered 40 of 40 reads of a key with a bound, and 5 before the fix.
+Once killed, it expired within 9 s.

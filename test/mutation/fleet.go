@@ -21,6 +21,11 @@ var fleetMutations = []mutation{
 		"replica.TestProofAgeOfAVoterIncludesAPause",
 	},
 	{
+		"fleet: take a follower's start for a member's sign of life",
+		[]edit{{"replica/roster/indirect_reports.go", "if m.ConfirmedCursor != 0 {", "if true {"}},
+		"replica/roster.TestFollowerDoesNotDelayTheExpiryOfASilentMember",
+	},
+	{
 		"fleet: serve without an entry in the roster",
 		[]edit{{memberFile, "return state.isOwn || inheritsEntry ||", "return true || inheritsEntry ||"}},
 		fleetSimulation,

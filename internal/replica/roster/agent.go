@@ -271,8 +271,15 @@ func (a *Agent) isWriter() bool {
 
 // requestHeartbeats keeps every voter's positions current while this voter is the writer.
 func (a *Agent) requestHeartbeats(ctx context.Context) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
 	for clock.Sleep(ctx, heartbeatInterval) {
 		if a.isWriter() {
+			var overdueIDs []uint64
+			a.usePositions(func(time.Duration) { overdueIDs = a.positions.listOverdueIDs() })
+			if len(overdueIDs) > 0 {
+				polls.Go(func() { a.pollOtherVoters(ctx, overdueIDs) })
+			}
 			a.requestReports(AllVoters)
 		}
 	}

@@ -52,6 +52,9 @@ func (s fleetServer) SendReports(stream peerpb.Fleet_SendReportsServer) error {
 	}
 }
 
-func (s fleetServer) ListMembers(context.Context, *peerpb.ListMembersRequest) (*peerpb.ListMembersResponse, error) {
+func (s fleetServer) ListMembers(_ context.Context, request *peerpb.ListMembersRequest) (*peerpb.ListMembersResponse, error) {
+	if len(request.MemberIds) > 0 {
+		return selectMembers(s.agent.ListMembers(), request.MemberIds), nil
+	}
 	return s.agent.ListMembers(), nil
 }

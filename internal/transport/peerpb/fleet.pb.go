@@ -459,7 +459,9 @@ func (*SendReportsResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, the response has only these members, and no expired ones. Release 0.2.0 ignores it.
+	MemberIds     []uint64 `protobuf:"fixed64,1,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListMembersRequest) GetMemberIds() []uint64 {
+	if x != nil {
+		return x.MemberIds
+	}
+	return nil
 }
 
 type ListMembersResponse struct {
@@ -1237,8 +1246,10 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
 	"member_ids\x18\x03 \x01(\fR\tmemberIds\"\x15\n" +
-	"\x13SendReportsResponse\"\x14\n" +
-	"\x12ListMembersRequest\"\xcd\x01\n" +
+	"\x13SendReportsResponse\"3\n" +
+	"\x12ListMembersRequest\x12\x1d\n" +
+	"\n" +
+	"member_ids\x18\x01 \x03(\x06R\tmemberIds\"\xcd\x01\n" +
 	"\x13ListMembersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\amembers\x12.\n" +

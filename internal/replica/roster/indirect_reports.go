@@ -1,0 +1,71 @@
+package roster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// pollOtherVoters keeps the writer from evicting the members whose reports reach only other voters.
+// It returns within heartbeatInterval.
+func (a *Agent) pollOtherVoters(ctx context.Context, memberIDs []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, voter := range peerpb.ListVoters(a.options.Store.GetHead().Membership) {
+		if voter.Address == a.options.Entry.Address {
+			continue
+		}
+		calls.Go(func() {
+			_ = a.callNode(voter.Address, func(connection *grpc.ClientConn) error { // An unreachable voter prevents no eviction.
+				response, err := peerpb.NewFleetClient(connection).ListMembers(ctx, &peerpb.ListMembersRequest{MemberIds: memberIDs})
+				a.usePositions(func(time.Duration) { a.positions.observeIndirectReports(response.GetMembers()) })
+				return err
+			})
+		})
+	}
+	calls.Wait()
+}
+
+// listOverdueIDs returns the members that have not answered the latest heartbeat, and whose eviction has not begun.
+func (t *PositionTable) listOverdueIDs() (memberIDs []uint64) {
+	for _, m := range t.members {
+		if !m.IsPlaceholder() && m.EvictionId == 0 && m.record.activeHeartbeatCount < t.heartbeatCount {
+			memberIDs = append(memberIDs, m.MemberId)
+		}
+	}
+	return memberIDs
+}
+
+// observeIndirectReports takes another voter's ListMembers as signs of life. It confirms
+// nothing, because only a member's own certificate may report its position.
+func (t *PositionTable) observeIndirectReports(listed []*peerpb.FleetMember) {
+	silences := map[uint64]time.Duration{}
+	for _, m := range listed {
+		if m.ConfirmedCursor != 0 { // Otherwise the silence counts from the start of that voter.
+			silences[m.Entry.GetProcessID()] = time.Duration(max(m.SilenceNanos, 0))
+		}
+	}
+	for _, m := range t.members {
+		if silence, isListed := silences[m.GetProcessID()]; isListed {
+			missedCount := int(silence.Round(heartbeatInterval) / heartbeatInterval)
+			m.record.activeHeartbeatCount = max(m.record.activeHeartbeatCount, t.heartbeatCount-missedCount)
+		}
+	}
+}
+
+// selectMembers returns the part of response that describes the roster's entries with memberIDs, which it sorts.
+func selectMembers(response *peerpb.ListMembersResponse, memberIDs []uint64) *peerpb.ListMembersResponse {
+	slices.Sort(memberIDs)
+	response.Expired = nil
+	response.Members = slices.DeleteFunc(response.Members, func(m *peerpb.FleetMember) bool {
+		_, isSelected := slices.BinarySearch(memberIDs, m.Entry.MemberId)
+		return !isSelected
+	})
+	return response
+}
