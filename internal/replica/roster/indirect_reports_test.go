@@ -42,11 +42,11 @@ func TestFollowerDoesNotDelayTheExpiryOfASilentMember(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		j, follower := newTestJournal(t), new(PositionTable)
 		j.runWriterAndFollower(DefaultMemberTimeout, follower, j.registerMember(j.newMember("relay")))
-		j.runWriterAndFollower(DefaultMemberTimeout/2, follower)
+		j.runWriterAndFollower(SilenceTimeout, follower)
 		if isRestarted {
 			follower = new(PositionTable)
 		}
-		j.runWriterAndFollower(DefaultMemberTimeout/2, follower)
+		j.runWriterAndFollower(DefaultMemberTimeout-SilenceTimeout, follower)
 		j.requireRowCounts(0, 1)
 	}
 }
