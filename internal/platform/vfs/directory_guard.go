@@ -12,7 +12,7 @@ import (
 var ErrDirectoryReplaced = errors.New("another directory was mounted or moved to this path while the node was running; restart the node")
 
 // DirectoryGuard is an FS that refuses an operation if a directory on its path, from the root
-// downward, is not the one that was there at its first use. Open files are not affected.
+// downward, is not the one that was there at its first use. Of an open file's methods, only Sync is checked.
 type DirectoryGuard struct {
 	inner FS
 	root  string
@@ -95,7 +95,43 @@ func (g *DirectoryGuard) OpenFile(path string, mode Mode) (File, error) {
 	if err := g.checkPaths(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return g.inner.OpenFile(path, mode)
+	directories := make(map[string]os.FileInfo)
+	_ = g.visitDirectories(filepath.Dir(path), func(path string) error {
+		if recorded, found := g.directories.Load(path); found {
+			directories[path] = recorded.(*openDirectory).info
+		}
+		return nil
+	})
+	file, err := g.inner.OpenFile(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedFile{File: file, directories: directories}, nil
+}
+
+// guardedFile is a file of a DirectoryGuard.
+type guardedFile struct {
+	File
+	// directories has the identity of each directory on the file's path when it was opened.
+	directories map[string]os.FileInfo
+}
+
+// Sync fails if the file's path no longer leads to its directory, because the next process could not read the data.
+// The check follows the sync, so that it also detects a mount during a slow sync.
+func (f *guardedFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
+	for path, expected := range f.directories {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if !os.SameFile(expected, info) {
+			return fmt.Errorf("%s: %w", path, ErrDirectoryReplaced)
+		}
+	}
+	return nil
 }
 
 // Rename implements FS.

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newGuardedStore returns a guard that has created the subdirectory "store" of root.
@@ -65,19 +63,23 @@ func TestGuardAcceptsADirectoryThatReturnsOrThatItCreatesAgain(t *testing.T) {
 
 // A voter acknowledges a batch once Sync of its open log segment succeeds.
 func TestGuardRefusesToSyncAnOpenFileInAReplacedDirectory(t *testing.T) {
-	guard, root, storeDirectory := newGuardedStore(t)
-	file, err := guard.OpenFile(filepath.Join(storeDirectory, "segment"), vfs.ModeCreate)
-	require.NoError(t, err)
-	defer file.Close()
-	require.NoError(t, file.Sync())
-	require.NoError(t, os.Rename(root, root+".old"))
-	require.NoError(t, os.MkdirAll(storeDirectory, 0o700))
+	for _, relativePath := range []string{".", "store"} {
+		t.Run(relativePath, func(t *testing.T) {
+			guard, root, storeDirectory := newGuardedStore(t)
+			file, err := guard.OpenFile(filepath.Join(storeDirectory, "segment"), vfs.ModeCreate)
+			require.NoError(t, err)
+			defer file.Close()
+			require.NoError(t, file.Sync())
 
-	var violation error
-	if err := file.Sync(); err == nil {
-		violation = fmt.Errorf("the sync succeeded after directory %s was replaced", root)
-	} else {
-		require.ErrorIs(t, err, vfs.ErrDirectoryReplaced)
+			movedPath := filepath.Join(root, relativePath)
+			require.NoError(t, os.Rename(movedPath, movedPath+".old"))
+			require.ErrorIs(t, file.Sync(), os.ErrNotExist)
+			require.NoError(t, os.MkdirAll(storeDirectory, 0o700))
+			require.ErrorIs(t, file.Sync(), vfs.ErrDirectoryReplaced)
+
+			require.NoError(t, os.RemoveAll(movedPath))
+			require.NoError(t, guard.CreateDirectory(storeDirectory))
+			require.ErrorIs(t, file.Sync(), vfs.ErrDirectoryReplaced, "the file is not in the directory that the guard created")
+		})
 	}
-	knownbug.ExpectFailure(t, "K216", violation, "the sync succeeded")
 }

@@ -1,0 +1,12 @@
+package main
+
+func init() { mutations = append(mutations, diskFaultMutations...) }
+
+// diskFaultMutations removes the rules for a disk that is hidden, damaged or full while its node runs.
+var diskFaultMutations = []mutation{
+	{
+		"disk fault: sync a file in a replaced directory",
+		[]edit{{"platform/vfs/directory_guard.go", "!os.SameFile(expected, info)", "!os.SameFile(expected, info) && false"}},
+		"platform/vfs.TestGuardRefusesToSyncAnOpenFileInAReplacedDirectory",
+	},
+}
