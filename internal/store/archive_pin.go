@@ -18,6 +18,23 @@ type archivePin struct {
 	cursor atomic.Uint64
 	// blockedCursor is the value of cursor at which the pin last delayed trimming.
 	blockedCursor atomic.Uint64
+	// flushArchive is the argument of SetArchiveFlusher, or nil.
+	flushArchive atomic.Pointer[func() error]
+}
+
+// SetArchiveFlusher sets the function that makes the archive's changes durable. The store calls it after damage has made it
+// trim past the pin, and before that trim is durable. flushArchive must not wait for the store's maintenance.
+func (s *Store) SetArchiveFlusher(flushArchive func() error) {
+	s.archivePin.flushArchive.Store(&flushArchive)
+}
+
+// flushArchive only logs a failure, because recovery needs the damaged file until the trim is durable.
+func (t *trimmer) flushArchive() {
+	if flushArchive := t.archivePin.flushArchive.Load(); flushArchive != nil {
+		if err := (*flushArchive)(); err != nil {
+			t.options.Logger.Error("the archive may lack the changes of a damaged log file", "error", err)
+		}
+	}
 }
 
 // PinUnarchived retains the changes after cursor, in place of those of the previous call. 0 removes the pin.

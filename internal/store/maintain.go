@@ -71,6 +71,7 @@ func (m *maintainer) Maintain() (more bool, err error) {
 
 func (m *maintainer) trimHistory() {
 	if m.trimmer.trimHistory() {
+		m.trimmer.flushArchive()
 		m.planner.checkpointRequired = true // Recovery would stop at the damaged file.
 	}
 }

@@ -12,16 +12,31 @@ accepts a write, reads the file again, and trims only if that fails too. `Sync` 
 
 **Rejected.** Trimming could wait for the archive. But recovery needs the damaged file until the trim, so `Sync` and the shutdown would depend on the archive too.
 
-**Cost.** One probe file and one more read of the file. A voter's archive can still get a gap if it crashes within 10 s of trimming for damage, or if the archive itself cannot read the batches.
+**Cost.** One probe file and one more read of the file.
 
-**Tests.** `archive.TestChangesOfADamagedLogFileSurviveACrash` and `TestPassingReadErrorTrimsNoUnarchivedChange`, each with a mutation.
+**Tests.** `archive.TestChangesOfADamagedLogFileSurviveACrash`, and with a mutation each `TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash` and `TestPassingReadErrorTrimsNoUnarchivedChange`.
 
 **Real processes.** The case above fails without the fix and passes with it. Its control passes.
 
-## Open: the gap in one voter's archive
+## A crash just after the trim
 
-`archive.TestHistoryHasNoGapAfterADamagedLogFile` shows both remaining cases, and is expected to fail. If the file is unreadable before it is archived, the store has no other copy of its batches,
-so a complete fix must copy history between voters. That was not attempted.
+The archive finished its file only at its next step, 50 ms later, or 10 s later after an error. The checkpoint that makes the trim durable could come first.
+
+**Fix.** Between the trim and that checkpoint the store calls the archive, which finishes its file. This is a direct call, so it needs no running archive goroutine. Its failure is
+only logged. The archive registers the call when it begins a file: before that it may wait for the store's maintenance, which would deadlock.
+
+**Cost.** After damage, `Sync` also waits for one step of the archive and the sync of its file.
+
+**Test.** `archive.TestCrashAfterDroppingADamagedLogFileLeavesNoGap`, with a mutation.
+
+**Real processes.** Each voter had a log file truncated, and was killed as soon as the checkpoint appeared. Before the fix 5 of 9 kills left the archive's file unfinished, and now 0 of 9.
+No run lost the history on all three voters.
+
+## Open: a file that is damaged before the archive has read it
+
+`archive.TestHistoryHasNoGapAfterADamagedLogFile` shows this, and is expected to fail. The archive must be behind by more than the newest log file, which stays in memory, as just after a crash.
+The store then has no other copy of those batches, so a fix must copy history between voters. That was not attempted. `ReadArchive` does not suffice for it: its pages lack
+the previous versions and the replaced records that an undo needs. A voter that installs a snapshot has the same kind of gap.
 
 No query skips the gap: `TestNoQuerySkipsTheGapOfADamagedLogFile` checks that ascending, descending and undo queries fail there with `ErrNotArchived`.
 The node then asks the other voters, and reports the history as trimmed if none has it.

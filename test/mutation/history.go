@@ -18,7 +18,7 @@ var historyMutations = []mutation{
 	{
 		"history: leave a file unfinished whose changes the store has trimmed",
 		[]edit{{archiveFile, "if a.builder.afterCursor < head.TrimCursor {", "if false {"}},
-		"store/archive.TestChangesOfADamagedLogFileSurviveACrash",
+		"store/archive.TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash",
 	},
 	{
 		"history: keep changes that the store has lost",

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,8 @@ type Archive struct {
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
 
+	// mutex guards the fields below against flushFile, which the store calls.
+	mutex sync.Mutex
 	// unloaded is the files whose summaries are not read yet.
 	unloaded []segment.Name
 	lastID   uint32
@@ -118,7 +121,12 @@ func (a *Archive) Run(ctx context.Context) {
 }
 
 // Close finishes the newest file.
-func (a *Archive) Close() error {
+func (a *Archive) Close() error { return a.flushFile() }
+
+// flushFile finishes the newest file. Any goroutine may call it.
+func (a *Archive) flushFile() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	defer a.publishContents()
 	return a.finishFile()
 }
@@ -126,6 +134,8 @@ func (a *Archive) Close() error {
 // Maintain enforces the retention, and archives some of the store's new changes. It reports whether
 // it should be called again at once. After an error a later call repeats the work, unless the store has trimmed it.
 func (a *Archive) Maintain() (more bool, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	more, err = a.advanceArchive()
 	pinnedCursor := a.cursor
 	if a.builder != nil {
@@ -241,6 +251,8 @@ func (a *Archive) beginFile(head *store.Head, maxSize int64) error {
 	if a.builder != nil {
 		return nil
 	}
+	// Not in Open: loadFiles waits for the store's maintenance while it holds the mutex.
+	a.options.Store.SetArchiveFlusher(a.flushFile)
 	a.lastID++
 	file := summary{id: a.lastID, clusterID: head.ClusterID, afterCursor: a.cursor, lastCursor: a.cursor}
 	writer, err := a.directory.Create(file.getName())

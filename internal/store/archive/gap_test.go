@@ -3,63 +3,77 @@ package archive
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
-// visitDamagedHistories calls visit with archives of three changes, of which the second was only in a damaged log file.
-func visitDamagedHistories(t *testing.T, visit func(t *testing.T, f *fixture)) {
-	for name, crashesAfterTrim := range map[string]bool{"crash after the trim": true, "damage before archiving": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1, Options{})
-			for _, key := range []string{"first", "second", "third"} {
-				f.put(key, "value of "+key)
-				_, err := f.store.Sync()
-				require.NoError(t, err)
-				if key == "first" {
-					require.NoError(t, f.archive.Close())
-				}
-			}
-			if !crashesAfterTrim {
-				f.openNode() // This discards the unfinished file.
-			}
-			f.fs.SetUnreadable(f.fs.FindText("value of second")[0], 0, syscall.EIO)
-			_, err := f.store.VerifyFiles(t.Context())
-			require.NoError(t, err)
-			if crashesAfterTrim {
-				f.fs.Heal()
-				f.openNode()
-			}
-			require.Equal(t, f.changes[1].Cursor, f.store.GetHead().TrimCursor)
-			require.NoError(t, f.runArchive())
-			visit(t, f)
-		})
+// newFixtureWithDamagedLog returns an archive of three changes, of which the second was durable only in a damaged log file.
+// The node crashes after the store has dropped that file, or else before the damage, so that the archive has not read it.
+func newFixtureWithDamagedLog(t *testing.T, crashesAfterTrim bool) *fixture {
+	f := newFixture(t, 1, Options{})
+	for _, key := range []string{"first", "second", "third"} {
+		f.put(key, "value of "+key)
+		_, err := f.store.Sync()
+		require.NoError(t, err)
+		if key == "first" {
+			require.NoError(t, f.archive.Close())
+		}
 	}
+	if !crashesAfterTrim {
+		f.openNode() // This discards the unfinished file.
+	}
+	f.fs.SetUnreadable(f.fs.FindText("value of second")[0], 0, syscall.EIO)
+	_, err := f.store.VerifyFiles(t.Context())
+	require.NoError(t, err)
+	if crashesAfterTrim {
+		f.fs.Heal()
+		f.openNode()
+	}
+	require.Equal(t, f.changes[1].Cursor, f.store.GetHead().TrimCursor)
+	require.NoError(t, f.runArchive())
+	return f
 }
 
 func TestNoQuerySkipsTheGapOfADamagedLogFile(t *testing.T) {
-	visitDamagedHistories(t, func(t *testing.T, f *fixture) {
-		query := f.newQuery(allKeys, 1)
-		changes, err := f.readAll(query)
-		require.ErrorIs(t, err, ErrNotArchived)
-		require.Equal(t, f.changes[:1], changes)
+	f := newFixtureWithDamagedLog(t, false)
+	query := f.newQuery(allKeys, 1)
+	changes, err := f.readAll(query)
+	require.ErrorIs(t, err, ErrNotArchived)
+	require.Equal(t, f.changes[:1], changes)
 
-		query.IsDescending, query.Since = true, f.now
-		changes, err = f.readAll(query)
-		require.ErrorIs(t, err, ErrNotArchived)
-		require.NotErrorIs(t, err, ErrExpired, "no other voter would be asked")
-		require.Equal(t, f.changes[2:], changes)
+	query.IsDescending, query.Since = true, f.now
+	changes, err = f.readAll(query)
+	require.ErrorIs(t, err, ErrNotArchived)
+	require.NotErrorIs(t, err, ErrExpired, "no other voter would be asked")
+	require.Equal(t, f.changes[2:], changes)
 
-		_, err = f.undoChanges(f.changes[0].Cursor)
-		require.ErrorIs(t, err, ErrNotArchived)
-	})
+	_, err = f.undoChanges(f.changes[0].Cursor)
+	require.ErrorIs(t, err, ErrNotArchived)
+}
+
+func TestCrashAfterDroppingADamagedLogFileLeavesNoGap(t *testing.T) {
+	f := newFixtureWithDamagedLog(t, true)
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
+func TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash(t *testing.T) {
+	f, _ := newFixtureWithUnfinishedFile(t)
+	f.store.PinUnarchived(0) // As after an error of Maintain.
+	f.advanceTime(2 * time.Minute)
+	f.runStore()
+	require.Equal(t, f.changes[1].Cursor, f.store.GetHead().TrimCursor)
+	require.Zero(t, f.archive.GetStats().DiskBytes)
+	require.NoError(t, f.runArchive())
+	require.NotZero(t, f.archive.GetStats().DiskBytes, "the file is finished")
 }
 
 func TestHistoryHasNoGapAfterADamagedLogFile(t *testing.T) {
-	visitDamagedHistories(t, func(t *testing.T, f *fixture) {
-		_, err := f.readAll(f.newQuery(allKeys, 1))
-		knownbug.ExpectFailure(t, "K177", err, ErrNotArchived.Error())
-	})
+	f := newFixtureWithDamagedLog(t, false)
+	_, err := f.readAll(f.newQuery(allKeys, 1))
+	knownbug.ExpectFailure(t, "K177", err, ErrNotArchived.Error())
 }
