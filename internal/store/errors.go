@@ -13,6 +13,8 @@ var (
 	ErrTrimmed = kv.ErrTrimmed
 	// ErrFutureCursor reports a cursor or index that the store has not reached.
 	ErrFutureCursor = errors.New("position is ahead of the store")
+	// ErrBacklogFull reports that FillValues stored nothing, because the write buffers are full and their flush failed.
+	ErrBacklogFull = errors.New("the write buffers are full")
 	// ErrValueMissing matches a MissingValueError.
 	ErrValueMissing = errors.New("value is missing")
 	// ErrValueMismatch reports a value from a peer that differs from its hash in the index.

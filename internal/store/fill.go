@@ -43,7 +43,7 @@ var moveBuffers = syncutil.NewFreeList(func() *[]valueMove { return new([]valueM
 // A call that completes a segment also writes it, so callers run no faster than the disk.
 func (f *filler) FillValues(records []kv.Record) error {
 	if err := f.buffers.limitBacklog(); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrBacklogFull, err)
 	}
 	target := f.getIndex()
 	buffer := moveBuffers.Get()
@@ -57,6 +57,9 @@ func (f *filler) FillValues(records []kv.Record) error {
 	sealed, err := f.moveValues(target, moves)
 	if err != nil {
 		return err
+	}
+	if f.GetHead().IsComplete() {
+		f.valueCache.removeValues()
 	}
 	f.changed.Broadcast()
 	return f.buffers.flushSegments(sealed)

@@ -26,6 +26,7 @@ type state struct {
 	batchSignals [32]syncutil.Signal
 	readPin      readPin
 	archivePin   archivePin
+	valueCache   valueCache
 	// closed is set under the mutex of every role that writes.
 	closed atomic.Bool
 

@@ -64,6 +64,9 @@ func (r *valueReader) appendValue(buffer, key []byte, source valueSource, form v
 				return result, nil
 			}
 		}
+		if value, found := r.valueCache.findValue(key, &source.Revision); found && form == formDecoded {
+			return append(buffer, value...), nil
+		}
 		var err error
 		if source, err = r.findOtherSource(key, source.Revision); err != nil {
 			return nil, err

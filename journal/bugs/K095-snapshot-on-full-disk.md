@@ -8,10 +8,24 @@
 
 **Fix.** A store that has data writes a probe file before it copies an index, and again before it switches to it. The selector starts no transfer while the disk is known to fail. The known error alone would miss a node that restarts on a full disk and has had nothing to write.
 
-**Cost.** Two small synced writes for each snapshot. A disk that fills only after the switch still fails the reads of values that are missing, once the write buffers are full.
+**Cost.** Two small synced writes for each snapshot.
 
 **Tests.** `snapshot.TestFullDiskKeepsTheStateThatItCanServe`.
 
 **Real processes.** The case failed before the fix. With it no read failed, in five runs in a row.
 
-**Open.** `snapshot.TestMissingValuesAreReadableIfTheDiskFillsAfterTheInstall` shows the disk that fills after the switch, and is expected to fail. A fix needs a read path that returns a fetched value without storing it. That was not attempted.
+## A disk that fills after the switch
+
+Once the write buffers were full, a read could not store the value that it had fetched, and so failed.
+
+**Fix.** The read puts the verified value in a cache in memory. The index does not refer to it, so it still counts as missing, and is copied once the disk has space.
+The fetch still returns the disk's error, so a watch never relies on the cache for previous values, which it would omit after an eviction.
+
+**Rejected.** Letting reads exceed the write buffers has no bound. Dropping an unwritten segment would have to undo its locations in the index.
+
+**Cost.** Up to about 66 MiB until the node is complete, and only after this fault. A fetch stops after one request, so a scan of missing values needs more round trips.
+A read still fails if other reads cache 32 MiB between its fetch and its lookup.
+
+**Tests.** `snapshot.TestMissingValuesAreReadableIfTheDiskFillsAfterTheInstall` and `store.TestValueCacheKeepsTwoGenerationsAndVerifiesHashes`.
+
+**Real processes.** A replica's disk filled just after it installed the index of 400 values of 1 MB. Before the fix 103 of 400 reads failed, and now none. It became complete once it had space.

@@ -33,7 +33,8 @@ const (
 var ErrValueUnavailable = errors.New("no peer has the value")
 
 // FetchValues stores the values of references now, for a read that needs them.
-// Its error wraps store.ErrValueMissing only if every peer has answered.
+// Its error wraps store.ErrValueMissing only if every peer has answered. After store.ErrBacklogFull,
+// the first value that a peer supplied is still readable for a short time; see store.Store.CacheValues.
 func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) error {
 	if err := c.fetchPermits.Acquire(ctx, 1); err != nil {
 		return err
@@ -42,6 +43,7 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 	exchange := exchanges.Get()
 	defer exchanges.Put(exchange)
 	var failures []error
+	var backlogErr error
 	peers := c.options.Topology.ListFetchSources()
 	for _, peer := range peers {
 		var absent []store.ValueRef
@@ -55,6 +57,10 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 					return err
 				}
 				lacked, err := exchange.StoreValues(c.options.Store, requested, response)
+				if errors.Is(err, store.ErrBacklogFull) {
+					backlogErr, references = err, requested // Further values would only evict these.
+					err = c.options.Store.CacheValues(exchange.records)
+				}
 				if err != nil {
 					return err
 				}
@@ -71,7 +77,10 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 		}
 	}
 	if len(references) == 0 {
-		return nil
+		return backlogErr
+	}
+	if backlogErr != nil {
+		failures = append(failures, backlogErr)
 	}
 	if len(peers) > 0 && len(failures) == 0 && ctx.Err() == nil {
 		failures = append(failures, store.ErrValueMissing)

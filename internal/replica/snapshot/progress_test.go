@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -239,11 +237,16 @@ func TestMissingValuesAreReadableIfTheDiskFillsAfterTheInstall(t *testing.T) {
 		missing := f.joiner.ListMissingValues()
 		for _, reference := range missing.GetRefs(0, missing.GetLength()) {
 			fetchErr := f.newCopier(0).FetchValues(t.Context(), []store.ValueRef{reference})
-			if _, err = f.joiner.Get(reference.Key, f.joiner.GetHead().Cursor, nil); err != nil {
-				err = errors.Join(err, fetchErr)
-				break
-			}
+			record, err := f.joiner.Get(reference.Key, f.joiner.GetHead().Cursor, nil)
+			require.NoError(t, err, "fetch error: %v", fetchErr)
+			require.Equal(t, record.ValueHash, kv.HashValue(record.Value))
 		}
-		knownbug.ExpectFailure(t, "K95", err, syscall.ENOSPC.Error())
+
+		unstored := missing.GetRefs(0, missing.GetLength())
+		require.NotEmpty(t, unstored, "a cached value still counts as missing")
+		require.ErrorIs(t, f.newCopier(0).FetchValues(t.Context(), unstored), syscall.ENOSPC)
+		disk.SetFull(false)
+		require.NoError(t, f.newCopier(0).FetchValues(t.Context(), unstored))
+		require.True(t, f.joiner.GetHead().IsComplete())
 	})
 }
