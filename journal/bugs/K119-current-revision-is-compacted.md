@@ -5,10 +5,24 @@
 **Cause.** These clients watch from the revision that they have read. If that is the node's oldest, the node has its state but not its changes.
 
 **Fix.** The watch takes that one revision's keys from a voter's archive, in the background, and their metadata from the store. Deriving the events from the
-state alone would silently omit deletes. So the revision is still compacted if no voter has archived it: before `admin upgrade`, just after a restore or a
-purge, or after 7 idle days. The same holds if the watch's events there exceed 240 KiB, or need `prev_kv` (K208). `etcd.TestWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows that
+state alone would silently omit deletes. So, except as below, the revision is still compacted if no voter has archived it: before `admin upgrade`, just after a restore or a
+purge, or after 7 idle days. The same holds if the watch's events there exceed 240 KiB, or need `prev_kv` (K208). `etcd.TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows that
 remainder, as an expected failure.
 
 **Cost.** One round trip to a voter for such a watch.
 
 **Test.** `etcd.TestWatchCanStartAtTheOldestReadableRevision`. Both real-process cases and their controls pass, and so does the variant with an idle voter.
+
+## Without an archive
+
+**Fix.** For a single key that exists at the revision, the state does determine the events: a put if its version is that revision, and otherwise none. In format version 3 such a watch
+now starts without an archive. A waiting `Lock`, and `Observe` while there is a leader, watch such a key. `etcd.TestWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows it.
+
+**No fix is possible for a range or an absent key once the changes are gone.** Take two histories that end at revision R. In one, R-1 deletes `a` and R deletes `b`. In the other the order is reversed.
+They have the same state at R, so after a restore, a purge or the archive's expiry no node can tell them apart. A watch of `a` from R must get a delete in the second and none in the first.
+Any answer but "compacted" is wrong in one of them. Two histories that differ only in the value that R replaced show the same for `prev_kv`.
+
+**Rejected.** Keeping the last revision's changes for ever. A purge must erase them, and no existing backup has them.
+
+**Not attempted.** With an archive, the limits of 240 KiB and `prev_kv` do not follow from this argument. The first bounds the memory of each watch, and lifting it needs events
+that are delivered in parts. The second needs the replaced record's create revision, put count and lease, which the archive's format lacks.

@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/store/archive"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
@@ -65,12 +67,48 @@ func TestWatchCanStartAtTheOldestReadableRevision(t *testing.T) {
 	require.EqualValues(t, node.Put(t, "key/c", ""), (<-watch).Events[0].Kv.ModRevision)
 }
 
+// startNodeWithEmptyArchive returns a node that trims every change at once, and whose voters have archived none.
+func startNodeWithEmptyArchive(t *testing.T) *testnode.Instance {
+	options := testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}}
+	options.Service.ReadArchive = func(context.Context, archive.Query) (archive.Page, error) { return archive.Page{}, archive.ErrExpired }
+	return testnode.Start(t, options)
+}
+
 func TestWatchCanStartAtTheOldestRevisionWithoutAnArchive(t *testing.T) {
 	t.Parallel()
-	node := testnode.Start(t, testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}})
+	node := startNodeWithEmptyArchive(t)
+	client, ctx := testnode.ConnectEtcdClient(t, node.Address), testnode.NewContext(t)
+	node.Write(t, txn.NewPut([]byte("unchanged"), nil), txn.NewPut([]byte("key/deleted"), nil))
+	revision := node.Write(t, txn.NewPut([]byte("key"), []byte("value")), txn.NewDelete(kv.Range{Key: []byte("key/deleted")}))
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor == revision })
+	startWatch := func(key string, options ...clientv3.OpOption) clientv3.WatchChan {
+		return client.Watch(ctx, key, append(options, clientv3.WithRev(int64(revision)))...)
+	}
+	current, err := client.Get(ctx, "key")
+	require.NoError(t, err)
+	first := <-startWatch("key")
+	require.NoError(t, first.Err())
+	require.Len(t, first.Events, 1)
+	require.Equal(t, current.Kvs[0].String(), first.Events[0].Kv.String())
+
+	// The state shows neither the delete nor a previous record.
+	for _, watch := range []clientv3.WatchChan{startWatch("key/deleted"), startWatch("key", clientv3.WithPrefix()), startWatch("key", clientv3.WithPrevKV())} {
+		require.EqualValues(t, revision+1, (<-watch).CompactRevision)
+	}
+
+	unchanged := startWatch("unchanged", clientv3.WithPrevKV())
+	require.NoError(t, client.RequestProgress(ctx))
+	progress := <-unchanged
+	require.NoError(t, progress.Err())
+	require.True(t, progress.IsProgressNotify())
+}
+
+func TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive(t *testing.T) {
+	t.Parallel()
+	node := startNodeWithEmptyArchive(t)
 	revision := node.Put(t, "key", "")
 	testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor == revision })
-	first := <-testnode.ConnectEtcdClient(t, node.Address).Watch(testnode.NewContext(t), "key", clientv3.WithRev(int64(revision)))
+	first := <-testnode.ConnectEtcdClient(t, node.Address).Watch(testnode.NewContext(t), "key", clientv3.WithPrefix(), clientv3.WithRev(int64(revision)))
 	knownbug.ExpectFailure(t, "K119", first.Err(), "required revision has been compacted")
 }
 

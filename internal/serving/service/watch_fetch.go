@@ -162,7 +162,7 @@ func (w *Watch) fetchTrimmedEvents(ctx context.Context, cursor uint64) (*admissi
 	for !query.IsFinished() {
 		page, err := w.service.options.ReadArchive(ctx, query)
 		if errors.Is(err, archive.ErrNotArchived) {
-			return nil, &store.TrimmedError{TrimCursor: cursor}
+			return w.deriveTrimmedEvent(ctx, cursor)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
@@ -180,4 +180,26 @@ func (w *Watch) fetchTrimmedEvents(ctx context.Context, cursor uint64) (*admissi
 		}
 	}
 	return encoded, nil
+}
+
+// deriveTrimmedEvent is fetchTrimmedEvents without an archive. The state at cursor determines
+// the events only for a single key that exists there: any absent key may have been deleted at cursor.
+func (w *Watch) deriveTrimmedEvent(ctx context.Context, cursor uint64) (*admission.SharedBuffer, error) {
+	saved, key := w.service.options.Store, w.keys.Key
+	metadata, err := saved.GetMetadata(key, cursor)
+	switch {
+	case err != nil:
+		return nil, err
+	case !w.keys.IsSingleKey() || !metadata.Exists() || metadata.Version == cursor && w.format.WithPrevious:
+		return nil, &store.TrimmedError{TrimCursor: cursor}
+	case metadata.Version < cursor:
+		return new(admission.SharedBuffer), nil
+	}
+	view := View{ctx: ctx, service: w.service, cursor: cursor}
+	fetchErr := view.fetchMissingValues([][]byte{key})
+	record, err := saved.Get(key, cursor, nil)
+	if err != nil {
+		return nil, view.convertMissingValue(err, fetchErr)
+	}
+	return &admission.SharedBuffer{Data: w.format.AppendEvent(nil, &Event{Record: record, Cursor: cursor})}, nil
 }
