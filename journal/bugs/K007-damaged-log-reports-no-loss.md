@@ -37,3 +37,7 @@ A longer freshness limit would hide that, but would use up the margin of the 2 s
 
 **Real processes.** `force-quorum` is refused for all three kinds of damage, with and without a reboot, and no write is missing. The script for the flipped bit had to be adapted:
 it waited for an acknowledged write in the newest frame, which no longer occurs. It now damages the last frame that has a write.
+
+**Ruled out, by reading the code: `ResumeRecord.Disk` is outside the record's checksum.** It follows the checksum so that release 0.2.0 can read the record. The whole record is one write within one page
+of a tmpfs, before any output that depends on it, and a reboot voids it. So the field can be outdated only if release 0.2.0 wrote the rest, on another disk. Only `provesLoss` reads it.
+A wrong value either gives no proof, like every record of release 0.2.0, or marks as lost a disk that ends before what its successor acknowledged. It never lets an incarnation resume.
