@@ -34,6 +34,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // StoreDirectoryName is the subdirectory of a data directory that holds the store.
@@ -234,7 +235,8 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-running.Done():
 		err = context.Cause(running)
 		n.logger.Error("node stops serving", "error", err)
-		if store.IsMismatch(err) {
+		// On a failed disk a voter halts without the durable mark of its retirement.
+		if store.IsMismatch(err) || errors.Is(err, consensus.ErrRetired) {
 			n.forbidStaleStart()
 		}
 	case replaced := <-n.replica.GetReplacementChannel():

@@ -20,3 +20,12 @@ One sync before the exit.
 
 ## Real processes
 The tester's case failed before the fix. It and its control pass after it, in one run each.
+
+## On a failed disk
+A voter whose disk has failed halts without the mark. With real processes, a retired disk that was full exited with status 7. Restarted with free space in a partition, it answered with an old value, marked stale.
+
+A retired voter now also removes `confirmed-index`, without which it answers nothing before it has reached the cluster. That removal first replaced the file with an empty one,
+which a full disk refuses, so it now falls back to the unlink alone. This also covers a node whose cluster was replaced. The same read is now refused.
+`node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart` shows it, with a mutation.
+
+A disk that refuses the unlink too, such as a read-only one, records nothing. Its next start is that of a voter that never got the notice.

@@ -231,7 +231,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: forget a divergence in a restart",
-		[]edit{{"node/node.go", "if store.IsMismatch(err) {", "if false {"}},
+		[]edit{{"node/node.go", "store.IsMismatch(err) || ", ""}},
 		"node.TestDivergedReplicaServesNoStaleReadAfterARestart",
 	},
 }

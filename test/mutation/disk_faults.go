@@ -9,4 +9,14 @@ var diskFaultMutations = []mutation{
 		[]edit{{"platform/vfs/directory_guard.go", "!os.SameFile(expected, info)", "!os.SameFile(expected, info) && false"}},
 		"platform/vfs.TestGuardRefusesToSyncAnOpenFileInAReplacedDirectory",
 	},
+	{
+		"disk fault: drop a damaged log file before the archive has its changes",
+		[]edit{{"store/maintain.go", "m.trimmer.flushArchive()", ""}},
+		"store/archive.TestCrashAfterDroppingADamagedLogFileLeavesNoGap",
+	},
+	{
+		"disk fault: let a retired voter on a full disk start stale",
+		[]edit{{"node/node.go", "errors.Is(err, consensus.ErrRetired)", "errors.Is(nil, consensus.ErrRetired)"}},
+		"node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart",
+	},
 }

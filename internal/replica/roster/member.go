@@ -258,7 +258,12 @@ func (m *Member) ForbidStaleStart() error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	m.isReplaced = true
-	return m.confirmedIndexFile.removeFile()
+	file := m.confirmedIndexFile
+	err := file.removeFile()
+	if err != nil && file.fs.Remove(file.getPath()) == nil { // A full disk cannot replace the file, but can remove it.
+		return file.fs.SyncDirectory(file.directory)
+	}
+	return err
 }
 
 // GetConfirmedPosition returns the position below which no process at this location answers a read again.

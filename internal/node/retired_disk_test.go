@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+func TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart(t *testing.T) {
+	c := startRestartableCluster(t, 3)
+	require.NoError(t, c.stops[2]())
+	replaced := c.voters[2]
+	replaced.ServeStale = true
+	c.startVoter(2)
+	testnode.WaitUntil(t, "the voter may start stale", func() bool {
+		_, err := os.Stat(filepath.Join(replaced.DataDirectory, "confirmed-index"))
+		return err == nil
+	})
+	require.NoError(t, c.stops[2]())
+	c.replaceSlot(2)
+
+	disk, environment := faultfs.NewOS(1), c.environment
+	disk.SetFull(true)
+	environment.FS = disk
+	returned, err := node.OpenVoter(replaced, environment)
+	require.NoError(t, err)
+	require.ErrorIs(t, returned.Run(testnode.NewContext(t)), consensus.ErrRetired)
+
+	require.NoError(t, errors.Join(c.stops[0](), c.stops[1]()))
+	isolated, _ := c.startOpenedNode(node.OpenVoter(replaced, c.environment))
+	require.ErrorIs(t, isolated.GetService().CheckServing(), service.ErrUnavailable)
+}
