@@ -123,11 +123,10 @@ func (f *guardedFile) Sync() error {
 		return err
 	}
 	for path, expected := range f.directories {
-		info, err := os.Stat(path)
-		if err != nil {
+		switch info, err := os.Stat(path); {
+		case err != nil:
 			return err
-		}
-		if !os.SameFile(expected, info) {
+		case !os.SameFile(expected, info):
 			return fmt.Errorf("%s: %w", path, ErrDirectoryReplaced)
 		}
 	}
