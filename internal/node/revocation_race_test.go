@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -93,5 +92,5 @@ func TestRevocationIsRefusedIfAConcurrentReplacementNeedsTheVoter(t *testing.T) 
 	for trial := 0; trial < trialCount && err == nil; trial++ {
 		t.Run(fmt.Sprint(trial), func(t *testing.T) { err = checkRevocationDuringReplacement(t) })
 	}
-	knownbug.ExpectFailure(t, "K214", err, "both commands succeeded")
+	require.NoError(t, err)
 }

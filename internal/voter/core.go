@@ -88,6 +88,10 @@ type Core struct {
 	// Only the time from leaseClockStart until leaseClockEnd counts for granted leases. Each saved batch moves the end.
 	leaseClockStart, leaseClockEnd time.Duration
 	expiryLimit                    expiryLimit
+	// hasLostQuorum is true if the current gap between saves is an outage, and not the latency of a disk.
+	hasLostQuorum bool
+	// wasVoterChangePending is the previous result of Sequencer.HasUnappliedVoterChange.
+	wasVoterChangePending bool
 	// flow holds requests only while this voter is the writer.
 	flow *flowController
 
@@ -155,6 +159,7 @@ func (c *Core) Tick(now time.Duration) {
 	c.now = now
 	c.machine.Tick(now)
 	c.flow.advanceTime(now)
+	c.hasLostQuorum = c.sequencer != nil && now > c.leaseClockEnd && (c.hasLostQuorum || !c.machine.GetWriter().HasRecentQuorum(maxSaveInterval))
 }
 
 // GetDeadline returns the time by which the caller must begin the next cycle.
@@ -222,7 +227,11 @@ func (c *Core) CompleteApplyTask(applied []batch.Batch, err error) {
 	c.applied = applied
 	if c.sequencer != nil && len(applied) > 0 {
 		c.flow.recordApplied(applied[len(applied)-1].GetIndex())
-		c.expiryLimit.recordSave(lease.ReadLeaseClock(c.store.GetHead().Cluster), c.now, c.now > c.leaseClockEnd)
+		if c.hasLostQuorum {
+			c.leaseClockStart, c.hasLostQuorum = c.now+maxSaveInterval, false // That much of the outage was counted.
+		}
+		clockLead := max(0, c.leaseClockStart-c.now)
+		c.expiryLimit.recordSave(lease.ReadLeaseClock(c.store.GetHead().Cluster)-clockLead, c.now, c.now > c.leaseClockEnd)
 		c.leaseClockEnd = c.now + maxSaveInterval
 	}
 	c.machine.CompleteApplyTask(len(applied), err)
@@ -250,6 +259,14 @@ func (c *Core) Flush() Output {
 		c.sequencer.OrderDeferred(c.proposeBatch)
 		c.sequencer.ExpireLeases(c.proposeBatch)
 		scanTasks = c.sequencer.TakeScanTasks()
+	}
+	if writer.IsWriting() {
+		// A revoked voter's acknowledgements count until the store has applied the revocation.
+		isPending := c.sequencer.HasUnappliedVoterChange()
+		if isPending || c.wasVoterChangePending {
+			writer.DeferMembershipChange()
+		}
+		c.wasVoterChangePending = isPending
 	}
 	if c.canSeal() {
 		if change := writer.GetMembershipChange(); change != nil || c.now >= c.getNextSealTime() {

@@ -8,7 +8,7 @@ import "time"
 // Only a saved batch therefore proves that a quorum existed after a deadline. If that save ends an
 // outage, it counts only after maxSaveInterval, in which the owners of the leases can renew them.
 type expiryLimit struct {
-	// savedClock is that of the last saved batch. Until resumeTime, clockBeforeOutage applies.
+	// savedClock is that of the last saved batch, without what it counts of an outage. Until resumeTime, clockBeforeOutage applies.
 	savedClock, clockBeforeOutage, resumeTime time.Duration
 }
 
@@ -16,7 +16,7 @@ func (l *expiryLimit) recordSave(leaseClock, now time.Duration, endsOutage bool)
 	if endsOutage {
 		l.clockBeforeOutage, l.resumeTime = l.savedClock, now+maxSaveInterval
 	}
-	l.savedClock = leaseClock
+	l.savedClock = max(l.savedClock, leaseClock)
 }
 
 func (l *expiryLimit) getLeaseClock(now time.Duration) time.Duration {

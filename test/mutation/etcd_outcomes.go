@@ -32,6 +32,16 @@ var etcdOutcomeMutations = []mutation{
 		"testing/sim.TestTimeWithoutAQuorumDoesNotCountForALease",
 	},
 	{
+		"etcd outcomes: count the start of an outage for leases",
+		[]edit{{"voter/core.go", "if c.hasLostQuorum {", "if false {"}},
+		"testing/sim.TestRepeatedOutagesOfOneWriterDoNotCountForALease",
+	},
+	{
+		"etcd outcomes: take a slow disk for an outage",
+		[]edit{{"voter/core.go", "!c.machine.GetWriter().HasRecentQuorum(maxSaveInterval)", "true"}},
+		"testing/sim.TestLeaseEndsOnSlowDisks",
+	},
+	{
 		"etcd outcomes: end a lease before a batch from after its deadline is saved",
 		[]edit{{"voter/core.go", "c.sequencer.LimitExpiry(c.expiryLimit.getLeaseClock(c.now))", ""}},
 		"testing/sim.TestLeaseThatIsDueJustAfterTheLossOfTheQuorumSurvives",

@@ -41,6 +41,8 @@ type Session struct {
 	failedEpoch uint64
 	// plannedSinceEpoch is the earliest epoch after which each one is known to be planned.
 	plannedSinceEpoch uint64
+	// tickTime is the argument of the last Tick.
+	tickTime time.Duration
 
 	// window[i] is the request with sequence number firstSequence + i, or nil once it has completed.
 	// window[0] is never nil.
@@ -55,7 +57,11 @@ type Session struct {
 	sendTimes   [writeClassCount]time.Duration
 	bulkWindow  bulkWindow
 	completions []Completion
+	// closeCounts holds the number of pending requests with isClosing for each ID.
+	closeCounts map[scopedRequestID]int
 }
+
+type scopedRequestID struct{ role, name, id string }
 
 type pendingRequest struct {
 	Request
@@ -72,6 +78,12 @@ type pendingRequest struct {
 	isSent bool
 	// isAnswered is true once the caller has its result.
 	isAnswered bool
+	// isClosing is true if the write's sync may have failed. The session then closes its ID, however long that takes (P2).
+	isClosing bool
+}
+
+func (p *pendingRequest) getScopedID() scopedRequestID {
+	return scopedRequestID{p.Client.Role, p.Client.Name, p.ID}
 }
 
 // isRepeatable reports whether the request writes no key, and so is sent again after a failure of the writer.
@@ -98,13 +110,13 @@ type Completion struct {
 
 // NewSession returns a session whose id, which must be random, tags its requests in the journal.
 func NewSession(id uint64) *Session {
-	return &Session{id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, bulkWindow: newBulkWindow()}
+	return &Session{id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, bulkWindow: newBulkWindow(), closeCounts: map[scopedRequestID]int{}}
 }
 
 // GetApplied returns the position of the last batch that the session has read.
 func (s *Session) GetApplied() batch.Position { return s.applied }
 
-// GetPendingCount returns the number of requests without a result.
+// GetPendingCount returns the number of requests without a result, and of IDs that remain to be closed.
 func (s *Session) GetPendingCount() int { return s.pendingCount }
 
 // Submit queues request and returns its sequence number.
@@ -154,7 +166,7 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 	for size := 0; s.getSendableCount(class) > 0 && size < maxMessageSize; {
 		if pending := s.findRequest(s.sendQueues[class].PopItem()); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
-			if pending.ID != "" && pending.FirstAttemptEpoch != 0 && pending.FirstAttemptEpoch < s.plannedSinceEpoch {
+			if pending.ID != "" && s.mayRepeatFailedWrite(pending) {
 				pending.write = newCloseRequest(pending.write)
 			}
 			s.bulkWindow.setInFlight(pending, true)
@@ -172,6 +184,11 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 	}
 	message.SetClients(clients)
 	return message
+}
+
+// mayRepeatFailedWrite reports whether the sync of an earlier attempt with the ID of pending may have failed.
+func (s *Session) mayRepeatFailedWrite(pending *pendingRequest) bool {
+	return pending.FirstAttemptEpoch != 0 && pending.FirstAttemptEpoch < s.plannedSinceEpoch || s.closeCounts[pending.getScopedID()] > 0
 }
 
 // getSendableCount returns the length of the queue of class, or 0 while its requests must wait.
@@ -270,6 +287,7 @@ func (s *Session) ResendAll() { s.visitRequests(s.enqueueRequest) }
 
 // Tick applies the timeouts, and resends overdue requests.
 func (s *Session) Tick(now time.Duration) {
+	s.tickTime = now
 	s.bulkWindow.AdvanceTime(now)
 	s.visitRequests(func(pending *pendingRequest) {
 		switch age := now - pending.startTime; {
@@ -311,6 +329,24 @@ func (s *Session) abandonRequest(pending *pendingRequest, cause error) {
 	} else {
 		s.completeRequest(pending, NewUnorderedResult(&pending.Request, cause))
 	}
+	if pending.isClosing {
+		s.resubmitClose(pending)
+	}
+}
+
+// resubmitClose continues the close of abandoned under a new sequence number, because the window cannot advance past a pending one (I10).
+func (s *Session) resubmitClose(abandoned *pendingRequest) {
+	pending := &pendingRequest{Request: Request{Client: abandoned.Client, ID: abandoned.ID}, write: abandoned.write, isAnswered: true}
+	s.startClose(pending)
+	pending.size = pending.write.SizeVT()
+	s.submitPending(pending, s.tickTime)
+}
+
+func (s *Session) startClose(pending *pendingRequest) {
+	if !pending.isClosing {
+		pending.write, pending.isClosing = newCloseRequest(pending.write), true
+		s.closeCounts[pending.getScopedID()]++
+	}
 }
 
 // failWrite ends the attempt of a write whose sync may have failed, and reports whether the request stays pending
@@ -324,7 +360,7 @@ func (s *Session) failWrite(pending *pendingRequest, cause error) (isPending boo
 	if pending.isOnlyAttempt() {
 		s.answerRequest(pending, refusal)
 	}
-	pending.write = newCloseRequest(pending.write)
+	s.startClose(pending)
 	return true
 }
 
@@ -339,6 +375,11 @@ func (s *Session) answerRequest(pending *pendingRequest, result Result) {
 func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 	s.answerRequest(pending, result)
 	s.pendingCount--
+	if id := pending.getScopedID(); pending.isClosing {
+		if s.closeCounts[id]--; s.closeCounts[id] == 0 {
+			delete(s.closeCounts, id)
+		}
+	}
 	s.bulkWindow.setInFlight(pending, false)
 	if s.pendingSizes[pending.getSizeAccount()] -= pending.size; s.pendingSizes[pending.getSizeAccount()] == 0 {
 		delete(s.pendingSizes, pending.getSizeAccount())

@@ -171,6 +171,51 @@ func TestRefusedFirstAttemptClosesItsID(t *testing.T) {
 	}
 }
 
+func TestCloseOfARefusedIDOutlastsItsRequest(t *testing.T) {
+	for name, interrupt := range map[string]func(*Session){
+		"timeout": func(session *Session) {
+			for now := time.Second; now < 3*ResultTimeout; now += time.Second {
+				session.Submit(Request{}, func(Result) {}, now-ResultTimeout)
+				session.Tick(now)
+			}
+			session.TakeCompletions()
+		},
+		"cancellation": func(session *Session) { session.Cancel(1, ErrUnavailable) },
+		"skipped batches": func(session *Session) {
+			session.TakeMessage(0)
+			session.SkipTo(session.GetApplied())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			first, _ := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
+			cluster.startEpoch(false)
+			cluster.requireResult(first, Refused, ErrWriterChanged)
+			interrupt(first)
+			require.LessOrEqual(t, len(first.window), int(ResultTimeout/time.Second), "the close pins the window")
+			cluster.saveMessage(first.TakeMessage(0))
+			require.Empty(t, cluster.readResults(first))
+			require.Zero(t, first.GetPendingCount())
+			require.Empty(t, first.closeCounts)
+
+			repeating, message := cluster.startSession(2, Request{Transaction: put, ID: "request"})
+			cluster.saveMessage(message)
+			cluster.requireResult(repeating, Refused, ErrRequestClosed)
+		})
+	}
+}
+
+func TestRepeatDoesNotOvertakeTheCloseOfItsSession(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, _ := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
+	cluster.startEpoch(false)
+	cluster.requireResult(session, Refused, ErrWriterChanged)
+	session.Submit(Request{Transaction: put, ID: "request"}, nil, ResultTimeout)
+	session.Tick(ResultTimeout)
+	cluster.saveMessage(session.TakeMessage(ResultTimeout))
+	cluster.requireResult(session, Refused, ErrRequestClosed)
+}
+
 // The node of the first attempt is gone, so nothing else closes the ID.
 func TestResendIsAppliedOnlyIfNoWriterHasFailedSinceItsFirstAttempt(t *testing.T) {
 	for name, testCase := range map[string]struct {

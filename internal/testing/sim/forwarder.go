@@ -8,6 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // submitRequest and runSession drive a forward.Session as forward.Forwarder does.
@@ -42,7 +43,20 @@ func (p *process) runSession() {
 	// Without a connection nothing is sent, and so a request can still be refused.
 	if writer := p.sim.findMachine(head.Membership.GetWriter().Address); writer.process != nil {
 		if message := p.session.TakeMessage(p.GetElapsed()); message != nil {
+			p.recordCloseAttempts(message)
 			p.sim.sendMessage(p.machine, writer, func(recipient *process) { recipient.receiveForwardRequest(message) })
+		}
+	}
+}
+
+// recordCloseAttempts records each close that the session has resubmitted by itself, of an ID that it has sent before.
+func (p *process) recordCloseAttempts(message *peerpb.ForwardRequest) {
+	for _, write := range message.Writes {
+		origin, id := batch.Origin{Session: p.sessionID, Sequence: write.Sequence}, string(write.RequestId)
+		if a := p.sim.attempts[origin]; a != nil {
+			p.sentRequests[id] = a.request
+		} else if r := p.sentRequests[id]; r != nil && write.GetCloseRequest() {
+			p.sim.attempts[origin] = &attempt{request: r}
 		}
 	}
 }

@@ -13,11 +13,15 @@ const maxSaveGap = 200 * time.Millisecond
 // saveHistory is the simulator's own record of when it told a core that batches were saved. Times are on that process's clock.
 type saveHistory struct {
 	lastSaveTime time.Duration
-	// endedOutageTime sums the parts beyond maxSaveGap of the gaps up to lastSaveTime.
+	// endedOutageTime sums the parts beyond maxSaveGap of the gaps up to lastSaveTime, and the corrections up to correctionEndTime.
 	endedOutageTime time.Duration
 	outageEndTime   time.Duration
-	// savedIndex and indexBeforeOutage are 0 unless the voter ordered that batch as the writer of its current epoch.
-	savedIndex, indexBeforeOutage uint64
+	// Until correctionEndTime, the writer may stop the clock for what it has counted of an outage.
+	correctionEndTime time.Duration
+	// These are 0 unless the voter ordered that batch as the writer of its current epoch. correctedIndex was saved outside a correction.
+	savedIndex, correctedIndex, indexBeforeOutage uint64
+	// gapStartTime is lastSaveTime in the simulation's time, or 0 before format version 3.
+	gapStartTime time.Duration
 	// sealedOutageTime is getOutageTime when the voter's log reached lastPosition.
 	sealedOutageTime time.Duration
 	lastPosition     batch.Position
@@ -34,13 +38,23 @@ type sealRecord struct {
 // stallChecker bounds the time for which writers stop the lease clock.
 type stallChecker struct {
 	seals map[batchID]sealRecord
-	// epochStartUptime is the uptime of the last batch before epoch, and uptime that of the last batch.
-	epoch                    uint64
-	epochStartUptime, uptime time.Duration
+	// uptime is that of the last batch.
+	uptime time.Duration
+	// outages holds the gaps between two saves of one writer in which it had certainly lost its quorum.
+	outages []timeInterval
+}
+
+type timeInterval struct{ startTime, endTime time.Duration }
+
+func (c *stallChecker) getOutageTimeSince(startTime time.Duration) (total time.Duration) {
+	for _, outage := range c.outages {
+		total += max(0, outage.endTime-max(outage.startTime, startTime))
+	}
+	return total
 }
 
 func (h *saveHistory) getOutageTime(now time.Duration) time.Duration {
-	return h.endedOutageTime + max(0, now-h.lastSaveTime-maxSaveGap)
+	return h.endedOutageTime + max(0, now-h.lastSaveTime-maxSaveGap) - max(0, h.correctionEndTime-now)
 }
 
 func (p *process) recordSaves(applied []batch.Batch) {
@@ -48,13 +62,31 @@ func (p *process) recordSaves(applied []batch.Batch) {
 		return
 	}
 	h, now, last := &p.voter.saves, p.GetElapsed(), applied[len(applied)-1]
-	if h.savedIndex == 0 || now-h.lastSaveTime > maxSaveGap {
-		h.indexBeforeOutage, h.outageEndTime = h.savedIndex, now
+	s, contacts, outageTime := p.sim, &p.voter.contacts, h.getOutageTime(now)
+	if h.isInGap(now) {
+		h.indexBeforeOutage, h.outageEndTime = h.correctedIndex, now
 	}
-	h.endedOutageTime, h.lastSaveTime, h.savedIndex = h.getOutageTime(now), now, last.GetIndex()
+	if contacts.mayHaveLostQuorum {
+		h.correctionEndTime = now + maxSaveGap
+	}
+	h.lastSaveTime, h.savedIndex = now, last.GetIndex()
 	if membership := last.GetMembership(); membership != nil && membership.EpochCause != nil {
-		h.savedIndex, h.indexBeforeOutage = 0, 0
+		h.savedIndex, h.correctedIndex, h.indexBeforeOutage, h.correctionEndTime = 0, 0, 0, now+maxSaveGap
+	} else if stalls := &s.journal.leases.stalls; contacts.hasLostQuorum && h.gapStartTime != 0 && p.voter.core.IsWriterOf(s.journal.getLast().Epoch) {
+		stalls.outages = append(stalls.outages, timeInterval{h.gapStartTime, s.now})
 	}
+	if now >= h.correctionEndTime {
+		h.correctedIndex = h.savedIndex
+	}
+	if p.store.GetHead().FormatVersion >= batch.FormatVersion3 {
+		h.gapStartTime = s.now
+	}
+	h.endedOutageTime = outageTime + max(0, h.correctionEndTime-now)
+	contacts.hasLostQuorum, contacts.mayHaveLostQuorum = false, false
+}
+
+func (h *saveHistory) isInGap(now time.Duration) bool {
+	return h.savedIndex == 0 || now-h.lastSaveTime > maxSaveGap
 }
 
 // recordSeals follows each flush of the core.
@@ -68,7 +100,7 @@ func (p *process) recordSeals() {
 		h.lastPosition.Index = last.Index - 1
 	}
 	for index := h.lastPosition.Index + 1; index <= last.Index && core.IsWriterOf(last.Epoch); index++ {
-		record := sealRecord{outageTime: h.getOutageTime(now) - h.sealedOutageTime, confirmedIndex: h.savedIndex}
+		record := sealRecord{outageTime: h.getOutageTime(now) - h.sealedOutageTime, confirmedIndex: h.correctedIndex}
 		if now < h.outageEndTime+maxSaveGap {
 			record.confirmedIndex = h.indexBeforeOutage
 		}
@@ -85,18 +117,18 @@ func (c *stallChecker) addSeal(id batchID, record sealRecord) {
 	c.seals[id] = record
 }
 
-// checkLeaseClock checks that b stops the lease clock only for outages and for the first maxSaveGap of its epoch.
+// checkLeaseClock checks that b stops the lease clock only for gaps between saves, and for maxSaveGap after an outage or an election.
 func (s *simulation) checkLeaseClock(b batch.Batch) (leaseClock time.Duration, confirmedIndex uint64) {
 	c, state := &s.journal.leases.stalls, s.fleet.state.ApplyChanges(b.GetStateChanges()...)
-	if c.epoch != b.GetEpoch() {
-		c.epoch, c.epochStartUptime = b.GetEpoch(), c.uptime
-	}
 	seal := c.seals[batchID{b.GetEpoch(), b.GetIndex()}]
 	uptime := max(b.GetUptime(), c.uptime) // An epoch record has no uptime.
-	maxStall := min(uptime-c.uptime, seal.outageTime+max(0, c.epochStartUptime+maxSaveGap-c.uptime))
+	maxStall := min(uptime-c.uptime, seal.outageTime)
 	if stall := lease.GetStalledTime(state) - lease.GetStalledTime(s.fleet.state); stall < 0 || stall > maxStall {
 		s.reportViolation("I15: batch %d stops the lease clock for %v, expected at most %v", b.GetIndex(), stall, maxStall)
 	}
 	c.uptime = uptime
+	if b.GetEpoch() != s.journal.getLast().Epoch {
+		seal.confirmedIndex = 0 // An epoch record changes no lease.
+	}
 	return c.uptime - lease.GetStalledTime(state), seal.confirmedIndex
 }

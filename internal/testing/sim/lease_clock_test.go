@@ -49,12 +49,58 @@ func TestExpiryIsOrderedOneCommitAfterTheDeadline(t *testing.T) {
 	}
 }
 
+func TestRepeatedOutagesOfOneWriterDoNotCountForALease(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		outage, quorumDuration time.Duration
+		losesReports           bool
+	}{
+		"partition":    {400 * time.Millisecond, 300 * time.Millisecond, true},
+		"brief quorum": {400 * time.Millisecond, 150 * time.Millisecond, true},
+		"only batches": {time.Second, 300 * time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoadCluster(t, gigabitRate)
+			c.interruptLease(200*time.Millisecond, 0)
+			epoch := c.voters[0].store.GetHead().Epoch
+			for age := 200*time.Millisecond + testCase.quorumDuration; age <= 2*time.Second; age += testCase.quorumDuration {
+				if testCase.losesReports {
+					c.reportLossEndTime = c.now + testCase.outage
+				}
+				c.blockBatches(testCase.outage)
+				require.True(t, c.hasLeaseAfter(testCase.quorumDuration), "after %v with a quorum", age)
+			}
+			require.True(t, c.voters[0].core.IsWriterOf(epoch))
+			require.False(t, c.hasLeaseAfter(1500*time.Millisecond))
+		})
+	}
+}
+
+// Each gap between two saves counts for maxSaveGap.
+func TestLeaseEndsOnSlowDisks(t *testing.T) {
+	for _, syncDelay := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			c := startLoadCluster(t, gigabitRate)
+			c.interruptLease(200*time.Millisecond, 0)
+			c.syncDelay = syncDelay
+			require.True(t, c.hasLeaseAfter(10*syncDelay))
+			first := c.voters[0].store.GetHead()
+			require.True(t, c.hasLeaseAfter(4*(syncDelay+loadSyncDuration)))
+			require.Equal(t, 4*maxSaveGap, lease.ReadLeaseClock(c.voters[0].store.GetHead().Cluster)-lease.ReadLeaseClock(first.Cluster))
+			require.False(t, c.hasLeaseAfter(15*syncDelay))
+		})
+	}
+}
+
 const testLeaseID = 7
 
 // interruptLease grants a lease of 2 s. After delay, it lets no batch reach a follower for outage.
 func (c *loadCluster) interruptLease(delay, outage time.Duration) {
 	c.submitLeaseRequest(&peerpb.LeaseRequest{Action: peerpb.LeaseAction_LEASE_ACTION_GRANT, Id: testLeaseID, TtlMs: 2000})
 	require.True(c.t, c.hasLeaseAfter(delay))
+	c.blockBatches(outage)
+}
+
+func (c *loadCluster) blockBatches(outage time.Duration) {
 	for _, v := range c.voters {
 		v.link.idleTime = c.now + outage
 	}

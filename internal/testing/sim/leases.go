@@ -18,7 +18,6 @@ const (
 	maxJumpEffect = 200 * time.Millisecond
 	// maxFailoverExtension is the uptime that failovers may add to a lease that was renewed.
 	maxFailoverExtension = 30 * time.Second
-	maxOverdueBatchCount = 20
 )
 
 // leaseChecker compares the end of each lease with the simulation's time, which no node knows.
@@ -48,9 +47,8 @@ type grantedLease struct {
 	// epoch and uptime are those of the batch with the grant or the last renewal. epoch is 0 during that batch.
 	epoch  uint64
 	uptime time.Duration
-	// overdueIndex is 0 or the first batch past the deadline. overdueBatchCount counts the batches since that one was confirmed.
-	overdueIndex      uint64
-	overdueBatchCount int
+	// overdueIndex is 0 or the first batch past the deadline. The first batch that is sealed after that one is confirmed must end the lease.
+	overdueIndex uint64
 }
 
 func (s *simulation) drawTTL() time.Duration {
@@ -105,7 +103,8 @@ func (s *simulation) checkLeaseUse(id int64, entry *batch.Entry) bool {
 func (s *simulation) checkLeaseEnd(granted *grantedLease) {
 	if granted != nil && !granted.hasEnded {
 		granted.hasEnded = true
-		s.checkPromiseEnd(granted.leasePromise, maxJumpEffect)
+		outageTime := s.journal.leases.stalls.getOutageTimeSince(granted.startTime)
+		s.checkPromiseEnd(leasePromise{granted.startTime, granted.ttl + outageTime}, maxJumpEffect)
 	}
 }
 
@@ -114,7 +113,7 @@ func (s *simulation) checkPromiseEnd(promise leasePromise, jumpEffect time.Durat
 	jumpTimes := s.journal.leases.jumpTimes
 	earlierCount, _ := slices.BinarySearch(jumpTimes, promise.startTime)
 	if age := s.now - promise.startTime; age < promise.ttl-time.Duration(len(jumpTimes)-earlierCount)*jumpEffect {
-		s.reportViolation("I15: a lease with a TTL of %v has ended after %v", promise.ttl, age)
+		s.reportViolation("I15: a lease that must last %v has ended after %v", promise.ttl, age)
 	}
 }
 
@@ -156,7 +155,7 @@ func (s *simulation) checkLeaseRows(b batch.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(leases)) {
 		granted, maxAge := leases[id], leases[id].ttl
 		if granted.epoch == 0 {
-			granted.epoch, granted.uptime, granted.overdueIndex, granted.overdueBatchCount = b.GetEpoch(), leaseClock, 0, 0
+			granted.epoch, granted.uptime, granted.overdueIndex = b.GetEpoch(), leaseClock, 0
 		}
 		if granted.isRenewed && granted.epoch < b.GetEpoch() {
 			maxAge += maxFailoverExtension
@@ -167,9 +166,7 @@ func (s *simulation) checkLeaseRows(b batch.Batch) {
 		case granted.overdueIndex == 0:
 			granted.overdueIndex = b.GetIndex()
 		case granted.overdueIndex <= confirmedIndex:
-			if granted.overdueBatchCount++; granted.overdueBatchCount > maxOverdueBatchCount {
-				s.reportViolation("I15: lease %x with a TTL of %v is active after %v of uptime with a quorum", id, granted.ttl, age)
-			}
+			s.reportViolation("I15: lease %x with a TTL of %v is active after %v of uptime with a quorum", id, granted.ttl, age)
 		}
 	}
 }

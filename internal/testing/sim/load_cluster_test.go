@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,8 @@ type loadCluster struct {
 	gateways []*loadGateway
 	// maxUnappliedSize is the most bytes that the writer has had between sealing and applying.
 	unappliedSize, maxUnappliedSize int
+	// Reports are lost until reportLossEndTime. syncDelay is added to each sync.
+	reportLossEndTime, syncDelay time.Duration
 }
 
 // loadLink delivers in order and without loss.
@@ -64,6 +67,10 @@ type loadVoter struct {
 	// link carries the writer's batches to this voter.
 	link     loadLink
 	wakeTime time.Duration
+	// applyDelay is the duration of each apply task.
+	applyDelay time.Duration
+	// isRevoked drops this voter's reports, and isReplaced lets it halt.
+	isRevoked, isReplaced bool
 }
 
 type loadGateway struct {
@@ -99,7 +106,7 @@ func startLoadCluster(t *testing.T, rate float64) *loadCluster {
 	}
 	var slots []config.Slot
 	for _, region := range regions {
-		slots = append(slots, config.Slot{Name: region, Region: region, Address: region})
+		slots = append(slots, config.Slot{Name: region, Region: region, Address: region + ":1"})
 	}
 	for _, slot := range slots {
 		voterConfig := &config.Voter{Common: config.Common{Name: slot.Name, DataDirectory: "data"}, Voters: slots, PreferredWriterRegion: regions[0]}
@@ -130,7 +137,7 @@ func (c *loadCluster) newVoter(voterConfig *config.Voter, rate float64) *loadVot
 	disk := faultfs.NewMemory(0)
 	saved, err := store.Open(store.Options{FS: disk, Directory: "data/store", Clock: c, SegmentSize: 1 << 30})
 	require.NoError(c.t, err)
-	options := voter.DiskOptions{FS: disk, Config: voterConfig, Store: saved}
+	options := voter.DiskOptions{FS: disk, Config: voterConfig, Store: saved, Salt: uint64(len(c.voters))}
 	require.NoError(c.t, voter.FormatDisk(options))
 	core := voter.NewCore(voter.CoreOptions{
 		Config: voterConfig, Store: saved, TTLClock: new(ttlclock.Estimator), Recovered: voter.InspectDisk(options),
@@ -161,21 +168,28 @@ func (c *loadCluster) runCycle(v *loadVoter, input func()) {
 	v.core.Tick(c.now)
 	input()
 	output := v.core.Flush()
+	if v.isReplaced && errors.Is(output.Halt, consensus.ErrRetired) {
+		return
+	}
 	if output.Halt != nil {
 		c.t.Fatal(output.Halt)
 	}
 	if output.DiskTask != nil {
-		c.scheduleCycle(v, loadSyncDuration, func() { v.core.CompleteDiskTask(nil) })
+		c.scheduleCycle(v, loadSyncDuration+c.syncDelay, func() { v.core.CompleteDiskTask(nil) })
 	}
 	if len(output.ApplyTask) > 0 {
-		c.scheduleCycle(v, 0, func() { v.core.CompleteApplyTask(voter.ApplyBatches(v.store, output.ApplyTask)) })
+		c.scheduleCycle(v, v.applyDelay, func() { v.core.CompleteApplyTask(voter.ApplyBatches(v.store, output.ApplyTask)) })
 	}
 	for _, envelope := range output.Messages {
-		recipient := c.voters[slices.Index(regions, envelope.Address)]
+		recipientIndex := slices.Index(regions, envelope.To)
+		if recipientIndex < 0 {
+			continue // A replacement does not run.
+		}
+		recipient := c.voters[recipientIndex]
 		receive := func() { c.runCycle(recipient, func() { recipient.core.Receive(envelope.Message) }) }
 		if shipped, isAppend := envelope.Message.(*consensus.Append); isAppend {
 			c.sendBatch(&recipient.link, shipped.Batch, receive)
-		} else {
+		} else if c.now >= c.reportLossEndTime && !v.isRevoked {
 			c.scheduleEvent(loadVoterDelay, receive)
 		}
 	}

@@ -37,6 +37,8 @@ type process struct {
 	isServing bool
 	view      tree.View
 	children  tree.Registry
+	// sentRequests holds what the session has sent, by hashed request ID.
+	sentRequests map[string]*request
 	// staleReason is what the liveness tracker was last told.
 	staleReason string
 	// advancedAt is when the node last applied a batch.
@@ -67,7 +69,7 @@ func (s *simulation) startProcess(m *machine) {
 	s.writeTrace("%s starts", m.name)
 	p := &process{machine: m, sim: s, clockOffset: s.drawDuration(time.Millisecond, 5*time.Second), sessionID: s.random.Uint64()}
 	m.process, p.children.IsVoter = p, m.isVoter()
-	p.clockDrift = s.drawClockDrift(m)
+	p.clockDrift, p.sentRequests = s.drawClockDrift(m), map[string]*request{}
 	p.runStep(func() {
 		if err := p.openStorage(); err != nil {
 			p.requireDiskFault(err)
@@ -135,6 +137,7 @@ func (p *process) runStep(step func()) {
 	defer p.recoverCrash()
 	if p.voter != nil {
 		p.voter.core.Tick(p.GetElapsed())
+		p.classifySaveGap()
 	}
 	if step(); !p.isRunning() {
 		return

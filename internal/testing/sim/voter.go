@@ -29,6 +29,7 @@ type voterState struct {
 	unconfirmed    []batch.Batch
 	recoveredCount int
 	saves          saveHistory
+	contacts       contactHistory
 	// admissionIndex is the journal's last index when the incarnation first reported that it is admitted.
 	admissionIndex uint64
 }
@@ -137,7 +138,7 @@ func (p *process) flushCore() {
 		if shipped, isAppend := envelope.Message.(*consensus.Append); isAppend {
 			batchSize = shipped.Batch.GetSize()
 		}
-		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, batchSize, func(recipient *process) { recipient.voter.core.Receive(envelope.Message) })
+		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, batchSize, func(recipient *process) { recipient.receiveConsensusMessage(envelope.Message) })
 	}
 	for _, refusal := range output.Refusals {
 		p.sendRefusal(refusal)

@@ -22,15 +22,11 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
-const (
-	// certificateProbeTimeout covers the handshakes with a voter in any region.
-	certificateProbeTimeout = 3 * time.Second
-	// voterRevocationKey names a setting that changes with each revocation of a voter's certificate.
-	// Of two that each leave a quorum only without the other, the second therefore fails.
-	voterRevocationKey = "latest-voter-revocation"
-)
+// certificateProbeTimeout covers the handshakes with a voter in any region.
+const certificateProbeTimeout = 3 * time.Second
 
 // RevokeCertificates denies a certificate's key and the earlier certificates of its name,
 // for good. It refuses to leave the cluster without an administrator or without a quorum.
@@ -53,7 +49,7 @@ func (s *Server) RevokeCertificates(ctx context.Context, request *peerpb.RevokeC
 	return &peerpb.PolicyChange{Cursor: s.Store.GetHead().Cursor}, err
 }
 
-// saveRevocation repeats its checks if a concurrent revocation has changed voterRevocationKey.
+// saveRevocation repeats its checks if a concurrent revocation or replacement has changed sequencer.VoterChangeSetting.
 func (s *Server) saveRevocation(ctx context.Context, certificate *x509.Certificate, isKeyOnly bool) error {
 	for {
 		update, err := s.newRevocationUpdate(ctx, certificate, isKeyOnly)
@@ -94,8 +90,8 @@ func (s *Server) newRevocationUpdate(ctx context.Context, certificate *x509.Cert
 		return nil, fmt.Errorf("only %d of %d voters would remain in the quorum without the key of %v; "+
 			"first give each voter that uses it a certificate with a new key, or bring the missing voters back", remainingCount, len(slots), subject)
 	}
-	expected := head.State.GetRow(clusterstate.Settings, voterRevocationKey)
-	rows = append(rows, clusterstate.Change{Table: clusterstate.Settings, Key: voterRevocationKey, Value: fmt.Sprint(head.Index)})
+	expected := head.State.GetRow(clusterstate.Settings, sequencer.VoterChangeSetting)
+	rows = append(rows, clusterstate.Change{Table: clusterstate.Settings, Key: sequencer.VoterChangeSetting, Value: fmt.Sprint(head.Index)})
 	return &peerpb.StateUpdate{Expected: peerpb.EncodeStateRows(expected), Changes: peerpb.EncodeStateRows(rows...)}, nil
 }
 
@@ -105,7 +101,8 @@ func (s *Server) countRemainingVoters(ctx context.Context, slots []consensus.Vot
 	defer cancel()
 	presented := make(chan identity.Client, len(slots))
 	for _, slot := range slots {
-		if slot.State == consensus.StateAdmitted {
+		// During a catch-up, the store can have a replacement that slots lacks.
+		if slot.State == consensus.StateAdmitted && s.Store.GetHead().Membership.HasVoter(slot.Name) {
 			admittedCount++
 			go func() { presented <- s.probeCertificate(ctx, slot.Address) }()
 		}

@@ -29,6 +29,13 @@ func (w *Writer) GetMembershipChange() *batch.Membership {
 	return nil
 }
 
+// DeferMembershipChange makes the next change wait until a quorum of the other slots has acknowledged a batch that is not sealed yet.
+func (w *Writer) DeferMembershipChange() {
+	for _, progress := range w.followers {
+		progress.changeIndex = w.log.getLastIndex() + 1
+	}
+}
+
 func (w *Writer) updateChangeIndexes() {
 	for _, voter := range w.peers.getVoters() {
 		if _, isChanged := w.planSlot(voter); !isChanged {

@@ -84,9 +84,22 @@ func (w *Writer) isResponsive(p *peer) bool {
 	if p == w.self {
 		return true
 	}
-	progress := w.getProgress(p)
-	isReceiving := w.now < progress.deliveryTime+progress.getTransferDuration(&w.log)+deliveryTimeout
+	isReceiving := w.isReceiving(p, deliveryTimeout)
 	return w.peers.isConnected(p) && isReceiving
+}
+
+// isReceiving reports whether the batches in flight to p have made progress within timeout.
+func (w *Writer) isReceiving(p *peer, timeout time.Duration) bool {
+	progress := w.getProgress(p)
+	return w.now < progress.deliveryTime+progress.getTransferDuration(&w.log)+timeout
+}
+
+// HasRecentQuorum reports whether a quorum has echoed a report within maxSilence, and receives the
+// writer's batches. A slow disk delays neither. w may be nil.
+func (w *Writer) HasRecentQuorum(maxSilence time.Duration) bool {
+	return w != nil && w.peers.hasAdmittedQuorum(func(p *peer) bool {
+		return p == w.self || w.now <= p.echoSilence.messageTime+maxSilence && w.isReceiving(p, ElectionTimeout)
+	})
 }
 
 // GetEpoch returns the writer's epoch.

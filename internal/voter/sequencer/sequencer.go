@@ -139,6 +139,7 @@ func (s *Sequencer) HasEntries() bool { return s.builder.GetEntriesSize() > 0 }
 func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
 	s.setDowntime(s.downtime) // The first batch of format version 3 creates the row.
 	s.updateStalledTimeRow()
+	s.invalidateVoterProbes(membership)
 	s.leases.sealedClock = lease.RoundDown(s.readLeaseClock())
 	sealed := s.builder.Seal(membership)
 	s.authorizer.membership = cmp.Or(membership, s.authorizer.membership)

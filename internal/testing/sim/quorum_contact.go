@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+// contactHistory is the simulator's own record of the reports that it has delivered to a core.
+// It classifies a gap between saves without asking that core.
+type contactHistory struct {
+	// runningTime omits the process's pauses, in which the silence of the others shows nothing. It was updated at stepTime.
+	runningTime, stepTime time.Duration
+	senders               map[batch.Incarnation]*senderContact
+	// In the current gap, hasLostQuorum is true if a majority has been silent, and mayHaveLostQuorum unless every voter has worked throughout.
+	hasLostQuorum, mayHaveLostQuorum bool
+}
+
+// senderContact holds the runningTime of the last report, of the last one with a new echo, and of the last one with a longer log.
+type senderContact struct {
+	report                             *consensus.Report
+	reportTime, echoTime, progressTime time.Duration
+}
+
+func (h *contactHistory) recordReport(report *consensus.Report) {
+	if h.senders == nil {
+		h.senders = map[batch.Incarnation]*senderContact{}
+	}
+	sender := h.senders[report.Incarnation]
+	if sender == nil {
+		sender = &senderContact{report: report, echoTime: -time.Hour, progressTime: -time.Hour}
+		h.senders[report.Incarnation] = sender
+	}
+	if sender.reportTime = h.runningTime; report.Timestamp < sender.report.Timestamp {
+		return
+	}
+	if report.Echo != sender.report.Echo && !report.Echo.IsDuplicate {
+		sender.echoTime = h.runningTime
+	}
+	if report.Last.Index > sender.report.Last.Index && report.Last.Epoch == report.Epoch && !report.CatchingUp {
+		sender.progressTime = h.runningTime
+	}
+	sender.report = report
+}
+
+// classifySaveGap follows each tick of the core.
+func (p *process) classifySaveGap() {
+	h, own, now := &p.voter.contacts, p.voter.report, p.GetElapsed()
+	h.runningTime, h.stepTime = h.runningTime+min(now-h.stepTime, tickInterval), now
+	if !p.voter.core.IsWriter() || !p.voter.saves.isInGap(now) || p.sim.journal.membership == nil {
+		return
+	}
+	voters, heardCount, workingCount := p.sim.journal.membership.Voters, 1, 1
+	for _, sender := range h.senders {
+		if h.runningTime <= sender.reportTime+maxSaveGap {
+			heardCount++
+		}
+	}
+	for _, voter := range voters {
+		sender := h.senders[voter.Incarnation]
+		if sender == nil || h.runningTime > min(sender.echoTime+maxSaveGap, sender.progressTime+2*maxSaveGap) {
+			continue
+		}
+		if r := sender.report; r.Admitted && !r.Failed && r.Epoch == own.Epoch && r.Echo.Incarnation == own.Incarnation {
+			workingCount++
+		}
+	}
+	h.hasLostQuorum = h.hasLostQuorum || 2*heardCount <= len(voters)
+	h.mayHaveLostQuorum = h.mayHaveLostQuorum || workingCount < len(voters)
+}
+
+func (p *process) receiveConsensusMessage(message consensus.Message) {
+	if report, isReport := message.(*consensus.Report); isReport {
+		p.voter.contacts.recordReport(report)
+	}
+	p.voter.core.Receive(message)
+}
