@@ -134,7 +134,47 @@ func TestWitnessWithAConflictingLogBlocksNoColdStart(t *testing.T) {
 	c.saveBatch(c.waitForWriter("AC").Name)
 }
 
-// The disks are in the same state as those of TestOldMachinesAndRestoredVoterFormNoSecondCluster can be.
+// Two histories within the fault model give A, B and C the same disks. In the second, other machines
+// go on saving batches, so a cold start would fork the journal. The voters must therefore wait in both.
+func TestUnsavedAdmissionCannotBeDistinguishedFromAMovedCluster(t *testing.T) {
+	runHistory := func(isMoved bool) (disks []testDisk) {
+		c := newCluster(t, 3)
+		previous := c.getVoter("C").disk.cloneDisk()
+		c.stopVoters("C")
+		c.wipeDisks(c.cloneVoter("C"))
+		c.startVoters("c")
+		c.waitUntil("A appends the admission", func() bool { return len(c.getMachine("A").log.records) > 1 })
+		admissionIndex, backup := c.getMachine("A").log.getLatestRecord().index, c.getVoter("B").disk.cloneDisk()
+		c.route = func(packet) routing { return hold }
+		c.waitUntil("A confirms the admission", func() bool { return c.getMachine("A").disk.confirmed >= admissionIndex })
+		c.advanceTime(ReportInterval)
+		c.stopVoters("A")
+		if isMoved {
+			c.healNetwork()
+			c.releaseHeld()
+			c.waitForWriter("Bc")
+			c.moveVoters("A", false)
+		} else {
+			c.stopVoters("c")
+		}
+		c.partitionNetwork("ABC", "ac")
+		c.getVoter("B").disk, c.getVoter("B").hasLostDisk = backup, true
+		require.Equal(t, previous, c.getVoter("C").disk)
+		for _, v := range c.getVoters("ABC") {
+			disks = append(disks, v.disk.cloneDisk())
+		}
+		c.startVoters("ABC")
+		if isMoved {
+			c.saveBatch(c.waitForWriter("ac").Name)
+		}
+		require.Equal(t, isMoved, uint64(len(c.journal)) >= admissionIndex, "whether the admission is saved")
+		c.requireNoNewEpoch()
+		return disks
+	}
+	require.Equal(t, runHistory(false), runHistory(true))
+}
+
+// TestUnsavedAdmissionCannotBeDistinguishedFromAMovedCluster shows why this fails.
 func TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission(t *testing.T) {
 	c := newCluster(t, 3)
 	previous := c.getVoter("C").disk.cloneDisk()
