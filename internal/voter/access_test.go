@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -47,7 +48,7 @@ func TestBatchReachesOnlyTheCertificateOfItsRecipient(t *testing.T) {
 	go func() { _ = server.Serve(listener) }() // A failure shows as a timeout.
 	t.Cleanup(server.Stop)
 	links := newLinkSet(t.Context(), nil, Options{
-		Config: &config.Voter{}, Network: transport.Network{Dialer: &net.Dialer{}, TLS: authority.NewClientConfig(auth.RoleVoter, "a")}, Logger: logger,
+		Config: &config.Voter{}, Clock: clock.System{}, Network: transport.Network{Dialer: &net.Dialer{}, TLS: authority.NewClientConfig(auth.RoleVoter, "a")}, Logger: logger,
 		Permissions: auth.NewPermissions(access.NewGrants(), auth.PermissionsOptions{GetState: func() *clusterstate.State { return nil }, Logger: logger}),
 	})
 	t.Cleanup(links.waitForSenders)

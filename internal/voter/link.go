@@ -55,16 +55,15 @@ type linkSet struct {
 // link sends to one peer. Its queues never block: the protocol tolerates loss.
 type link struct {
 	cancel context.CancelFunc
-	// isUsed and idleTime let closeIdleLinks find links without traffic.
-	isUsed   bool
-	idleTime time.Duration
+	// recipientTimes holds when the core last addressed each voter through the link, for linkIdleTimeout.
+	recipientTimes map[string]time.Duration
 
 	// reports holds only the latest report, which supersedes all earlier ones.
 	reports      chan *consensus.Report
 	latestReport atomic.Pointer[consensus.Report]
 	appends      chan queuedAppend
 	queuedSize   atomic.Int64
-	// recipientNames has a key for each voter that the core has addressed through the link.
+	// recipientNames has the keys of recipientTimes, for readers without the Voter's lock.
 	recipientNames sync.Map
 	// permissions is nil without TLS.
 	permissions *auth.Permissions
@@ -86,7 +85,7 @@ func (s *linkSet) sendEnvelope(envelope consensus.Envelope) {
 	if l == nil {
 		l = s.openLink(target)
 	}
-	l.isUsed = true
+	l.recipientTimes[envelope.To] = s.options.Clock.GetElapsed()
 	l.recipientNames.LoadOrStore(envelope.To, nil)
 	switch message := envelope.Message.(type) {
 	case *consensus.Report:
@@ -107,7 +106,8 @@ func (s *linkSet) openLink(target transport.Target) *link {
 		reports: make(chan *consensus.Report, 1),
 		appends: make(chan queuedAppend, consensus.MaxInFlightCount),
 
-		permissions: s.options.Permissions,
+		recipientTimes: map[string]time.Duration{},
+		permissions:    s.options.Permissions,
 	}
 	s.links[target] = l
 	s.senders.Go(func() { l.repeatReports(ctx) })
@@ -119,9 +119,13 @@ func (s *linkSet) openLink(target transport.Target) *link {
 func (s *linkSet) closeIdleLinks() {
 	now := s.options.Clock.GetElapsed()
 	for target, l := range s.links {
-		if l.isUsed {
-			l.isUsed, l.idleTime = false, now
-		} else if now > l.idleTime+linkIdleTimeout {
+		for name, sendTime := range l.recipientTimes {
+			if now > sendTime+linkIdleTimeout {
+				delete(l.recipientTimes, name)
+				l.recipientNames.Delete(name)
+			}
+		}
+		if len(l.recipientTimes) == 0 {
 			l.cancel()
 			delete(s.links, target)
 		}
@@ -176,9 +180,13 @@ func (l *link) watchStream(ctx context.Context, stream grpc.ClientStream) contex
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() { cancel(stream.RecvMsg(new(peerpb.StreamEnd))) }()
 	go func() {
-		if transport.DetectWrongServer(stream, l.hasRecipient) {
-			cancel(errWrongVoter)
+		// The check is repeated, because the address can pass to another voter while the stream lasts.
+		for !transport.DetectWrongServer(stream, l.hasRecipient) {
+			if !clock.Sleep(ctx, transport.RedialDelay) {
+				return
+			}
 		}
+		cancel(errWrongVoter)
 	}()
 	return ctx
 }
