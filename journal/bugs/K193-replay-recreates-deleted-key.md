@@ -18,6 +18,8 @@ history, which may be trimmed.
 One more key under `--state-prefix` after a conflict, for up to 65,536 keys. A key that Tidemark created and deleted while no run saw it
 conflict counts as unchanged, as it does while the command follows etcd. So the replay can still write such a key until etcd's delete.
 
+The fix of K217 does not cover this. It needs Tidemark's history since the last copied revision, and a stop where that is trimmed, which has not been tried.
+
 ## Test
 `cli/migration.TestReplayDoesNotRecreateConflictingKeysThatBothSidesDeleted`, with a mutation. The case with real processes and its control pass.
 `TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected` shows what remains, as an expected failure.

@@ -50,6 +50,11 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestReplayLeavesOutKeysThatWereChangedInTidemark",
 	},
 	{
+		"migration: keep the skipped keys only in memory",
+		[]edit{{"cli/migration/conflicts.go", `m.replay.hasUnsavedConflicts = true`, ``}},
+		"cli/migration.TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark",
+	},
+	{
 		"migration: ignore the conflict log",
 		[]edit{{"cli/migration/replay.go", `range m.conflicts`, `range conflictLog(nil)`}},
 		"cli/migration.TestReplayDoesNotRecreateConflictingKeysThatBothSidesDeleted",

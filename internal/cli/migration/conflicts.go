@@ -22,14 +22,27 @@ func (e conflictError) Error() string {
 	return fmt.Sprintf("key %.256q was changed in Tidemark, and differs from etcd's; make it equal on both sides and run again, or: %s", e.key, overwriteAdvice)
 }
 
-// conflictLog holds the keys that have had a conflictError since the copy was last current.
-// It is saved in Tidemark, because no comparison finds such a key once both sides have deleted it.
+// conflictLog holds the keys that have had a conflictError, or a change that a replay skipped, since the copy was last current.
+// It is saved in Tidemark, because no comparison finds such a key once both sides are equal.
 type conflictLog map[keyHash]bool
 
 func (l conflictLog) addKey(key string) {
 	if len(l) < maxConflictCount {
 		l[hashKey(key)] = true
 	}
+}
+
+// logSkippedKey makes the next saveChangeSet save key in the conflict log, before the state passes the skipped change.
+func (m *Migration) logSkippedKey(key string) error {
+	if m.conflicts[hashKey(key)] || !m.replay.skippedKeys[hashKey(key)] {
+		return nil
+	}
+	if len(m.conflicts) >= maxConflictCount {
+		return fmt.Errorf("more than %d keys were changed in both etcd and Tidemark; %s", maxConflictCount, overwriteAdvice)
+	}
+	m.conflicts.addKey(key)
+	m.replay.hasUnsavedConflicts = true
+	return nil
 }
 
 // getConflictLogKey ends in an invalid URL escape, so the result is not the state key of any prefix.

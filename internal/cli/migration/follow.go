@@ -52,6 +52,9 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 	}
 	pending, progressTicks := &changeSet{changes: map[string]client.Operation{}}, time.Tick(progressInterval)
 	for err == nil {
+		if err := m.deleteResolvedConflictLog(ctx); err != nil {
+			return err
+		}
 		select {
 		case revision, isOpen := <-watch.revisions:
 			if !isOpen {
@@ -87,6 +90,9 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 		m.digest.recordChange(change)
 		switch {
 		case m.replay.skipsChange(change, revision.number, m.hasChunkLogs):
+			if err := m.logSkippedKey(key); err != nil {
+				return err
+			}
 		case isDelete(change) && m.copied.getVersion(key) == 0:
 			delete(pending.changes, key)
 		default:
@@ -100,6 +106,12 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 
 // saveChangeSet empties pending.
 func (m *Migration) saveChangeSet(ctx context.Context, pending *changeSet) error {
+	if m.replay.hasUnsavedConflicts {
+		if err := m.saveConflictLog(ctx); err != nil {
+			return err
+		}
+		m.replay.hasUnsavedConflicts = false
+	}
 	changes := slices.SortedFunc(maps.Values(pending.changes), func(a, b client.Operation) int { return strings.Compare(a.Key, b.Key) })
 	isAtomic, revision := pending.hasRoomFor(nil) && !m.hasChunkLogs, pending.lastRevision
 	*pending = changeSet{changes: map[string]client.Operation{}}
@@ -129,9 +141,6 @@ func (m *Migration) reportProgress(ctx context.Context, watch *sourceWatch, leas
 	// If the watch has ended, header may come from another history.
 	if watch.stream.Context().Err() != nil {
 		return nil
-	}
-	if err := m.deleteResolvedConflictLog(ctx); err != nil {
-		return err
 	}
 	m.ReportProgress(Progress{Revision: m.state.Revision, Lag: header.Revision - m.state.Revision, LeasedCount: leasedCount})
 	return watch.requestProgress()

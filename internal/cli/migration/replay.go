@@ -16,6 +16,8 @@ type replayPlan struct {
 	endRevision int64
 	// skippedKeys were changed in Tidemark, and need no change at endRevision. An older change would undo that.
 	skippedKeys map[keyHash]bool
+	// hasUnsavedConflicts means that logSkippedKey has added to the conflict log since it was last saved.
+	hasUnsavedConflicts bool
 }
 
 // skipsChange also skips a value beyond Tidemark's limits, but only to finish a revision that is already split.
@@ -28,7 +30,9 @@ func (p *replayPlan) skipsChange(change client.Operation, revision int64, isSpli
 // It saves changes in one transaction if they fit. Otherwise it leaves them to followSource, which replays etcd's history.
 func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Operation, error], earlier *earlierCopy) error {
 	for key := range m.conflicts {
-		if _, isCopied := earlier.versions[key]; !isCopied {
+		if _, isCopied := earlier.versions[key]; isCopied {
+			earlier.versions[key] = lostVersion // Its value can equal etcd's at the state's revision without being a copy.
+		} else {
 			earlier.versions[key] = 0 // The entry remains if neither side has the key.
 		}
 	}

@@ -301,5 +301,5 @@ func TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark(t *testing.T) 
 			violation = fmt.Errorf(`key "policy" is %q at cursor %d, expected "deny"`, result.Value, cursor)
 		}
 	}
-	knownbug.ExpectFailure(t, "K217", violation, `key "policy" is "allow"`)
+	require.NoError(t, violation)
 }
