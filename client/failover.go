@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -186,7 +187,7 @@ type readFunc[Response any] func(context.Context, api.TidemarkClient, *api.ReadO
 func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadOption, read readFunc[Response]) (Response, error) {
 	return callWithRetry(ctx, c, func(s *session) (Response, error) {
 		readOptions := c.buildReadOptions(s, options...)
-		response, err := read(ctx, s.useReadConnection(0), readOptions)
+		response, err := hedgeRead(ctx, func(ctx context.Context) (Response, error) { return read(ctx, s.useReadConnection(0), readOptions) })
 		s.recordIfUnavailable(err, func(ctx context.Context, probed *session) error {
 			_, err := read(ctx, probed.useReadConnection(0), readOptions)
 			return err
@@ -197,6 +198,37 @@ func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadO
 		})
 		return response, err
 	})
+}
+
+// hedgeRead calls read again after readSilenceTimeout, and then at doubling intervals, until one call returns.
+// An HTTP/2 load balancer can route a single call to a paused node. The earlier calls continue, because they may only be slow.
+func hedgeRead[Response any](ctx context.Context, read func(context.Context) (Response, error)) (Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type readResult struct {
+		response Response
+		err      error
+	}
+	var hedgedResult atomic.Pointer[readResult]
+	repeatRead := func() {
+		response, err := read(ctx)
+		// These codes can be caused by the load of the earlier calls.
+		if code := status.Code(err); ctx.Err() == nil && code != codes.ResourceExhausted && code != codes.Unavailable {
+			hedgedResult.CompareAndSwap(nil, &readResult{response, err})
+			cancel()
+		}
+	}
+	defer time.AfterFunc(readSilenceTimeout, func() {
+		for delay := readSilenceTimeout; ctx.Err() == nil; delay *= 2 {
+			go repeatRead()
+			clock.Sleep(ctx, delay)
+		}
+	}).Stop()
+	response, err := read(ctx)
+	if result := hedgedResult.Load(); err != nil && result != nil {
+		return result.response, result.err
+	}
+	return response, err
 }
 
 // retryIfTrimmed returns nil if err says that the node of s has trimmed the requested history, and
@@ -238,6 +270,7 @@ func callWithRetry[Response any](
 	ctx context.Context, c *Client, call func(*session) (Response, error),
 ) (Response, error) {
 	var none Response
+	var firstRefusalTime time.Time
 	for {
 		s, err := c.awaitSession(ctx)
 		if err != nil {
@@ -249,6 +282,13 @@ func callWithRetry[Response any](
 			return response, nil
 		case hasContextEnded(ctx):
 			return none, context.Cause(ctx)
+		case status.Code(err) == codes.FailedPrecondition && s.ctx.Err() == nil:
+			// s has reached the Client's cluster, so a load balancer may have routed only this call to another one.
+			if firstRefusalTime.IsZero() {
+				firstRefusalTime = time.Now()
+			} else if time.Since(firstRefusalTime) >= foreignClusterTimeout {
+				return none, convertStatus(err)
+			}
 		case !isTransient(s, err):
 			return none, convertStatus(err)
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // startLoadBalancer returns a node whose address passes each connection to the next of backends.
@@ -259,8 +258,7 @@ func TestReadIsRepeatedAfterABackendOfAnotherClusterRefusesIt(t *testing.T) {
 	foreign := newFakeCluster("b").startNode(t, fakeFaults{silent: true})
 	c := connectClient(t, startLoadBalancer(t, own, foreign, own, own, own))
 	_, err := getUnbatched(t, c)
-	knownbug.ExpectFailure(t, "K203", err, "serves cluster b instead of a")
-	require.ErrorIs(t, err, client.ErrClusterChanged)
+	require.NoError(t, err)
 
 	foreign.setFaults(fakeFaults{})
 	waitUntilReadIsLive(t, c)

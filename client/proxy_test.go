@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net"
@@ -19,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // slowReader passes at most 400 KiB a second.
@@ -103,9 +100,6 @@ func TestUnaryReadLeavesAPausedNodeBehindAnHTTP2Proxy(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(readTimeout, cancel).Stop()
 	_, err := c.Get(ctx, "key", client.WithMinCursor(cursor))
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		err = fmt.Errorf("the read waited until its context ended: %w", err)
-	}
-	knownbug.ExpectFailure(t, "K205", err, "waited until its context ended")
+	require.NoError(t, err)
 	waitUntilReadIsLive(t, c)
 }

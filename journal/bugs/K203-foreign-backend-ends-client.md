@@ -8,12 +8,12 @@ One answer counted for the whole endpoint. The probe of a read connection also i
 
 ## Fix
 The client dials such an endpoint up to 16 times, within its share of 3 s. A probe that reports another cluster ends the session.
+A read that another cluster refuses is repeated for up to 5 s, since its session has reached the right cluster.
 
 ## Cost
-`ErrClusterChanged` comes up to about 3 s later after a restore. A read that reaches the other cluster before the first probe of its connection can still get that error.
+`ErrClusterChanged` comes up to about 3 s later after a restore. A read gets it after 5 s if a balancer keeps routing it to the other cluster while its session stays open.
 
 ## Test
 `client.TestClientLeavesABackendOfAnotherCluster`. With real processes the put is saved.
 
-`client.TestReadIsRepeatedAfterABackendOfAnotherClusterRefusesIt` is expected to fail: the first read gets `ErrClusterChanged`, and a later one succeeds.
-An HTTP/2 balancer can route a unary read to another backend than the probe, with the same error. A case for that was dropped: its read succeeded in one of eight runs, for a cause that was not established.
+`client.TestReadIsRepeatedAfterABackendOfAnotherClusterRefusesIt` covers the repeated read, which was not run with real processes.
