@@ -21,6 +21,16 @@ A minority of clocks may be wrong in either direction. Before, none could be fas
 be given to most voters. If most of the voters that form the cluster start ahead of the time, or one of two forced ones does, a later
 restore still needs `--start-cursor`: nothing that it can read knows of those cursors.
 
+## Why no rule covers a wrong majority
+A restore must work on new machines after every earlier node is lost. Its inputs are then the backup, the flags and the clocks. Let it choose
+cursor C from them. Consider a second history, in which an earlier restore had the same inputs, because most of its clocks were ahead by
+the time between the two. That restore cannot tell that it runs early, so it also chooses C, and then assigns versions above C. The later restore
+has the same inputs in both histories, so it starts below those versions. A random choice does not help: both draw from one distribution, so
+the later one is the greater at most half of the time. Refusing the earlier restore would refuse every restore.
+
+This leaves two partial measures, neither implemented. A record on the old machines is absent when they are lost. Refusing a `--start-cursor`
+that is ahead of the clock would defeat the flag, whose purpose is to replace a clock that is behind.
+
 ## Test
 `voter/consensus.TestRestoredClusterStartsAtTheMedianCursor`, with a mutation, `TestNearestCursorWinsIfTheMedianVoterHasFailed`,
 `TestCrashAfterAdoptingALowerStartCursorLosesNoData`, and `cli.TestOneFastClockDoesNotAdvanceARestoredCluster`. Each fails without the fix.
