@@ -31,13 +31,18 @@ func fetchStatuses(ctx context.Context, pool *transport.Pool, endpoints []string
 	var calls sync.WaitGroup
 	for index, endpoint := range endpoints {
 		calls.Go(func() {
-			pool.WaitForLookup(ctx, endpoint)
+			if pool.WaitForLookup(ctx, endpoint) != nil {
+				return
+			}
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
 			_ = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) (err error) {
 				statuses[index], err = api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})
 				return err
 			})
+			if statuses[index] != nil {
+				pool.LimitLookups()
+			}
 		})
 	}
 	calls.Wait()

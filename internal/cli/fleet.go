@@ -131,8 +131,14 @@ func (f *clientFlags) probeEndpoints(ctx context.Context, pool *transport.Pool, 
 	var probes sync.WaitGroup
 	for index, node := range nodes {
 		probes.Go(func() {
-			pool.WaitForLookup(ctx, node.Address)
-			status, err := replica.ProbeAddress(ctx, pool, node.Address, &peerpb.ProbeRequest{})
+			var status *peerpb.NodeStatus
+			err := pool.WaitForLookup(ctx, node.Address)
+			if err == nil {
+				status, err = replica.ProbeAddress(ctx, pool, node.Address, &peerpb.ProbeRequest{})
+			}
+			if err == nil {
+				pool.LimitLookups()
+			}
 			peer := cmp.Or(status.GetPeer(), &peerpb.Peer{Name: node.Name, Region: node.Region, Address: node.Address})
 			endpoints[index] = replica.FleetNode{Peer: peer, Status: status, Err: err}
 		})

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testdns"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -68,7 +67,7 @@ func TestEndpointProbeAbandonsAnUnansweredLookupIfAnotherEndpointAnswers(t *test
 	defer cancel()
 
 	require.Error(t, flags.probeEndpoints(ctx, pool, nodes)[0].Err)
-	knownbug.ExpectFailure(t, "K210", context.Cause(ctx), "blocked until commandTimeout")
+	require.NoError(t, context.Cause(ctx))
 }
 
 func TestStepsOfACommandShareTheirLookups(t *testing.T) {

@@ -204,7 +204,10 @@ func callNodes(ctx context.Context, pool *transport.Pool, nodes []FleetNode, cal
 	for index := range nodes {
 		if node := &nodes[index]; node.Err == nil {
 			group.Go(func() error {
-				pool.WaitForLookup(ctx, node.Peer.GetAddress())
+				if node.Err = pool.WaitForLookup(ctx, node.Peer.GetAddress()); node.Err != nil {
+					node.Status = nil
+					return nil
+				}
 				ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
 				defer cancel()
 				node.Err = call(ctx, index)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,8 @@ type Pool struct {
 	mutex    sync.Mutex
 	idle     []*idleConnection // Least recently used first.
 	isClosed bool
+
+	lookups poolLookups
 }
 
 type pooledConnection struct {
@@ -42,13 +43,6 @@ type idleConnection struct {
 
 // NewPool returns an empty pool.
 func NewPool(network Network) *Pool { return &Pool{network: network} }
-
-// WaitForLookup is rpc.Dialer.WaitForLookup. It returns at once if the network has another dialer.
-func (p *Pool) WaitForLookup(ctx context.Context, address string) {
-	if dialer, cachesLookups := p.network.Dialer.(*rpc.Dialer); cachesLookups {
-		dialer.WaitForLookup(ctx, address)
-	}
-}
 
 // UseConnection is UseTarget over TCP, for a single call or a node of an unknown region.
 func (p *Pool) UseConnection(address string, use func(*grpc.ClientConn) error) error {

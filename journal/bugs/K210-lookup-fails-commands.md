@@ -10,9 +10,10 @@
 
 **Cost.** One lookup for each endpoint when a client is created.
 
-**Not improved.** `fleet` asks every node, so it still takes 22 s if one name gets no answer. The tester measured the same for `verify` and `backup`, and 2 to 5 s on 0.2.0.
-`probeEndpoints` waits for every lookup, even after another endpoint has answered. No fix was tried: a shorter wait would report a healthy node with a slow lookup as unreachable.
-`cli.TestEndpointProbeAbandonsAnUnansweredLookupIfAnotherEndpointAnswers` shows it, and is expected to fail.
+**A name without an answer.** `fleet`, `verify` and `backup` still took 22 s, against 2 to 5 s on 0.2.0, because they waited for every lookup.
+Once an endpoint has answered, a lookup is now abandoned 6 s after its start, and the steps that share a pool share that timeout. A shorter one would
+report healthy nodes as unreachable during the 5 s of a failover between name servers. The cost is that a node whose lookup takes over 6 s is reported so.
+`cli.TestEndpointProbeAbandonsAnUnansweredLookupIfAnotherEndpointAnswers` covers the probe of the endpoints. The whole commands were not timed again with real processes.
 
 **Tests.** `cli.TestEndpointProbeWaitsForASlowLookup`, `client.TestEndpointsAreResolvedConcurrently` and `client.TestGetStatusSkipsEndpointsWhoseLookupHangs` each failed before the fix.
 
