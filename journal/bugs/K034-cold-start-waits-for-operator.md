@@ -19,4 +19,26 @@ We tried three ways, each on paper: ignore an admission that only a minority hol
 The admission was saved, a second voter was then moved too, both old machines boot, and the third voter is restored from a backup. The three disks are then exactly those of the harmless case,
 and a cold start forks the journal. That history is within the fault model (`consensus.TestOldMachinesAndRestoredVoterFormNoSecondCluster`), so progress here would cost safety.
 
+### No rule can end the wait
+
+`consensus.TestUnsavedAdmissionCannotBeDistinguishedFromAMovedCluster` runs two histories. In both, C stops, a new machine c takes its name, the writer A confirms c's admission on its own disk, and A stops.
+
+1. No other voter has received the admission. A, B and C reboot, C on its old disk.
+2. B receives it, so it is saved. B and c elect a writer and admit a new machine a. B is restored from a backup. A, B and C boot, cut off from a and c, which go on saving writes.
+
+The test asserts that A, B and C have equal disks in both. They have no resume records and hear only each other, so every rule acts alike in both, after any timeout.
+The second has one restored disk and two replaced machines, which the fault model allows, and a cold start there breaks P1 and P3. So none may happen in the first.
+
+A second phase of the admission only moves the problem. B and c must be able to continue without A after some last write to A's disk, and both histories can stop A after that write.
+With five voters, the admission is saved by three, of which two may be restored. Only an operator can know that the newer disk is gone, and the wipe states that.
+
+The simulator's recovery check therefore keeps its wipe. Without it the check would have to accept a cluster that never recovers, and would no longer test the operator's step.
+
+### The proof of a restore
+
+The simulator's restores erase the disk ID from the resume record, so that the voter does not notice the loss, which is the harder case. `ResumeRecord.provesLoss` is not dead code:
+it acts when a disk is restored without a reboot. `consensus.TestResumeRecordProvesThatAcknowledgedBatchesAreLost` reaches it, and fails under its mutation.
+
+### Test
+
 `consensus.TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission` is expected to fail. The manual's row and the simulator's wipe stay.

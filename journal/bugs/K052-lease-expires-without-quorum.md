@@ -12,15 +12,22 @@ The first attempt counted the stall as the TTL clock's downtime. It was dropped 
 disks keys with a TTL would have ended early.
 
 That left the leases whose deadline falls within those 200 ms. A writer now ends a lease only once a batch sealed after its deadline is saved, and seals one at
-the deadline. If that save ends an outage or is the epoch's first, it waits 200 ms more, so that the owner can renew. A writer that outlasts an outage still
-counts its first 200 ms for the leases that are due later. Giving that back after each gap would stop the clock for good on slow disks.
+the deadline. If that save ends an outage or is the epoch's first, it waits 200 ms more, so that the owner can renew.
+
+A writer that outlasted an outage still counted its first 200 ms, and repeated outages added up: after 12 pauses of both followers, a lease of 8 s ended after
+6.2 s with a quorum. Giving that back after each gap would stop the clock for good on slow disks. So the writer classifies each gap between saves. It is an outage
+if no quorum has echoed a report for 200 ms, or has received any part of the batches in flight for 600 ms. Neither waits for a sync. After an outage the clock stops
+for 200 ms, and the same lease lasted 8.8 s. A shorter interruption cannot be distinguished from latency, and a sync that is slow on a majority is no outage.
 
 **Cost.** A new row in format version 3; a cluster that is not upgraded behaves as before. Leases last longer while batches are saved over 200 ms apart. An
 expiry is ordered one commit after the deadline, and not at the next cycle within 100 ms. On an idle cluster it takes one more batch.
 
 **The simulator.** Its check for overdue leases at first trusted `stalled-time`, and a reviewer showed that three wrong clocks passed 400 seeds. It now bounds each
-batch's stall by its own record of the writer's saves, and those clocks are mutations. Its 20 overdue batches count from when the writer may end the lease.
+batch's stall by its own record of the writer's saves, and those clocks are mutations. A second reviewer found it
+looser than before, because its 20 overdue batches counted only from when the writer may end the lease. It now allows none. It also adds to each TTL the outages that
+a writer outlasts, which it finds from its own record of the delivered reports.
 
-**Test.** `sim.TestTimeWithoutAQuorumDoesNotCountForALease`, `TestLeaseThatIsDueJustAfterTheLossOfTheQuorumSurvives` and `TestExpiryIsOrderedOneCommitAfterTheDeadline`.
+**Test.** `sim.TestRepeatedOutagesOfOneWriterDoNotCountForALease`, `TestLeaseEndsOnSlowDisks`,
+`TestTimeWithoutAQuorumDoesNotCountForALease`, `TestLeaseThatIsDueJustAfterTheLossOfTheQuorumSurvives` and `TestExpiryIsOrderedOneCommitAfterTheDeadline`.
 With real processes, 0 of 5 leases ended. The second case also expects a native TTL to outlast the
 outage, which K14's fix rules out, so it fails unchanged, control included. With two leased keys instead, it lost none in 4 trials, and its control passes.

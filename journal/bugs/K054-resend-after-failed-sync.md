@@ -16,8 +16,13 @@
 - Closing the ID under a new sequence number worked, but the simulator reported an entry that nobody had submitted. The refused request now stays pending and does it.
 - Never applying a resend would refuse writes in each rolling restart.
 
-**What remains.** After `unknown`, a program can send the same ID again without the epoch. If the first node has died too, no part of the cluster knows of the first attempt, and the repeat is a new write.
+**The close was dropped.** It shared the timeout of its request, so after 15 s without a writer the ID stayed open for good. A cancelled call and a skip to a
+snapshot dropped it too. The session now submits it again until it is saved. It takes a new sequence number, because one pending request keeps the window of
+all later ones in memory. It thereby loses its position in the queue, so a repeat on the same node is also sent as a close.
+
+**What remains.** A node that stops forgets its pending closes, and a program's repeat without the epoch can overtake one through another node. After `unknown`, a program can send the same ID again without the epoch. If the first node has died too, no part of the cluster knows of the first attempt, and the repeat is a new write.
 
 **Cost.** A write that is in flight on a broken connection while the writer fails is now refused with `writer_changed`, like every other write in flight. Each refused write with an ID adds one small journal entry. The native API has two more fields.
 
-**Tests.** `serving/forward.TestRefusedFirstAttemptClosesItsID` and `TestResendIsAppliedOnlyIfNoWriterHasFailedSinceItsFirstAttempt`, each with a mutation, and `client.TestLostResultIsResolvedOnTheNextEndpoint`. The case with real processes passes.
+**Tests.** `serving/forward.TestCloseOfARefusedIDOutlastsItsRequest`, `TestRepeatDoesNotOvertakeTheCloseOfItsSession`,
+`serving/forward.TestRefusedFirstAttemptClosesItsID` and `TestResendIsAppliedOnlyIfNoWriterHasFailedSinceItsFirstAttempt`, each with a mutation, and `client.TestLostResultIsResolvedOnTheNextEndpoint`. The case with real processes passes.

@@ -12,6 +12,9 @@ Writes had not resumed after 60 s. Release 0.2.0 lost one voter instead. A repli
 - A forwarder replaces its connections to the writer after ten failed streams.
 - The streams of fleet reports had the same defect, by reading. Their server sends its advertised address.
 
+**Found in review.** A link remembered every name that it had ever addressed, so it accepted the previous voter of an address that had passed to another.
+It now forgets a name after 10 s, and repeats the check while the stream lasts (`voter.TestLinkRedialsOnceItsAddressHasPassedToAnotherVoter`). There is no case with real processes.
+
 **Cost.** One header for each stream. Release 0.2.0 ignores it and sends none, so consensus and report streams do not detect a wrong node of that release.
 
 **Tests.** `voter.TestVotersRedialAfterReachingTheWrongVoter`, `serving/forward.TestForwarderRedialsAfterReachingAnotherNode` and

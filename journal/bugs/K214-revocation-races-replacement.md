@@ -1,7 +1,5 @@
 # K214: a concurrent revocation and replacement of two voters stop all writes
 
-Open.
-
 ## Found by
 An independent model tester of the fixes to revocation, in three of three runs with real processes.
 
@@ -19,8 +17,15 @@ None was built.
 - A condition on the membership covers one order. A replacement can still follow a revocation that is ordered but not applied.
 - A lock around both commands on the writer covers neither a change of the writer nor a replacement that outlives its call.
 
-A fix needs two rules in the writer: reject a voter's revocation if the membership has changed since its probes, and hold a membership
-change until earlier revocations are applied and the remaining voters have acknowledged a later batch.
+## Fix
+Two rules in the writer, one for each order.
+- The batch of a replacement also changes the setting on which revocations of voters are conditional. A revocation that counted the voters earlier fails, and counts again.
+- While a change of that setting is unapplied, the writer changes no membership. Afterwards the other slots must acknowledge a later batch, which a revoked voter cannot.
+
+## Cost
+One row in the batch of a replacement. A replacement that loses the race times out, and takes effect if the revoked voter returns under the same writer.
+A writer of an earlier version has neither rule.
 
 ## Test
-`TestRevocationIsRefusedIfAConcurrentReplacementNeedsTheVoter` in `internal/node` is an expected failure. It suspends the revocation between its probes and its write.
+`node.TestRevocationIsRefusedIfAConcurrentReplacementNeedsTheVoter` and `sim.TestReplacementWaitsUntilAnEarlierRevocationIsApplied`, each with a mutation.
+With real processes the revocation is now refused, and writes continue.

@@ -40,6 +40,16 @@ var accessMutations = []mutation{
 		"cli.TestOnlyOneOfConcurrentEditsIsApplied",
 	},
 	{
+		"access: accept a revocation that was checked before a replacement",
+		[]edit{{"voter/sequencer/sequencer.go", "s.invalidateVoterProbes(membership)", ""}},
+		"node.TestRevocationIsRefusedIfAConcurrentReplacementNeedsTheVoter",
+	},
+	{
+		"access: replace a voter before a revocation is applied",
+		[]edit{{"voter/core.go", "writer.DeferMembershipChange()", ""}},
+		"testing/sim.TestReplacementWaitsUntilAnEarlierRevocationIsApplied",
+	},
+	{
 		"access: revoke only the key",
 		[]edit{{"voter/admin/revoke.go", "if !isKeyOnly {", "if false {"}},
 		"cli.TestRevocationCoversTheEarlierCertificatesOfItsName",

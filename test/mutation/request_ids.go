@@ -22,6 +22,16 @@ var requestIDMutations = []mutation{
 		"serving/forward.TestResendIsAppliedOnlyIfNoWriterHasFailedSinceItsFirstAttempt",
 	},
 	{
+		"request IDs: drop the close of an ID with its request",
+		[]edit{{"serving/forward/session.go", "s.resubmitClose(pending)", ""}},
+		"serving/forward.TestCloseOfARefusedIDOutlastsItsRequest",
+	},
+	{
+		"request IDs: let a repeat overtake the close of its ID",
+		[]edit{{"serving/forward/session.go", "s.closeCounts[pending.getScopedID()] > 0", "false"}},
+		"serving/forward.TestRepeatDoesNotOvertakeTheCloseOfItsSession",
+	},
+	{
 		"request IDs: leave the ID of a refused first attempt open",
 		[]edit{{"serving/forward/session.go", `if pending.ID == "" {`, "if pending.isOnlyAttempt() {"}},
 		"serving/forward.TestRefusedFirstAttemptClosesItsID",
