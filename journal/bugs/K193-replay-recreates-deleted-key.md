@@ -11,15 +11,16 @@ A regression of K73's fix. The replay skipped only keys that existed at the last
 A resumed run that meets a conflict finishes its comparison, and saves the hashes of all conflicting keys beside its progress. The replay
 skips each of them that neither side has. The log is deleted once the copy is current.
 
-Rejected without a trial: skipping every key that etcd created and deleted meanwhile, which splits transactions, and reading Tidemark's
-history, which may be trimmed.
+That left a key that both sides created and deleted while no run saw the conflict. Before the replay creates a key that neither side has now,
+it therefore reads Tidemark's history since the copy was interrupted, once, and skips the keys that were deleted there. The progress keeps that
+cursor until the replay ends. The migration's own deletes do not count: they share a cursor with a write of the progress.
+
+Rejected without a trial: skipping every key that etcd created and deleted meanwhile, which splits transactions.
 
 ## Cost
-One more key under `--state-prefix` after a conflict, for up to 65,536 keys. A key that Tidemark created and deleted while no run saw it
-conflict counts as unchanged, as it does while the command follows etcd. So the replay can still write such a key until etcd's delete.
-
-The fix of K217 does not cover this. It needs Tidemark's history since the last copied revision, and a stop where that is trimmed, which has not been tried.
+One more key under `--state-prefix` after a conflict, for up to 65,536 keys. If the replay needs the history and cannot read it, as after a purge
+or on nodes of 0.2.0, it stops, names the key and advises `--overwrite`. While the command follows etcd, a key that Tidemark created and deleted counts as unchanged.
 
 ## Test
-`cli/migration.TestReplayDoesNotRecreateConflictingKeysThatBothSidesDeleted`, with a mutation. The case with real processes and its control pass.
-`TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected` shows what remains, as an expected failure.
+In `cli/migration`: `TestReplayDoesNotRecreateConflictingKeysThatBothSidesDeleted`, `TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected`,
+with a mutation, and `TestInterruptedReplayDistinguishesItsOwnDeletes`. Both cases pass with real processes, and the second failed there before its fix.

@@ -57,7 +57,12 @@ var operatorToolMutations = []mutation{
 	{
 		"migration: ignore the conflict log",
 		[]edit{{"cli/migration/replay.go", `range m.conflicts`, `range conflictLog(nil)`}},
-		"cli/migration.TestReplayDoesNotRecreateConflictingKeysThatBothSidesDeleted",
+		"cli/migration.TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark",
+	},
+	{
+		"migration: ignore the deletes in Tidemark's history",
+		[]edit{{"cli/migration/deleted_keys.go", `if m.replay.deletedKeys[key] {`, `if false {`}},
+		"cli/migration.TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected",
 	},
 	{
 		"migration: replay a transaction without its oversized value",

@@ -87,6 +87,9 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 		if event.Type == mvccpb.PUT && event.Kv.Lease == 0 {
 			change = client.NewPut(key, event.Kv.Value)
 		}
+		if err := m.skipIfDeletedInTidemark(ctx, change, revision.number); err != nil {
+			return err
+		}
 		m.digest.recordChange(change)
 		switch {
 		case m.replay.skipsChange(change, revision.number, m.hasChunkLogs):

@@ -14,6 +14,10 @@ import (
 type replayPlan struct {
 	// endRevision is the revision of that comparison.
 	endRevision int64
+	// endDigest is at endRevision. It is set if there are revisions to replay.
+	endDigest sourceDigest
+	// deletedKeys is the result of listDeletedKeys, or nil until that is needed.
+	deletedKeys map[keyHash]bool
 	// skippedKeys were changed in Tidemark, and need no change at endRevision. An older change would undo that.
 	skippedKeys map[keyHash]bool
 	// hasUnsavedConflicts means that logSkippedKey has added to the conflict log since it was last saved.
@@ -66,6 +70,6 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 	for key := range earlier.versions { // Both sides have deleted these.
 		m.replay.skippedKeys[key] = true
 	}
-	m.digest = earlier.digest
+	m.replay.endDigest, m.digest = *m.digest, earlier.digest
 	return nil
 }

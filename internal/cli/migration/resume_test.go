@@ -15,7 +15,6 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -197,7 +196,27 @@ func TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected(t *testing.T
 
 	require.NoError(t, f.migrate())
 	require.Empty(t, f.listDifferentKeys())
-	knownbug.ExpectFailure(t, "K193", f.checkPrefixEmptySince(t, "policy/", firstCursor), `key "policy/a" exists at cursor`)
+	require.NoError(t, f.checkPrefixEmptySince(t, "policy/", firstCursor))
+}
+
+func TestInterruptedReplayDistinguishesItsOwnDeletes(t *testing.T) {
+	f := startFixture(t)
+	f.fillSource("deny/", largeRuleCount)
+	f.writeSource(clientv3.OpPut("copied", "1"))
+	require.NoError(t, f.migrate())
+	f.writeDestination(client.NewPut("policy/a", []byte("deny")))
+	f.writeDestination(client.NewDelete("policy/a"))
+	deleteRevision := f.writeSource(clientv3.OpDelete("copied"))
+	f.writeSource(clientv3.OpPut("policy/a", "allow"), clientv3.OpPut("copied", "2"))
+	f.swapRules(largeRuleCount)
+	f.writeSource(clientv3.OpDelete("policy/a"), clientv3.OpDelete("copied"))
+	f.interruptReplay(deleteRevision)
+	firstCursor := f.destination.GetCursor()
+
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+	require.NoError(t, f.checkPrefixEmptySince(t, "policy/", firstCursor))
+	require.ErrorContains(t, f.checkPrefixEmptySince(t, "copied", firstCursor), "exists at cursor")
 }
 
 func TestReplayStopsAtAnOversizedValue(t *testing.T) {

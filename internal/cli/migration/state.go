@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -32,6 +33,8 @@ type state struct {
 	Digest uint64 `json:"digest,string"`
 	// IsOverwriting is set from the start of a run with Overwrites until its copy is whole.
 	IsOverwriting bool `json:"overwriting,omitempty"`
+	// ResumeCursor is Tidemark's cursor when the copy was last interrupted, or 0 once it has caught up since.
+	ResumeCursor uint64 `json:"resume_cursor,omitempty"`
 }
 
 func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape(m.Prefix) }
@@ -61,6 +64,7 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 			return nil, err
 		}
 	}
+	m.state.ResumeCursor = cmp.Or(m.state.ResumeCursor, saved.Version)
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
@@ -103,7 +107,11 @@ func (m *Migration) listRecords(ctx context.Context, prefix string) (records []c
 
 // saveAtomically saves changes, which must fit in one transaction and bring the copy to revision.
 func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operation, revision int64, cleanup ...client.Operation) error {
-	return m.saveState(ctx, changes, state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum}, cleanup...)
+	next := state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum}
+	if revision < m.replay.endRevision {
+		next.ResumeCursor = m.state.ResumeCursor
+	}
+	return m.saveState(ctx, changes, next, cleanup...)
 }
 
 // saveInChunks saves changes, which bring the copy to revision, in concurrent transactions.

@@ -1,0 +1,65 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dosmark/tidemark/client"
+)
+
+// skipIfDeletedInTidemark adds the key of change to the replay's skippedKeys if change would create it, both sides
+// have deleted it since, and so no comparison finds it. Only Tidemark's history shows that.
+func (m *Migration) skipIfDeletedInTidemark(ctx context.Context, change client.Operation, revision int64) (err error) {
+	if revision > m.replay.endRevision || isDelete(change) {
+		return nil
+	}
+	key := hashKey(change.Key)
+	if _, isInSource := m.replay.endDigest.hashes[key]; isInSource || m.replay.skippedKeys[key] || m.copied.getVersion(change.Key) != 0 {
+		return nil
+	}
+	if m.replay.deletedKeys == nil {
+		if m.replay.deletedKeys, err = m.listDeletedKeys(ctx); err != nil {
+			return fmt.Errorf("etcd created and deleted key %.256q, and Tidemark's history after cursor %d must show whether it was changed there too: %w; run again, or: %s",
+				change.Key, m.state.ResumeCursor, err, overwriteAdvice)
+		}
+	}
+	if m.replay.deletedKeys[key] {
+		m.replay.skippedKeys[key] = true
+	}
+	return nil
+}
+
+// listDeletedKeys returns the keys that were deleted in Tidemark after the state's ResumeCursor, other than by a migration.
+func (m *Migration) listDeletedKeys(ctx context.Context) (map[keyHash]bool, error) {
+	migrationCursors, keys := map[uint64]bool{}, map[keyHash]bool{}
+	// Every transaction of a migration also writes its progress.
+	if err := m.visitHistory(ctx, m.getStateKey(), func(event client.Event) { migrationCursors[event.Cursor] = true }); err != nil {
+		return nil, err
+	}
+	return keys, m.visitHistory(ctx, m.Prefix, func(event client.Event) {
+		if event.Deleted && !migrationCursors[event.Cursor] {
+			keys[hashKey(event.Key)] = true
+		}
+	})
+}
+
+func (m *Migration) visitHistory(ctx context.Context, prefix string, visit func(client.Event)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pageTimer := time.AfterFunc(Timeout, func() { cancel(fmt.Errorf("no response for %v", Timeout)) })
+	defer pageTimer.Stop()
+	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: m.state.ResumeCursor}) {
+		if err != nil {
+			return err
+		}
+		if page.TrimCursor != 0 {
+			return fmt.Errorf("cursor %d is trimmed", page.TrimCursor)
+		}
+		for _, event := range page.Events {
+			visit(event)
+		}
+		pageTimer.Reset(Timeout)
+	}
+	return nil
+}
