@@ -236,7 +236,7 @@ func (n *Node) Run(ctx context.Context) error {
 		err = context.Cause(running)
 		n.logger.Error("node stops serving", "error", err)
 		// On a failed disk a voter halts without the durable mark of its retirement.
-		if store.IsMismatch(err) || errors.Is(err, consensus.ErrRetired) {
+		if store.IsMismatch(err) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrRetired) {
 			n.forbidStaleStart()
 		}
 	case replaced := <-n.replica.GetReplacementChannel():

@@ -41,10 +41,18 @@ func (v *Voter) runDisk(ctx context.Context) {
 
 func (v *Voter) runStoreSync(ctx context.Context) {
 	syncTime := v.options.Clock.GetElapsed()
-	// The interval is random because a quorum hides only the stalls that voters do not share.
-	for clock.Sleep(ctx, clock.AddJitter(storeSyncCheckInterval)) {
+	for {
+		isRequested := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.storeSyncRequests:
+			isRequested = true
+		// The interval is random because a quorum hides only the stalls that voters do not share.
+		case <-time.After(clock.AddJitter(storeSyncCheckInterval)):
+		}
 		now := v.options.Clock.GetElapsed()
-		if v.unsyncedSize.Load() < storeSyncSize && now < syncTime+storeSyncAge {
+		if !isRequested && v.unsyncedSize.Load() < storeSyncSize && now < syncTime+storeSyncAge {
 			continue
 		}
 		v.unsyncedSize.Store(0)
@@ -68,7 +76,12 @@ func (v *Voter) runStoreWriter(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case saved := <-v.applyTasks:
+			membership := v.options.Store.GetHead().Membership
 			applied, err := ApplyBatches(v.options.Store, saved)
+			// After a reboot, only the store's durable head proves an admission saved, and a cold start needs that proof.
+			if admitsOmittedSlot(membership, applied) {
+				v.storeSyncRequests.Notify()
+			}
 			v.runCycle(func(core *Core) { core.CompleteApplyTask(applied, err) })
 			v.logEpochStarts(applied)
 		case <-v.catchUpRequests:
@@ -79,6 +92,24 @@ func (v *Voter) runStoreWriter(ctx context.Context) error {
 			v.reopenDisk(ctx)
 		}
 	}
+}
+
+// admitsOmittedSlot reports whether a record in applied gives an incarnation to a slot that had none.
+// previous is the membership before applied, and is nil at index 0.
+func admitsOmittedSlot(previous *batch.Membership, applied []batch.Batch) bool {
+	for _, b := range applied {
+		next := b.GetMembership()
+		if next == nil {
+			continue
+		}
+		for slotIndex, voter := range next.Voters {
+			if previous != nil && slotIndex < len(previous.Voters) && previous.Voters[slotIndex].Incarnation.IsZero() && !voter.Incarnation.IsZero() {
+				return true
+			}
+		}
+		previous = next
+	}
+	return false
 }
 
 func (v *Voter) logEpochStarts(applied []batch.Batch) {

@@ -89,6 +89,8 @@ type Voter struct {
 	catchUpRequests syncutil.Wakeup
 	restartRequests syncutil.Wakeup
 	haltErrors      chan error
+	// storeSyncRequests makes runStoreSync sync without waiting for storeSyncSize or storeSyncAge.
+	storeSyncRequests syncutil.Wakeup
 	// stopped is closed when Run begins to return.
 	stopped chan struct{}
 }
@@ -110,6 +112,8 @@ func New(options Options) (*Voter, error) {
 		restartRequests: syncutil.NewWakeup(),
 		haltErrors:      make(chan error, 1),
 		stopped:         make(chan struct{}),
+
+		storeSyncRequests: syncutil.NewWakeup(),
 	}
 	if options.ResumeFile != nil {
 		v.resumeRecord = options.ResumeFile.readRecord()

@@ -15,7 +15,7 @@ var ErrDiverged = errors.New("journals have diverged")
 // the voter that has log and local. mustHalt is true if that is the one to yield.
 func checkHistory(log *memoryLog, local, report *Report) (mustHalt bool, err error) {
 	saved := report.Watermark
-	position, found := log.getPosition(saved.Index)
+	hasConflict := log.conflictsWithSaved(saved) || log.conflictsWithSaved(report.Base)
 	switch {
 	case log.isForeign(report.ClusterID):
 		return false, fmt.Errorf("voter %s has cluster ID %v, expected %v", report.Name, report.ClusterID, local.ClusterID)
@@ -24,11 +24,33 @@ func checkHistory(log *memoryLog, local, report *Report) (mustHalt bool, err err
 	case missesReplacement(local, report):
 		return true, fmt.Errorf("%w: this voter saved %v without a voter replacement that %s saved before %v; wipe its data directory",
 			ErrDiverged, local.Watermark, report.Name, saved)
-	case missesReplacement(report, local) || found && saved.Index > 0 && saved.Index <= log.watermark.Index && position != saved:
+	case hasConflict && mustYieldToWriter(local, report):
+		return true, fmt.Errorf("%w: this voter saved %v, which is not in the journal of writer %s; wipe this voter's data directory",
+			ErrDiverged, local.Watermark, report.Name)
+	case hasConflict || missesReplacement(report, local):
 		return false, fmt.Errorf("%w: voter %s saved %v, which is not in this voter's journal", ErrDiverged, report.Name, saved)
 	default:
 		return false, nil
 	}
+}
+
+// conflictsWithSaved reports whether saved, a position that another voter has saved, is proved not to be in the log's saved history.
+func (l *memoryLog) conflictsWithSaved(saved batch.Position) bool {
+	switch {
+	case saved.Index == 0 || saved.Index > l.watermark.Index:
+		return false
+	case saved.Index < l.base.Index:
+		return saved.Epoch > l.base.Epoch // Epochs never decrease within one history.
+	default:
+		return !l.containsPosition(saved)
+	}
+}
+
+// mustYieldToWriter reports whether local has no writer, and report is from one that has saved a batch of its epoch.
+// A writer that counts fewer replacements may belong to a second cluster of replaced voters.
+func mustYieldToWriter(local, report *Report) bool {
+	return local.SeeksWriter && report.Role == RoleWriter && report.Watermark.Epoch == report.Epoch &&
+		report.ReplacementCount >= local.ReplacementCount
 }
 
 // isRestored reports whether a log that ends at last holds a backup and nothing else.

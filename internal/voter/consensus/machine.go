@@ -140,6 +140,10 @@ func (m *StateMachine) receiveReport(report *Report) {
 		m.electionTime = m.now // The writer has stepped down or restarted.
 	}
 	m.observeEpoch(report.Epoch)
+	if report.SeeksWriter && m.findWriter() == nil {
+		// The first report of this epoch may have come from a voter that also lacks the recent batches.
+		m.electionTime = min(m.electionTime, m.now+m.getElectionTimeout())
+	}
 	if report.Role == RoleWriter && report.Epoch == m.state.Epoch {
 		m.follower.writerReport = *report
 		m.followWriter()
@@ -276,13 +280,18 @@ func (m *StateMachine) observeEpoch(epoch uint64) {
 	m.follower.endEpoch()
 	m.state.Epoch, m.state.Vote = epoch, batch.Incarnation{}
 	m.preVote, m.candidate, m.writer = preVote{baseState: m.baseState}, nil, nil
-	// The timeout doubles with each epoch that has produced no batch, so that an election completes on slow disks too.
+	m.electionTime = m.now + m.getElectionTimeout()
+}
+
+// getElectionTimeout doubles with each epoch that has produced no batch, so that an election completes on slow disks too.
+// It reads the peers' Last, because a reboot takes their Watermark back to the last sync of the store.
+func (m *StateMachine) getElectionTimeout() time.Duration {
 	lastBatchEpoch := m.log.getLast().Epoch
 	for _, p := range m.peers.all {
-		lastBatchEpoch = max(lastBatchEpoch, p.report.Watermark.Epoch)
+		lastBatchEpoch = max(lastBatchEpoch, p.report.Last.Epoch)
 	}
-	failedCount := epoch - min(lastBatchEpoch+1, epoch)
-	m.electionTime = m.now + ElectionTimeout<<min(failedCount, 4)
+	failedCount := m.state.Epoch - min(lastBatchEpoch+1, m.state.Epoch)
+	return ElectionTimeout << min(failedCount, 4)
 }
 
 // followWriter records a message from the writer of the current epoch.

@@ -26,6 +26,8 @@ type peer struct {
 	recoveryIndex uint64
 	// rejection says why the peer's reports are ignored, if they are.
 	rejection error
+	// rejectedIndex is the watermark index of the report that caused rejection.
+	rejectedIndex uint64
 	// duplicate is the last other process that is reporting with this name, or nil. It only receives reports.
 	duplicate *peer
 	backoff   writerBackoff
@@ -129,10 +131,13 @@ func (s *peerSet) acceptReport(report *Report) (p *peer, halt error) {
 	case mustHalt:
 		return nil, rejection
 	case s.isDuplicate(p, report):
-		p.duplicate = &peer{name: p.name, address: report.Address, report: *report, absentTime: *s.now + ElectionTimeout, rejection: rejection}
+		p.duplicate = &peer{
+			name: p.name, address: report.Address, report: *report, absentTime: *s.now + ElectionTimeout,
+			rejection: rejection, rejectedIndex: report.Watermark.Index,
+		}
 		return nil, nil
 	case rejection != nil:
-		p.rejection = rejection
+		p.rejection, p.rejectedIndex = rejection, report.Watermark.Index
 		return nil, nil
 	default:
 		if report.Echo != p.report.Echo && report.Echo.accepts(s.self.report.Incarnation) {

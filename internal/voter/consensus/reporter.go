@@ -135,6 +135,10 @@ func (r *reporter) sendReport(p *peer, address string, isDuplicate bool) {
 	if r.log.getSavedRecord().IsRetired(p.report.Disk) {
 		report.Echo.RetiredDisk = p.report.Disk
 	}
+	// A recipient with a shorter journal can detect the divergence only from a saved position within that journal.
+	if p.rejection != nil && report.Base.Index < p.rejectedIndex && p.rejectedIndex <= report.Watermark.Index {
+		report.Base, _ = r.log.getPosition(p.rejectedIndex)
+	}
 	if writer := r.findPresentWriter(); writer != nil && p.report.SeeksWriter {
 		report.Writer = Contact{Name: writer.name, Address: writer.address}
 	}

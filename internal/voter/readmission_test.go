@@ -1,0 +1,57 @@
+package voter_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
+	c := startCluster(t, consensus.DefaultLimits)
+	c.nodes[2].crashNode()
+	c.nodes[1].crashNode()
+	c.nodes[1].startNode()
+	testnode.WaitUntil(t, "force-quorum succeeds", func() bool {
+		_, err := callAdmin(c.nodes[0], peerpb.AdminClient.ForceQuorum, &peerpb.ForceQuorumRequest{})
+		return err == nil
+	})
+	c.nodes[2].startNode()
+	c.waitForAdmission(c.nodes...)
+	keys := c.nodes[0].saveKeys("before", 10)
+
+	const syncTimeout = 15 * time.Second // It ends before the periodic sync of the store.
+	admitted := c.nodes[2].voter.GetStatus().Incarnation
+	for _, n := range c.nodes {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			recovered, err := store.Open(store.Options{
+				FS: n.fs.Clone(0), Directory: "/data/store", Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), TrackRequests: true,
+			})
+			require.NoError(t, err)
+			membership := recovered.GetHead().Membership
+			require.NoError(t, recovered.Close())
+			require.NotNil(t, membership)
+			require.Equal(t, admitted, membership.Voters[2].Incarnation)
+		}, syncTimeout, 50*time.Millisecond, "the store of %s has not written the admission", n.config.Name)
+	}
+
+	for _, n := range c.nodes {
+		n.crashNode() // It waits for a sync that is in progress.
+		require.NoError(t, n.fs.CutPower(faultfs.OutcomeVanish))
+	}
+	c.nodes[1].fs = faultfs.NewMemory(0)
+	for _, n := range c.nodes {
+		n.startNode()
+	}
+	c.waitForAdmission(c.nodes...)
+	c.waitForKeys(keys, c.nodes...)
+}
