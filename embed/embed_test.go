@@ -16,6 +16,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
+	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -191,4 +192,53 @@ func TestStartNamesWhyItFails(t *testing.T) {
 		cancel()
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	}
+}
+
+func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
+	ctx := testnode.NewContext(t)
+	newCluster := func() *testcluster.Cluster {
+		cluster, err := testcluster.NewCluster(t.TempDir())
+		require.NoError(t, err)
+		return cluster
+	}
+	reserved := newCluster() // It holds the ports and the data across a restart.
+	defer func() { assert.NoError(t, reserved.Stop()) }()
+	for _, settings := range reserved.Voters {
+		require.NoError(t, node.FormatVoter(settings))
+	}
+	runWithVoters := func(action func()) {
+		running := newCluster()
+		running.Voters = reserved.Voters
+		require.NoError(t, running.Start())
+		defer func() { assert.NoError(t, running.Stop()) }()
+		action()
+	}
+	var replica *embed.Replica
+	waitUntilStaleEquals := func(expected bool) {
+		testnode.WaitUntil(t, fmt.Sprint("Stale is ", expected), func() bool {
+			result, err := replica.Get(ctx, "absent", nil)
+			return err == nil && result.Stale == expected
+		})
+	}
+	runWithVoters(func() {
+		writer, err := client.New(client.Options{Endpoints: reserved.Endpoints, TLS: testtls.GetClientConfig()})
+		require.NoError(t, err)
+		defer writer.Close()
+		putKeys(t, writer, 1000, make([]byte, 3000))
+		replica = startReplica(t, reserved.Endpoints[0])
+		testnode.WaitUntil(t, "the replica is complete", replica.IsComplete)
+	})
+	waitUntilStaleEquals(true)
+	readPage, stop := iter.Pull2(replica.List(ctx, "policy/", embed.ReadOptions{}))
+	defer stop()
+	firstPage, err, _ := readPage()
+	require.NoError(t, err)
+	require.True(t, firstPage.Stale)
+	runWithVoters(func() {
+		waitUntilStaleEquals(false)
+		secondPage, err, _ := readPage()
+		require.NoError(t, err)
+		require.Equal(t, firstPage.Header, secondPage.Header)
+		require.NoError(t, replica.Close()) // Without voters it would wait to leave the roster.
+	})
 }

@@ -81,10 +81,11 @@ func (v View) VisitRecords(keys []string, visit func(client.Record) bool) error 
 func aliasKey(key string) []byte { return unsafe.Slice(unsafe.StringData(key), len(key)) }
 
 // List yields the records under prefix in key order, in at least one page. All
-// pages show the same cursor. An error ends the sequence; it is ErrTrimmed if
-// the iteration outlasts the retained history.
+// pages show the same cursor, and every page after a stale one is stale too. An error
+// ends the sequence; it is ErrTrimmed if the iteration outlasts the retained history.
 func (r *Replica) List(ctx context.Context, prefix string, options ReadOptions) iter.Seq2[client.Page, error] {
 	return func(yield func(client.Page, error) bool) {
+		var previous client.Header
 		for keys, options := kv.NewPrefixRange([]byte(prefix)), options; keys.Key != nil; {
 			var page service.Page
 			var records []client.Record
@@ -96,6 +97,10 @@ func (r *Replica) List(ctx context.Context, prefix string, options ReadOptions) 
 				}
 				return err
 			})
+			if previous.Stale && err == nil { // A replica that is live again does not mark the old cursor.
+				header = previous
+			}
+			previous = header
 			if !yield(client.Page{Header: header, Records: records}, err) || err != nil {
 				return
 			}
