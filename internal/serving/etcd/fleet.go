@@ -37,7 +37,11 @@ func parseFleetOptions(ctx context.Context) (*service.FleetOptions, error) {
 	if err := cmp.Or(requestErr, acceptErr); err != nil || !isRequested && len(regions) == 0 {
 		return nil, err
 	}
-	return &service.FleetOptions{Regions: regions, AcceptsExpired: acceptsExpired}, nil
+	options := &service.FleetOptions{Regions: regions, AcceptsExpired: acceptsExpired}
+	if err := options.CheckRegionCount(); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "metadata %s: %v", waitFleetRegionsKey, err)
+	}
+	return options, nil
 }
 
 // parseFlag reports whether some value of the metadata with key is true.

@@ -181,12 +181,20 @@ func (s *Service) getFleetTimeout(ctx context.Context, requested time.Duration) 
 	return timeout
 }
 
+// CheckRegionCount fails with ErrInvalid if Regions exceeds its limit.
+func (o FleetOptions) CheckRegionCount() error {
+	if len(o.Regions) > maxFleetRegionCount {
+		return fmt.Errorf("%w: it names %d regions; the limit is %d", ErrInvalid, len(o.Regions), maxFleetRegionCount)
+	}
+	return nil
+}
+
 func (s *Service) getReportRecipient(ctx context.Context, options FleetOptions) (string, error) {
 	if err := s.options.Permissions.GetAccess(ctx).CheckAnyWrite(); err != nil {
 		return "", err
 	}
-	if len(options.Regions) > maxFleetRegionCount {
-		return "", fmt.Errorf("%w: it names %d regions; the limit is %d", ErrInvalid, len(options.Regions), maxFleetRegionCount)
+	if err := options.CheckRegionCount(); err != nil {
+		return "", err
 	}
 	recipient, err := "", roster.ErrInactive
 	if s.options.Roster != nil {
