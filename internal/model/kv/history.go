@@ -17,3 +17,7 @@ func CutWholeTransactions[Event interface{ GetCursor() uint64 }](pending *[]Even
 	*pending = events[count:]
 	return events[:count:count]
 }
+
+// StalledReplayReason is the stale reason of a watch on a live node that waits for a page of an archive.
+// Clients match its exact text: they keep the stream, which the node ends if no voter answers.
+const StalledReplayReason = "the watch is waiting for a voter's archive"

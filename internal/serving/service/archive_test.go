@@ -92,3 +92,29 @@ func TestWatchThatIsTrimmedWithinATransactionCanResume(t *testing.T) {
 	require.ErrorIs(t, err, errComplete)
 	require.GreaterOrEqual(t, eventCount, keyCount)
 }
+
+func TestReplayIsStaleWhileItWaitsForAVoter(t *testing.T) {
+	t.Parallel()
+	const maxLiveHeartbeatCount = 3
+	voterOutage, endOutage := context.WithCancel(t.Context())
+	defer endOutage()
+	liveHeartbeatCount, errComplete := 0, errors.New("the replay is complete")
+	err := watchTrimmedChange(t, testtls.NewAuthority(t.TempDir(), `grants = [{client = "reader", read = ["key"]}]`), func(_ *testnode.Instance, query archive.Query) (archive.Page, error) {
+		<-voterOutage.Done()
+		return archive.Page{Changes: []archive.Change{{Key: []byte("key"), Cursor: query.Start.Cursor}}, Next: query.End}, nil
+	}, func(update service.Update) error {
+		switch {
+		case len(update.Events) > 0:
+			require.False(t, update.IsStale())
+			return errComplete
+		case update.IsStale():
+			require.Equal(t, kv.StalledReplayReason, update.StaleReason)
+			endOutage()
+		default:
+			liveHeartbeatCount++
+			require.LessOrEqual(t, liveHeartbeatCount, maxLiveHeartbeatCount)
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errComplete)
+}
