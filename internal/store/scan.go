@@ -114,6 +114,12 @@ func (r *keyReader) ScanLeased(firstID, lastID int64, visit func(kv.Record) bool
 	}
 }
 
+// GetLeaseGeneration returns a number that changes whenever a key is attached to leaseID, which must not be fixed.
+func (r *keyReader) GetLeaseGeneration(leaseID int64) uint64 {
+	defer r.mutex.RLock().Unlock()
+	return r.index.GetLeaseGeneration(leaseID)
+}
+
 // HasKeyWithTTL reports whether any key at the head has a fixed lease.
 func (r *keyReader) HasKeyWithTTL() (exists bool) {
 	r.ScanLeased(lease.FirstFixedID, lease.GetFixedID(lease.EndOfTime), func(kv.Record) bool {

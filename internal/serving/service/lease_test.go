@@ -53,6 +53,27 @@ func TestKeepAliveChecksTheKeysOfALargeLeaseOnceForEachPolicy(t *testing.T) {
 	require.ErrorIs(t, sendRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW), auth.ErrPermissionDenied)
 }
 
+func TestKeepAliveChecksAKeyThatIsAttachedAfterACachedCheck(t *testing.T) {
+	const leaseID, keyCount = 7, 20
+	node := testnode.Start(t, testnode.Options{Authority: testtls.NewAuthority(t.TempDir(), `grants = [{client = "owner", write = ["a/"]}]`)})
+	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleClient, Name: "owner"})
+	sendRequest := func(action peerpb.LeaseAction) error {
+		request := forward.Request{Lease: &peerpb.LeaseRequest{Action: action, Id: leaseID, TtlMs: 60_000}}
+		return node.Service.Write(ctx, service.WriteRequest{Request: request}).Err
+	}
+	require.NoError(t, sendRequest(peerpb.LeaseAction_LEASE_ACTION_GRANT))
+	for index := range keyCount {
+		node.Write(t, &txn.Operation{Key: fmt.Append(nil, "a/", index), Lease: leaseID})
+	}
+	require.NoError(t, sendRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW))
+
+	node.Write(t, &txn.Operation{Key: []byte("b/denied"), Lease: leaseID})
+	require.ErrorIs(t, sendRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW), auth.ErrPermissionDenied)
+
+	node.Write(t, &txn.Operation{Key: []byte("b/denied")})
+	require.NoError(t, sendRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW))
+}
+
 func TestLeaseCallPassesWhenItsClientHasFilledThePendingWrites(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator})

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"sync/atomic"
+
 	"github.com/tidwall/btree"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -13,7 +15,17 @@ type leaseIndex struct {
 	byRevision map[revisionID]int64
 	// attachments covers the newest revisions.
 	attachments *btree.BTreeG[Attachment]
+	// keySets has an element for each lease that has keys and is not fixed.
+	keySets map[int64]leaseKeySet
 }
+
+type leaseKeySet struct {
+	keyCount   int
+	generation uint64
+}
+
+// lastLeaseGeneration is shared by all indexes, so that one that a snapshot installs repeats no generation.
+var lastLeaseGeneration atomic.Uint64
 
 type revisionID struct {
 	item    itemID
@@ -28,15 +40,35 @@ type Attachment struct {
 
 func newLeaseIndex() leaseIndex {
 	isLess := func(a, b Attachment) bool { return a.LeaseID < b.LeaseID || a.LeaseID == b.LeaseID && a.item < b.item }
-	return leaseIndex{byRevision: map[revisionID]int64{}, attachments: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+	return leaseIndex{byRevision: map[revisionID]int64{}, keySets: map[int64]leaseKeySet{}, attachments: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
 }
 
 // detachItem takes the newest revision of an item from its lease, because the key changes at version.
 func (x *Index) detachItem(newest revisionID, version uint64) {
 	attachment := Attachment{x.leases.byRevision[newest], newest.item}
-	x.leases.attachments.Delete(attachment)
+	if _, isDeleted := x.leases.attachments.Delete(attachment); isDeleted {
+		x.leases.updateKeySet(attachment.LeaseID, -1)
+	}
 	x.updateTTLCount(attachment, -1, version)
 }
+
+func (l *leaseIndex) updateKeySet(leaseID int64, delta int) {
+	if lease.IsFixed(leaseID) {
+		return
+	}
+	keySet := l.keySets[leaseID]
+	if keySet.keyCount += delta; keySet.keyCount == 0 {
+		delete(l.keySets, leaseID)
+		return
+	}
+	if delta > 0 {
+		keySet.generation = lastLeaseGeneration.Add(1)
+	}
+	l.keySets[leaseID] = keySet
+}
+
+// GetLeaseGeneration returns a number that changes whenever a key is attached to leaseID, or 0 if the lease is fixed or has no key.
+func (x *Index) GetLeaseGeneration(leaseID int64) uint64 { return x.leases.keySets[leaseID].generation }
 
 func (x *Index) updateTTLCount(attachment Attachment, delta int, version uint64) {
 	if lease.IsFixed(attachment.LeaseID) {
@@ -55,7 +87,9 @@ func (x *Index) attachItem(id itemID, leaseID int64) {
 	revision := &x.items.getItem(id).revision
 	revision.hasLease = true
 	x.leases.byRevision[revisionID{id, revision.Version}] = leaseID
-	x.leases.attachments.Set(Attachment{leaseID, id})
+	if _, isReplaced := x.leases.attachments.Set(Attachment{leaseID, id}); !isReplaced {
+		x.leases.updateKeySet(leaseID, +1)
+	}
 	x.updateTTLCount(Attachment{leaseID, id}, +1, revision.Version)
 }
 
