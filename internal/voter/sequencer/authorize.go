@@ -136,6 +136,15 @@ func (s *Sequencer) authorizeLeases(write *peerpb.ForwardedWrite, scans *scanSet
 	return err
 }
 
+// isVoterWithoutSlot reports whether sender is a voter that the latest membership in the order omits. Its writes get
+// no entry: a denial would become the result of their request IDs, which the clients may repeat on another node.
+func (s *Sequencer) isVoterWithoutSlot(sender *Sender) bool {
+	if sender == nil || sender.Identity.Role != identity.RoleVoter || s.authorizer.membership == nil || s.authorizer.membership.HasVoter(sender.Identity.Name) {
+		return false
+	}
+	return s.authorizer.policies.GetPolicy(s.builder.GetCluster().State, sender.GetFileGrants()).IsInJournal
+}
+
 func (a *authorizer) lacksSlot(voterName string) bool {
 	return a.policy.IsInJournal && !a.membership.HasVoter(voterName)
 }

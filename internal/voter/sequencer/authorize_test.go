@@ -78,7 +78,6 @@ func TestWriterChecksTheSenderAndTheClient(t *testing.T) {
 		{member, billing, newPutWrite("secret"), `client "billing" may not write`},
 		{member, billing, &peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_CompactCursor{CompactCursor: 1}}, "may not write"},
 		{edge, nobody, newPutWrite("billing/a"), "without a certificate"},
-		{stranger, administrator, newPutWrite("secret"), "not in the cluster's membership"},
 		{member, stranger, newPutWrite("secret"), "not in the cluster's membership"},
 		{edge, administrator, newRevocationWrite(billing), "only through a voter"},
 		{edge, nobody, newUpgradeWrite(), "only through a voter"},
@@ -90,6 +89,28 @@ func TestWriterChecksTheSenderAndTheClient(t *testing.T) {
 		require.Contains(t, string(entry.Reason), test.expectedReason)
 		require.NotContains(t, string(entry.Reason), "secret")
 	}
+}
+
+func addRequestID(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
+	write.RequestId = slices.Repeat([]byte{1}, len(batch.RequestID{}))
+	return write
+}
+
+func TestVoterWithoutASlotNeitherWritesNorDecidesARequestID(t *testing.T) {
+	replaced := identity.Client{Role: identity.RoleVoter, Name: "replaced"}
+	for _, write := range []*peerpb.ForwardedWrite{newPutWrite("a"), {Kind: &peerpb.ForwardedWrite_CloseRequest{CloseRequest: true}}} {
+		writer := newSecuredWriter(t)
+		require.Empty(t, writer.forwardWrites(replaced, administrator, newPutWrite("secret"), addRequestID(write)))
+		require.Equal(t, batch.OutcomeApplied, writer.forwardWrites(member, administrator, addRequestID(newPutWrite("a")))[0].Outcome)
+	}
+}
+
+func TestRepeatAfterADeniedCloseRequestIsNotAReusedID(t *testing.T) {
+	writer := newSecuredWriter(t)
+	writer.forwardWrites(member, administrator, newUpgradeWrite(), newRevocationWrite(edge))
+	closeRequest := addRequestID(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_CloseRequest{CloseRequest: true}})
+	require.Equal(t, batch.OutcomeForbidden, writer.forwardWrites(edge, billing, closeRequest)[0].Outcome)
+	require.Equal(t, batch.OutcomeForbidden, writer.forwardWrites(member, billing, addRequestID(newPutWrite("billing/a")))[0].Outcome)
 }
 
 func TestReplicaChangesOnlyItsOwnRosterEntries(t *testing.T) {

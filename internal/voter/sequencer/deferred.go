@@ -43,6 +43,10 @@ func (s *Sequencer) deferWrite(write incomingWrite, scans scanSet) {
 }
 
 func (s *Sequencer) resumeWrite(write *deferredWrite) (isOrdered bool) {
+	if s.isVoterWithoutSlot(write.sender) {
+		write.window.unmarkOrdered(write.Sequence)
+		return true
+	}
 	var isCurrent bool
 	isCurrent, write.minIndex = write.scans.observePending(s.state)
 	if !isCurrent {

@@ -102,6 +102,8 @@ func (s *Sequencer) answerRetry(entry *batch.Entry, first store.RequestResult, w
 	switch {
 	case first.Outcome == batch.OutcomeClosed, first.Outcome != batch.OutcomeApplied && write.GetCloseRequest():
 		repeatResult(entry, first, true) // One side has no transaction to compare, and either answer is a refusal.
+	case first.Outcome == batch.OutcomeForbidden && first.Fingerprint == txn.ComputeShapeFingerprint(nil):
+		repeatResult(entry, first, true) // The first attempt was a denied close request, which has no transaction either.
 	case write.GetCloseRequest() && write.KeyedFingerprint == nil:
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
 	default:

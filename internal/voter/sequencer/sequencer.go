@@ -85,7 +85,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 
 // Add orders the writes of request that are not duplicates, and keeps references
 // to them. It calls emit with each batch that fills up. It ignores a request of
-// another epoch, and refuses a write that it does not understand: with an entry, or
+// another epoch and the writes of a replaced voter, and refuses a write that it does not understand: with an entry, or
 // in a journal of format version 1, which has no such outcome, with an error.
 func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
@@ -101,6 +101,9 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 		err := validateWrite(write, formatVersion)
 		if err != nil && formatVersion < batch.FormatVersion2 {
 			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
+		}
+		if !write.GetBarrier() && s.isVoterWithoutSlot(request.Sender) {
+			continue
 		}
 		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
 		if !write.GetBarrier() && !s.duplicates.markOrdered(request.ForwardRequest, write.Sequence, s.getOpenIndex()) {
