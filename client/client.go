@@ -70,6 +70,8 @@ type Client struct {
 	writes *writeQueue
 	// getRetries runs the gets that a stream could not answer.
 	getRetries errgroup.Group
+	// getRetrySlots is a semaphore for the first attempts of getRetries.
+	getRetrySlots chan struct{}
 }
 
 // New returns a Client, which connects in the background. Calls wait for a
@@ -91,7 +93,8 @@ func New(options Options) (*Client, error) {
 	c.lifetime, c.terminate = context.WithCancelCause(context.Background())
 	dialer.StartLookups(c.lifetime, options.Endpoints) // Otherwise a slow name server would delay each endpoint in turn.
 	c.writes = newWriteQueue(c)
-	c.getRetries.SetLimit(maxConcurrentGetRetries)
+	c.getRetries.SetLimit(maxPendingGetRetries)
+	c.getRetrySlots = make(chan struct{}, maxConcurrentGetRetries)
 	c.workers.Go(func() {
 		c.maintainSession()
 		c.writes.abandonAll()

@@ -26,6 +26,7 @@ import (
 const (
 	heartbeatInterval = 20 * time.Millisecond
 	forbiddenKey      = "forbidden"
+	unavailableKey    = "unavailable"
 )
 
 // fakeCluster is a journal of puts that several fakeNodes serve.
@@ -176,7 +177,7 @@ func (n *fakeNode) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 		return nil, status.Errorf(codes.FailedPrecondition, "the node serves cluster %s instead of %s", n.cluster.id, expected)
 	}
 	header, events, faults := n.awaitState(ctx)
-	if faults.isFenced {
+	if faults.isFenced || string(request.Key) == unavailableKey {
 		return nil, errUnavailable
 	}
 	if faults.interceptGet != nil {
@@ -227,7 +228,7 @@ func (n *fakeNode) List(ctx context.Context, request *api.ListRequest) (*api.Lis
 	return &api.ListResponse{Header: header, Records: []*api.Record{record}, NextKey: []byte(keys[1])}, nil
 }
 
-// StreamGets answers at most 7 keys in a message, and fails at forbiddenKey.
+// StreamGets answers at most 7 keys in a message, and fails at forbiddenKey and unavailableKey.
 func (n *fakeNode) StreamGets(stream api.Tidemark_StreamGetsServer) error {
 	for batchCount := 1; ; batchCount++ {
 		request, err := stream.Recv()
@@ -246,7 +247,7 @@ func (n *fakeNode) StreamGets(stream api.Tidemark_StreamGetsServer) error {
 				result.Versions = append(result.Versions, record.Version)
 				result.ValueSizes = append(result.ValueSizes, uint32(len(record.Value)))
 				result.Values = append(result.Values, record.Value...)
-				if string(record.Key) == forbiddenKey {
+				if string(record.Key) == forbiddenKey || string(record.Key) == unavailableKey {
 					result = &api.GetResultBatch{Failed: true}
 					break
 				}

@@ -9,8 +9,12 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
-// maxConcurrentGetRetries bounds the unary calls that replace failed batches.
-const maxConcurrentGetRetries = 256
+const (
+	// maxConcurrentGetRetries bounds the unary calls that replace failed batches, until their first response.
+	maxConcurrentGetRetries = 256
+	// maxPendingGetRetries also covers the gets that a node has refused since, and bounds their memory.
+	maxPendingGetRetries = 1 << 16
+)
 
 // GetResult is one record and the state in which it was read.
 type GetResult struct {
@@ -85,7 +89,13 @@ func (c *Client) GetAsync(ctx context.Context, key string, callback func(GetResu
 }
 
 func (c *Client) getUnary(ctx context.Context, key string, options ...ReadOption) (GetResult, error) {
+	return c.getWithAttemptHook(ctx, key, func() {}, options)
+}
+
+// getWithAttemptHook calls afterAttempt at the end of each RPC, possibly concurrently.
+func (c *Client) getWithAttemptHook(ctx context.Context, key string, afterAttempt func(), options []ReadOption) (GetResult, error) {
 	response, err := readWithRetry(ctx, c, options, func(ctx context.Context, stub api.TidemarkClient, options *api.ReadOptions) (*api.GetResponse, error) {
+		defer afterAttempt()
 		return stub.Get(ctx, &api.GetRequest{Key: []byte(key), Options: options})
 	})
 	if err != nil {
@@ -94,11 +104,15 @@ func (c *Client) getUnary(ctx context.Context, key string, options ...ReadOption
 	return GetResult{Header: c.acceptHeader(response.Header), Record: decodeRecord(response.Record)}, nil
 }
 
-// retryGets gives each get its own call, and so its own result or error.
+// retryGets gives each get its own call, and so its own result or error. A node can refuse one key
+// for a whole outage, so a get releases its slot after the first attempt, and delays no other key.
 func (c *Client) retryGets(gets []pendingGet) {
 	for _, get := range gets {
+		c.getRetrySlots <- struct{}{}
+		releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
 		c.getRetries.Go(func() error {
-			get.callback(c.getUnary(get.ctx, get.key))
+			defer releaseSlot()
+			get.callback(c.getWithAttemptHook(get.ctx, get.key, releaseSlot, nil))
 			return nil
 		})
 	}
