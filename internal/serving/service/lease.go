@@ -33,11 +33,11 @@ const (
 
 // renewal is all that decides whether the keys of a lease allow a keep-alive.
 type renewal struct {
-	id     int64
-	caller identity.Client
-	policy access.Policy
+	id int64
 	// generation covers keys that are attached later, possibly by another caller or through another node.
 	generation uint64
+	caller     identity.Client
+	policy     access.Policy
 }
 
 // checkLeaseRequest leaves the lease's owner to the writer, since this node may not know the lease yet.
@@ -54,7 +54,7 @@ func (s *Service) checkLeaseRequest(ctx context.Context, caller auth.Access, req
 	}
 	var err error
 	if isRenewal && s.isLargeLease(request.Id) {
-		_, err = s.allowedRenewals.getValue(renewal{request.Id, caller.GetClient(), policy, s.options.Store.GetLeaseGeneration(request.Id)}, checkKeys)
+		_, err = s.allowedRenewals.getValue(renewal{request.Id, s.options.Store.GetLeaseGeneration(request.Id), caller.GetClient(), policy}, checkKeys)
 	} else {
 		_, _, err = checkKeys()
 	}
