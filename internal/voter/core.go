@@ -245,6 +245,7 @@ func (c *Core) Flush() Output {
 	if writer.IsWriting() && writer.GetEpoch() != c.sequencerEpoch {
 		head, epoch := c.store.GetHead(), writer.GetEpoch()
 		c.sequencer, c.sequencerEpoch = sequencer.New(c.store.Reader, head.ClusterID, epoch, head.Position), epoch
+		c.sequencer.AdvanceTime(0, c.getWallTime())
 		c.sequencer.ResumeTTLClock(c.ttlClock.Estimate(c.now, head))
 		c.flow.recordSealed(head.Index, c.now)
 		c.leaseClockStart = c.now + maxSaveInterval             // The previous writer may have counted that much without a quorum.

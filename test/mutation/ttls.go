@@ -57,13 +57,23 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: count a long outage twice",
-		[]edit{{estimatorFile, " || best.isOutdatedBy(head.Uptime, downtime)", ""}},
+		[]edit{{estimatorFile, " || best.isOutdatedBy(now, head.Uptime, downtime)", ""}},
 		"store/ttlclock.TestLongOutageIsNotCountedTwice",
 	},
 	{
 		"ttl: take the filling of a gap for an outage",
-		[]edit{{estimatorFile, "!s.Downtime.HasGap && ", ""}},
+		[]edit{{estimatorFile, "lease.RoundUp(s.projectUptime(now)-uptime)", "downtime.Total"}},
 		"store/ttlclock.TestSampleFromAGapCountsAfterTheGapIsFilled",
+	},
+	{
+		"ttl: leave the deletes in a new writer's first batch undated",
+		[]edit{{"voter/core.go", "c.sequencer.AdvanceTime(0, c.getWallTime())", ""}},
+		"testing/sim.TestSeeds",
+	},
+	{
+		"ttl: count an outage twice after a sample from a gap",
+		[]edit{{estimatorFile, "limit < 0 || min(", "limit < 0 || !s.Downtime.HasGap && min("}},
+		"store/ttlclock.TestSampleFromAGapDoesNotCountALaterOutageTwice",
 	},
 	{
 		"ttl: show the value of a suspended key in the response to its delete",

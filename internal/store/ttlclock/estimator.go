@@ -45,11 +45,11 @@ func (s *Sample) projectUptime(now time.Duration) time.Duration {
 }
 
 // isOutdatedBy reports whether s precedes a long outage, which both its age and downtime include.
-// The filling of a gap is no such outage: it adds time from before the sample.
+// The filling of a gap adds only to downtime, and a stop of this node only to the age.
 // The allowance for drift during the uptime since s ends keys early too.
-func (s *Sample) isOutdatedBy(uptime time.Duration, downtime lease.Downtime) bool {
+func (s *Sample) isOutdatedBy(now, uptime time.Duration, downtime lease.Downtime) bool {
 	limit := maxRecountedDowntime - lease.RoundDown((uptime-s.Uptime)/driftDivisor)
-	return limit < 0 || !s.Downtime.HasGap && downtime.Total-s.Downtime.Total > limit
+	return limit < 0 || min(downtime.Total-s.Downtime.Total, lease.RoundUp(s.projectUptime(now)-uptime)) > limit
 }
 
 // Estimator keeps the sample that gives the tightest bound. The zero value has none. It is safe for concurrent use.
@@ -100,7 +100,7 @@ func (e *Estimator) HasSample(head *store.Head) bool { return e.best.Load().belo
 func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.Reading {
 	best, downtime := e.best.Load(), lease.GetDowntime(head.State)
 	// A crash can bring back keys that were deleted before the sample. No gap is recorded for such keys, so the sample says nothing about them.
-	if !best.belongsTo(head.ClusterID) || best.isOutdatedBy(head.Uptime, downtime) || best == e.restored && head.Index < best.Index {
+	if !best.belongsTo(head.ClusterID) || best.isOutdatedBy(now, head.Uptime, downtime) || best == e.restored && head.Index < best.Index {
 		return lease.Reading{Time: downtime.ReadClock(head.Uptime).Time, IsLowerBound: true}
 	}
 	if head.Index < best.Index {

@@ -119,3 +119,13 @@ func TestSampleFromAGapCountsAfterTheGapIsFilled(t *testing.T) {
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, gap))
 	require.Equal(t, lease.Reading{Time: 3_605_000}, estimator.Estimate(time.Second, newHead(5*time.Second, gap.FillGap(time.Hour))))
 }
+
+func TestSampleFromAGapDoesNotCountALaterOutageTwice(t *testing.T) {
+	const outage = time.Minute
+	var estimator Estimator
+	gap := lease.Downtime{Epoch: 2, HasGap: true}
+	estimator.ObserveProof(time.Second, newHead(5*time.Second, gap))
+	later := gap.FillGap(time.Second)
+	later.Total += lease.RoundUp(outage)
+	require.Equal(t, lease.Reading{Time: 67_000, IsLowerBound: true}, estimator.Estimate(2*time.Second+outage, newHead(6*time.Second, later)))
+}

@@ -66,6 +66,9 @@ func (s *simulation) checkPublication(p *process, b batch.Batch, headEpoch uint6
 		s.countPath(pathEarlierEpochSaved)
 	}
 	for entry := range b.GetEntries() {
+		if b.GetFormatVersion() >= batch.FormatVersion2 && b.GetTime().IsZero() {
+			s.reportViolation("batch %v has an entry but no wall time", position)
+		}
 		if entry.Origin == (batch.Origin{}) {
 			s.checkExpiry(&entry)
 		} else {
