@@ -221,3 +221,16 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K219](K219-small-push-not-in-key-order.md): a watch receives a small push in the caller's order
 - [K220](K220-status-ignores-endpoint-order.md): `status` describes a random endpoint while the first name server is down
 - [K221](K221-upgrade-fails-on-slow-lookup.md): `admin upgrade` reports unregistered voters while the first name server is down
+- [K222](K222-suspended-sample-counts-outage-twice.md): a TTL sample from a suspension counts a later outage twice
+- [K223](K223-first-batch-has-no-time.md): a new writer's first batch has no time, so `history --since` omits its deletes
+- [K224](K224-diverged-voter-keeps-serving.md): a diverged voter never exits, and with `serve_stale` keeps serving its history
+- [K225](K225-readmitted-voter-blocks-cold-start.md): an earlier force-quorum blocks a cold start although the omitted voter was admitted again
+- [K226](K226-missed-epochs-delay-cold-start.md): a voter that missed epochs, or is empty, delays a cold start by 9.6 s
+- [K227](K227-cached-keep-alive-check.md): a cached check lets a keep-alive renew keys that its caller or node may not write
+- [K228](K228-replace-voter-denies-valid-writes.md): `replace-voter` refuses valid writes with `permission_denied`
+- [K229](K229-refused-gets-block-other-keys.md): gets of a prefix with a staleness bound block the Go client's other gets
+- [K230](K230-voter-reports-no-leader-late.md): a voter reports `no leader` after more than 2 s in a one-way partition
+- [K235](K235-embedded-list-loses-stale-mark.md): a list on an embedded replica loses its stale mark
+- [K236](K236-stalled-replay-marked-live.md): a watch that waits for a voter's archive is marked live
+- [K237](K237-too-many-regions-is-too-large.md): an etcd write that names over 64 regions is refused as "too large"
+- [K238](K238-slow-link-repeats-watch-response.md): on a slow link a Go watch receives a large response several times
