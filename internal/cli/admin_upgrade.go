@@ -164,7 +164,7 @@ func (f *clientFlags) completeRoster(ctx context.Context, known []replica.FleetN
 	if !hasPlaceholder {
 		return nil
 	}
-	return f.callFleetAdmin(ctx, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+	return f.callFleetAdmin(ctx, batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 		_, err := voter.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: []string{peerpb.UpgradePlaceholderName}})
 		return err
 	})

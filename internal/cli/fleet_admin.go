@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -37,7 +38,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 		if *silentFor < 0 || len(names) == 0 && *silentFor == 0 {
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)
 		}
-		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 			response, err := voter.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased})
 			if err != nil {
 				return err
@@ -61,7 +62,7 @@ Writes that only those replicas have are lost, so back up the most advanced one 
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 			if _, err := voter.AllowRejoin(ctx, &peerpb.AllowRejoinRequest{ClusterId: arguments[0]}); err != nil {
 				return err
 			}
@@ -125,7 +126,11 @@ func (f *clientFlags) setMaxStaleness(command *cobra.Command, prefix string, bou
 	if err := roster.ValidateMaxStaleness(bound); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+	formatVersion := uint32(batch.FormatVersion2)
+	if prefix != "" {
+		formatVersion = batch.FormatVersion3
+	}
+	return f.callFleetAdmin(command.Context(), formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
 		var response *peerpb.SetMaxStalenessResponse
 		fields := []field{{"max_staleness", bound.String()}}
 		if prefix == "" {
@@ -145,7 +150,7 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	if err := roster.ValidateMemberTimeout(timeout); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+	return f.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 		if _, err := voter.SetMemberTimeout(ctx, &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout)}); err != nil {
 			return err
 		}
@@ -153,20 +158,28 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	})
 }
 
-// callFleetAdmin calls call with one live voter after another, until one is available.
-func (f *clientFlags) callFleetAdmin(ctx context.Context, call func(context.Context, peerpb.FleetAdminClient) error) error {
+// callFleetAdmin calls call with one live voter after another, until one is available. It skips
+// voters whose release lacks formatVersion, because they would ignore fields of the request.
+func (f *clientFlags) callFleetAdmin(ctx context.Context, formatVersion uint32, call func(context.Context, peerpb.FleetAdminClient) error) error {
 	return f.runWithEndpoints(ctx, func(pool *transport.Pool, start *peerpb.NodeStatus, _ []replica.FleetNode) error {
 		ctx, cancel := f.withTimeout(ctx)
 		defer cancel()
 		var attempts admin.Attempts
 		err := admin.RepeatThroughElection(ctx, func() error {
 			err := status.Error(codes.Unavailable, "no live voter answers")
+			var hasAnswer, hasCapableVoter bool
 			for _, voter := range replica.ProbeVoters(ctx, pool, start) {
-				if voter.Err == nil && voter.Status.IsLive() && status.Code(err) == codes.Unavailable {
+				isCapable := voter.Err == nil && voter.Status.MaxFormatVersion >= formatVersion
+				hasAnswer, hasCapableVoter = hasAnswer || voter.Err == nil, hasCapableVoter || isCapable
+				if isCapable && voter.Status.IsLive() && status.Code(err) == codes.Unavailable {
 					err = pool.UseConnection(voter.Peer.Address, func(connection *grpc.ClientConn) error {
 						return call(ctx, peerpb.NewFleetAdminClient(attempts.TrackCalls(connection)))
 					})
 				}
+			}
+			if hasAnswer && !hasCapableVoter {
+				return status.Errorf(codes.FailedPrecondition, "the command needs a voter whose release supports format version %d, "+
+					"and none answers; upgrade a voter, or use the CLI of the voters' release", formatVersion)
 			}
 			return err
 		})

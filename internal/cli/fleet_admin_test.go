@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// fakeFleetVoter answers each call of FleetAdmin with its own name.
+type fakeFleetVoter struct {
+	peerpb.UnimplementedFleetAdminServer
+	peerpb.UnimplementedInspectionServer
+	status *peerpb.NodeStatus
+}
+
+func (v fakeFleetVoter) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+	return v.status, nil
+}
+
+func (v fakeFleetVoter) RemoveMembers(context.Context, *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
+	return &peerpb.RemoveMembersResponse{RemovedNames: []string{v.status.Peer.Name}}, nil
+}
+
+func (v fakeFleetVoter) SetMaxStaleness(context.Context, *peerpb.SetMaxStalenessRequest) (*peerpb.SetMaxStalenessResponse, error) {
+	return &peerpb.SetMaxStalenessResponse{PendingNames: []string{v.status.Peer.Name}}, nil
+}
+
+// serveFleetVoters returns the address of the first voter.
+func serveFleetVoters(t *testing.T, maxFormatVersions ...uint32) string {
+	var peers []*peerpb.Peer
+	for index := range maxFormatVersions {
+		peers = append(peers, &peerpb.Peer{Name: fmt.Sprint("voter-", index), Address: testnode.ReserveAddress(t)})
+	}
+	for index, peer := range peers {
+		listener, err := net.Listen("tcp", peer.Address)
+		require.NoError(t, err)
+		voter := fakeFleetVoter{status: &peerpb.NodeStatus{Peer: peer, IsVoter: true, Voters: peers, MaxFormatVersion: maxFormatVersions[index]}}
+		server := grpc.NewServer()
+		peerpb.RegisterFleetAdminServer(server, voter)
+		peerpb.RegisterInspectionServer(server, voter)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	return peers[0].Address
+}
+
+func TestFleetRemoveSkipsVotersThatIgnoreItsGuards(t *testing.T) {
+	t.Parallel()
+	mixed, old := serveFleetVoters(t, batch.FormatVersion2, batch.FormatVersion3), serveFleetVoters(t, batch.FormatVersion2)
+	require.Contains(t, runWithoutTLS(t, exitSuccess, "fleet", "remove", "replica", "--endpoint", mixed), "voter-1")
+	require.Contains(t, runWithoutTLS(t, exitRefused, "fleet", "remove", "replica", "--endpoint", old), "upgrade a voter")
+	require.Contains(t, runWithoutTLS(t, exitSuccess, "admin", "set", "max-staleness", "30s", "--endpoint", old), "voter-0")
+}
