@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"crypto"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -72,6 +74,9 @@ func (c *Credentials) Reload(checkIdentity func(identity.Client) error) (err err
 
 func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
 	certificate, err := tls.X509KeyPair([]byte(filesPEM[0]), []byte(filesPEM[1]))
+	if err == nil {
+		err = checkSigningKey(&certificate)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", c.files.CertificateFile, c.files.KeyFile, err)
 	}
@@ -102,6 +107,21 @@ func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
 	}
 	material.expiry = material.getExpiry(chains)
 	return material, nil
+}
+
+// checkSigningKey returns an error unless the key of certificate can sign a TLS 1.3 handshake.
+func checkSigningKey(certificate *tls.Certificate) error {
+	request := tls.CertificateRequestInfo{Version: tls.VersionTLS13, SignatureSchemes: []tls.SignatureScheme{
+		tls.ECDSAWithP256AndSHA256, tls.ECDSAWithP384AndSHA384, tls.ECDSAWithP521AndSHA512, tls.Ed25519, tls.PSSWithSHA256,
+	}}
+	err := request.SupportsCertificate(certificate)
+	if key, isRSA := certificate.PrivateKey.(*rsa.PrivateKey); isRSA && err == nil { // Only signing checks the minimum key size.
+		_, err = rsa.SignPKCS1v15(nil, key, crypto.SHA256, make([]byte, crypto.SHA256.Size()))
+	}
+	if err != nil {
+		return fmt.Errorf("TLS 1.3 cannot use the key: %w", err)
+	}
+	return nil
 }
 
 func isNode(subject identity.Client) bool {
