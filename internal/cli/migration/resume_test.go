@@ -322,3 +322,13 @@ func TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark(t *testing.T) 
 	}
 	require.NoError(t, violation)
 }
+
+func TestRunWithNothingToReplayKeepsNoResumeCursor(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("copied", "1"))
+	require.NoError(t, f.migrate())
+	require.NoError(t, f.migrate())
+	savedState := f.readDestination(f.newMigration().getStateKey())
+	require.Contains(t, savedState, "revision")
+	require.NotContains(t, savedState, "resume_cursor", "a later replay would need the history from before the last run")
+}

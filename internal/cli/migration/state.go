@@ -65,6 +65,9 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 		}
 	}
 	m.state.ResumeCursor = cmp.Or(m.state.ResumeCursor, saved.Version)
+	if m.state.Revision == header.Revision { // There is nothing to replay, so no later save would clear it.
+		m.state.ResumeCursor = 0
+	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
