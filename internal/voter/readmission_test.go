@@ -1,7 +1,10 @@
 package voter_test
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,12 +14,14 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
-func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
+// startForcedCluster returns a cluster whose quorum was forced without its third voter, which is stopped.
+func startForcedCluster(t *testing.T) *testCluster {
 	c := startCluster(t, consensus.DefaultLimits)
 	c.nodes[2].crashNode()
 	c.nodes[1].crashNode()
@@ -25,6 +30,11 @@ func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
 		_, err := callAdmin(c.nodes[0], peerpb.AdminClient.ForceQuorum, &peerpb.ForceQuorumRequest{})
 		return err == nil
 	})
+	return c
+}
+
+func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
+	c := startForcedCluster(t)
 	c.nodes[2].startNode()
 	c.waitForAdmission(c.nodes...)
 	keys := c.nodes[0].saveKeys("before", 10)
@@ -54,4 +64,39 @@ func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
 	}
 	c.waitForAdmission(c.nodes...)
 	c.waitForKeys(keys, c.nodes...)
+}
+
+func TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs(t *testing.T) {
+	const coldStartTimeout = 15 * time.Second
+	c := startForcedCluster(t)
+	c.waitForAdmission(c.nodes[:2]...)
+	storeBlock, unblockStores := context.WithCancel(t.Context())
+	defer unblockStores()
+	for _, n := range c.nodes {
+		n.fs.SetHook(func(operation faultfs.Operation, path string) error {
+			if operation == faultfs.OperationWrite && strings.HasPrefix(path, "/data/store/") {
+				<-storeBlock.Done()
+			}
+			return nil
+		})
+	}
+	c.nodes[2].startNode()
+	c.waitForAdmission(c.nodes...)
+	disks := []*faultfs.Memory{c.nodes[0].fs.Clone(0), faultfs.NewMemory(0), c.nodes[2].fs.Clone(0)}
+	unblockStores()
+	for index, n := range c.nodes {
+		n.crashNode()
+		n.fs = disks[index]
+	}
+	for _, n := range c.nodes {
+		n.startNode()
+	}
+
+	err := errors.New("no writer was elected")
+	for deadline := time.Now().Add(coldStartTimeout); err != nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if c.nodes[0].voter.GetStatus().Writer != "" {
+			err = nil
+		}
+	}
+	knownbug.ExpectFailure(t, "K225", err, "no writer was elected")
 }

@@ -26,3 +26,5 @@ With real processes, none of 800 reads was stale and the confirmation succeeded,
 For the relay: `node.TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter`, `roster.TestMemberThatReportsOnlyToAFollowerIsNeitherEvictedNorConfirmed` and
 `TestFollowerDoesNotDelayTheExpiryOfASilentMember`, with a mutation. With real processes and a blackhole route, it answered 40 of 40 reads of a key with a bound, and 5 before the fix.
 Once killed, it expired within 9 s.
+
+A relay that has already expired still needs the writer to register again. An independent model tester saw one stay fenced after it could reach the other voters again.

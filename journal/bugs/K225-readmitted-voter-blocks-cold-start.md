@@ -12,6 +12,6 @@
 
 **Limit.** A power loss before that sync completes, together with a lost or full disk, still needs `force-quorum`. With a full disk the status then says only `missing voters`.
 
-**Test.** `voter.TestReadmittedVoterCountsInAColdStart`.
+**Test.** `voter.TestReadmittedVoterCountsInAColdStart`. `TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs` shows the limit, and is expected to fail.
 
 **Real processes.** A writer is elected with an empty and with a full disk. Before, none was in 25 s.

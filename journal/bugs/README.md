@@ -230,7 +230,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K228](K228-replace-voter-denies-valid-writes.md): `replace-voter` refuses valid writes with `permission_denied`
 - [K229](K229-refused-gets-block-other-keys.md): gets of a prefix with a staleness bound block the Go client's other gets
 - [K230](K230-voter-reports-no-leader-late.md): a voter reports `no leader` after more than 2 s in a one-way partition
+- [K231](K231-fleet-remove-through-an-old-voter.md): `fleet remove` reaches a voter of 0.2.0, which ignores its guards
+- [K232](K232-renamed-certificate-leaves-expired-entry.md): a replica whose certificate gets another name leaves an expired entry
+- [K233](K233-stale-backup-extends-ttl.md): resuming TTLs with the age of a stale backup extends them
+- [K234](K234-renewed-key-that-cannot-sign.md): a renewed certificate with a key that TLS 1.3 cannot use stops writes
 - [K235](K235-embedded-list-loses-stale-mark.md): a list on an embedded replica loses its stale mark
 - [K236](K236-stalled-replay-marked-live.md): a watch that waits for a voter's archive is marked live
 - [K237](K237-too-many-regions-is-too-large.md): an etcd write that names over 64 regions is refused as "too large"
 - [K238](K238-slow-link-repeats-watch-response.md): on a slow link a Go watch receives a large response several times
+- [K239](K239-migration-keeps-resume-cursor.md): a migration that has caught up keeps its old resume cursor
+- [K240](K240-repeated-read-fails-slow-list.md): repeated reads make a list time out on a slow link
+- [K241](K241-http-on-the-grpc-port.md): with `http_listen` off, the gRPC port serves the HTTP API, metrics and the status page
