@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"strings"
@@ -35,7 +36,7 @@ func (n *singleWatchNode) Watch(request *api.WatchRequest, stream api.Tidemark_W
 	return n.serveWatch(request, stream)
 }
 
-func (n *singleWatchNode) startServer(t *testing.T) *fakeNode {
+func startServer(t *testing.T, n api.TidemarkServer) *fakeNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
@@ -68,7 +69,7 @@ func TestWatchKeepsAStalledReplayUntilTheNodeEndsIt(t *testing.T) {
 		}
 		return status.Error(codes.OutOfRange, "trimmed")
 	}
-	require.ErrorIs(t, awaitFirstEvent(t, node.startServer(t)), client.ErrTrimmed)
+	require.ErrorIs(t, awaitFirstEvent(t, startServer(t, &node)), client.ErrTrimmed)
 }
 
 func TestWatchKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {
@@ -77,6 +78,34 @@ func TestWatchKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {
 	cluster.putValue("key", strings.Repeat("v", 3<<20))
 	backend := cluster.startNode(t, fakeFaults{})
 	node := singleWatchNode{fakeNode: backend, serveWatch: backend.Watch}
-	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, node.startServer(t))
+	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, startServer(t, &node))
 	knownbug.ExpectFailure(t, "K238", awaitFirstEvent(t, slowLink), errWatchReopened.Error())
+}
+
+type listCountingNode struct {
+	*fakeNode
+	listCount atomic.Int64
+}
+
+func (n *listCountingNode) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+	if len(request.StartKey) == 0 {
+		n.listCount.Add(1)
+	}
+	return n.fakeNode.List(ctx, request)
+}
+
+func TestListRequestsALargePageOnceOnASlowLink(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	cluster.putValue("key", strings.Repeat("v", 2<<20))
+	node := listCountingNode{fakeNode: cluster.startNode(t, fakeFaults{})}
+	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, startServer(t, &node))
+	for _, err := range connectClient(t, slowLink).List(newContext(t, time.Minute), "") {
+		require.NoError(t, err)
+	}
+	var err error
+	if node.listCount.Load() > 1 {
+		err = errors.New("the first page was requested again")
+	}
+	knownbug.ExpectFailure(t, "K240", err, "requested again")
 }

@@ -69,3 +69,4 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The voters' CPU time at peak](writer-cpu.md)
 - [Processors and garbage collection](processor-count.md)
 - [A review of changed tests](test-changes.md)
+- [The original cases, run on the fixed code](reproductions.md)

@@ -34,3 +34,15 @@ The commit is a squash, so a test that is new in it could be read only in its fi
 | The race run starts four tests at a time | Kept. No bound or workload has changed, and each test keeps its own goroutines |
 | The race run skips two model tests of the store | Kept. They start no goroutine themselves, they run without the detector, and `TestConcurrentUseOnRealDisk` runs with it |
 | `TestReplicaStopsOnMismatch` accepts an exit or a wait for `fleet rejoin` | Weakened: a diverged replica that kept running would pass. Each case now requires its own result |
+
+## With the later fixes of K52, K54, K119 and K193
+
+Two model testers who did not write these changes read them. They found the other changes as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| The simulator's leases must last for their TTL plus each outage, and no batch may leave one overdue | Stricter, except that a deadline is confirmed up to 200 ms later |
+| The simulator lets the lease clock stall after a gap unless every voter worked | **Looser than the fix needs, and not yet restored.** One absent voter excuses a stall although a quorum works. It should compare with a majority |
+| The simulator accepts a repeated close of a request ID | Kept. Only the process that sent the ID may repeat it |
+| K119's test has an archive that answers "expired" | The assertions are stricter, but no test runs the original fixture |
+| The mutation that ignores a migration's conflict log names K217's test | Narrower. The history lookup may now hide that branch for absent keys |

@@ -147,6 +147,19 @@ func TestGRPCAddressServesNoProfile(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, response.StatusCode)
 }
 
+func TestGRPCAddressServesNoStatusPage(t *testing.T) {
+	c := startTestCluster(t)
+	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "ops").NewClientConfig(auth.RoleReplica)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}
+	response, err := httpClient.Get("https://" + c.replica.Listen + "/")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusNotFound {
+		err = errors.New(response.Status)
+	}
+	knownbug.ExpectFailure(t, "K241", err, "200 OK")
+}
+
 func TestReplicaKeyCannotNameAnotherClient(t *testing.T) {
 	c := startTestCluster(t)
 	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleClient, Name: "billing"}) // No such certificate exists.

@@ -310,7 +310,6 @@ func (v *Voter) reportStaleReason(staleReason string) {
 	if staleReason == "" {
 		v.options.Liveness.ClearFault(faultSource)
 	} else {
-		v.options.Liveness.ObserveExpiredProof(v.core.machine.GetExpiredProofAge())
 		v.options.Liveness.SetFault(faultSource, staleReason)
 	}
 }

@@ -10,4 +10,4 @@
 
 **No fix was tried.** A node could refuse a change of its name until it restarts, or a removal could accept an entry whose process has a second one.
 
-**Test.** None yet.
+**Test.** `roster.TestMemberWhoseCertificateIsRenamedKeepsOneEntry` is expected to fail.

@@ -10,4 +10,4 @@
 
 **No fix was tried.** The export could add the node's estimate of the time since that batch to the downtime.
 
-**Test.** None yet.
+**Test.** `service.TestBackupCountsTheTimeSinceTheLastBatchForTTLs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **No fix was tried.** K205's fix stays, because a read that never returns is worse.
 
-**Test.** None yet.
+**Test.** `client.TestListRequestsALargePageOnceOnASlowLink` is expected to fail.

@@ -10,4 +10,4 @@
 
 **No fix was tried.**
 
-**Test.** None yet.
+**Test.** `node.TestGRPCAddressServesNoStatusPage` is expected to fail.

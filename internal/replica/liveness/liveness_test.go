@@ -179,18 +179,3 @@ func TestOutageIsDatedFromTheLastEvidenceOfBeingCurrent(t *testing.T) {
 	require.False(t, paused.GetState().Live)
 	require.Equal(t, startTime, paused.GetState().LastLiveTime)
 }
-
-func TestVoterOutageIsDatedFromItsExpiredProof(t *testing.T) {
-	const proofAge = 1200 * time.Millisecond
-	voter := newTestReplica()
-	voter.applyHeartbeats(2*time.Second, nil)
-	voter.ObserveExpiredProof(proofAge)
-	voter.SetFault("voter", "behind the writer")
-	require.Equal(t, voter.clock.GetElapsed()-proofAge+checkInterval, voter.GetState().LastLiveTime)
-
-	voter.ObserveExpiredProof(proofAge)
-	voter.ClearFault("voter")
-	voter.applyHeartbeats(time.Second, nil)
-	voter.SetFault("voter", "no writer")
-	require.Equal(t, voter.clock.GetElapsed(), voter.GetState().LastLiveTime, "an earlier proof must not date a later outage")
-}

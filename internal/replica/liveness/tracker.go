@@ -63,8 +63,6 @@ type Tracker struct {
 	// lag is the latest measurement of a replica. A voter keeps the initial one, which never expires.
 	lag     Lag
 	history applyHistory
-	// expiredProofAge is 0 except from ObserveExpiredProof until the node becomes stale.
-	expiredProofAge time.Duration
 	// failover is the latest one among the applied batches.
 	failover Failover
 }
@@ -113,16 +111,6 @@ func (t *Tracker) ObserveLag(lag Lag) {
 	defer t.mutex.Unlock()
 	t.lag = lag
 	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
-}
-
-// ObserveExpiredProof records that a voter's last proof of being current is proofAge old
-// and has expired. It must precede the SetFault that reports this, whose outage it dates.
-func (t *Tracker) ObserveExpiredProof(proofAge time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.state.Load().Live {
-		t.expiredProofAge = proofAge
-	}
 }
 
 // SetFault makes the node stale for reason until ClearFault is called with the same source.
@@ -209,10 +197,6 @@ func (t *Tracker) publishState(reason string) {
 		next.LastStaleReason, next.LastLiveTime = reason, t.silentAt-SilenceTimeout
 		if t.clock.GetElapsed() >= t.lag.LiveUntil { // Batches that arrive without a proof may be old.
 			next.LastLiveTime = min(next.LastLiveTime, t.lag.LiveUntil-MaxLag+checkInterval)
-		}
-		if t.expiredProofAge != 0 {
-			next.LastLiveTime = min(next.LastLiveTime, t.clock.GetElapsed()-t.expiredProofAge+checkInterval)
-			t.expiredProofAge = 0
 		}
 	}
 	t.state.Store(&next)

@@ -54,14 +54,6 @@ func (f *freshness) isFresh(now time.Duration) bool {
 	return f.provenTime != 0 && now-f.provenTime < maxLag
 }
 
-// GetExpiredProofAge returns the age of the latest freshness proof if that has expired, and otherwise 0.
-func (m *StateMachine) GetExpiredProofAge() time.Duration {
-	if m.freshness.provenTime == 0 || m.freshness.isFresh(m.lastTick) {
-		return 0
-	}
-	return m.lastTick - m.freshness.provenTime
-}
-
 func (m *StateMachine) updateFreshness() {
 	// The echo dates the writer's report on this voter's clock. The writer may itself lag, or be deposed.
 	if writer := m.findWriter(); writer != nil && writer != m.self {

@@ -23,7 +23,6 @@ func TestVoterThatReplaysBufferedMessagesAfterPauseIsStale(t *testing.T) {
 	for _, name := range []string{"A", "C"} {
 		c := newCluster(t, 3)
 		require.Empty(t, c.getMachine(name).GetStaleReason())
-		require.Zero(t, c.getMachine(name).GetExpiredProofAge())
 		c.setPaused(name, true)
 		var publishedCounts []int
 		for range 4 * time.Second / stepDuration {
@@ -75,7 +74,6 @@ func TestFollowerOnSlowLinkIsStale(t *testing.T) {
 	}
 	requireFreshnessIsTruthful(c, "C", nil)
 	require.Contains(t, c.getMachine("C").GetStaleReason(), "is behind")
-	require.GreaterOrEqual(t, c.getMachine("C").GetExpiredProofAge(), maxLag)
 }
 
 func TestFollowerThatLagsLessThanTheLimitStaysLive(t *testing.T) {

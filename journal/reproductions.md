@@ -1,0 +1,32 @@
+# The original cases, run on the fixed code
+
+Independent model testers showed K6, K7, K20, K28 and K44-K148 on f9fbdff with 135 cases on real processes. Each has a control without the trigger.
+
+## Results on 021e275
+
+All 135 controls and 133 cases pass, with 13 at a time on 8 cores of a busy machine. Two missed a time bound. Both had passed on 61202ad, and the load is only the suspected cause.
+
+| Case | Expected | Observed |
+|---|---|---|
+| K136, outbound partition | `no leader` within 2 s | 2.02 s in one of eight trials; see K230 |
+| K148, voter | 100 MB copied within 5 s | 7.2 s |
+
+Voters with 30 GB were ready 25 s after their start. An empty voter joined them in 279 s under 20,000 writes/s, with one snapshot and no refused write, and its 2,019,388 records were right.
+
+## Adapted cases
+
+117 cases pass unchanged. A model that wrote none of the fixes adapted the others to documented changes. They still fail on f9fbdff, except where noted.
+
+| Case | Adaptation |
+|---|---|
+| K7 | Damage the last frame that has a write, since a confirm record now follows it |
+| K49-K51, K73 | No `--state-file`. Comparisons omit the progress key |
+| K52 | A new cluster for each trial. The half with a native TTL is removed, since a TTL now runs during an outage |
+| K53 | Renew the lease until the case ends |
+| K63 | `member-timeout 0s`, so that the lagging replica does not expire |
+| K64-K66, K72 | Upgrade through 0.2.0, with a permissions file on each node. K72 then cannot fail on f9fbdff |
+| K75, K76 | `admin revoke --wait-fleet=false`. K76 now accepts no refusal of `force-quorum` |
+| K77 | `restore --reviewer`, followed by the approval |
+| K102 | Every backend is a replica |
+| K142 | A disk delay of 100 ms, since 175 ms makes the voters stale. It fails with the old client against the new nodes |
+| F1-F3 | `fleet remove replicas-before-restore` after the seeded start |
