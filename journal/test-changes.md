@@ -46,3 +46,6 @@ Two model testers who did not write these changes read them. They found the othe
 | The simulator accepts a repeated close of a request ID | Kept. Only the process that sent the ID may repeat it |
 | K119's test has an archive that answers "expired" | The assertions are stricter, but no test runs the original fixture |
 | The mutation that ignores a migration's conflict log names K217's test | Narrower. The history lookup may now hide that branch for absent keys |
+
+`TestEveryRestoreKeepsVersionsAndRefusesOldCursors` failed once on an overloaded machine. Its expected export included the source's correct notice on standard error that it had had no batch for 1 s.
+The comparison now omits that one line, and still covers every record. No second reader has checked this change.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -65,12 +66,12 @@ func TestEveryRestoreKeepsVersionsAndRefusesOldCursors(t *testing.T) {
 	original.runWrite("put a kept")
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	originalID := strings.Fields(original.runCommand("backup "+backupPath, "", exitSuccess))[1]
-	expected := original.runCommand("export", "", exitSuccess)
+	expected := removeStaleNotice(original.runCommand("export", "", exitSuccess))
 	lostVersion := original.runWrite("put a lost")
 
 	for range 2 {
 		restored := startRestoredShell(t, backupPath)
-		require.Equal(t, expected, restored.runCommand("export", "", exitSuccess))
+		require.Equal(t, expected, removeStaleNotice(restored.runCommand("export", "", exitSuccess)))
 		version := restored.runWrite("put a changed --if-version 3")
 		require.Greater(t, version, lostVersion)
 		restored.runCommand(fmt.Sprint("put a other --if-version ", lostVersion), "", exitRefused)
@@ -133,7 +134,7 @@ func TestBackupAndExportAreCurrentUnlessStaleIsAllowed(t *testing.T) {
 	require.Equal(t, expected, actual)
 	require.NotContains(t, stale.runCommand("export --timeout 300ms", "", exitFailure), `"allow"`)
 
-	require.Contains(t, stale.runCommand("export --allow-stale", "", exitSuccess), `"allow"`)
+	require.Contains(t, removeStaleNotice(stale.runCommand("export --allow-stale", "", exitSuccess)), `"allow"`)
 	require.Contains(t, stale.runCommand("backup --allow-stale -o json "+backupPath, "", exitSuccess), `"cursor":2,`)
 }
 
@@ -193,4 +194,9 @@ func TestBackupStreamMovesToAnotherEndpointOnlyBeforeItsFirstByte(t *testing.T) 
 	})
 	require.ErrorContains(t, err, "incomplete")
 	require.False(t, isUnavailable(err))
+}
+
+// removeStaleNotice drops the line that export adds to standard error if the node has had no batch for 1 s, as on a busy disk.
+func removeStaleNotice(output string) string {
+	return regexp.MustCompile(`(?m)^exported \d+ records at cursor \d+ \(stale: no saved batch for .*\n`).ReplaceAllString(output, "")
 }
