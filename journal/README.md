@@ -68,5 +68,6 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [CPU and scheduling on the write path](write-path.md)
 - [The voters' CPU time at peak](writer-cpu.md)
 - [Processors and garbage collection](processor-count.md)
+- [The caveats of release 0.2.0](caveats.md)
 - [A review of changed tests](test-changes.md)
 - [The original cases, run on the fixed code](reproductions.md)
