@@ -60,6 +60,16 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark",
 	},
 	{
+		"migration: identify a copy by its value alone",
+		[]edit{{"cli/migration/resume.go", `if isNewerThanCopy {`, `if false {`}},
+		"cli/migration.TestResumedMigrationStopsAtAKeyThatWasChangedBackInTidemark",
+	},
+	{
+		"migration: log a rewritten key only when the replay reaches it",
+		[]edit{{"cli/migration/replay.go", `range m.replay.resolvedKeys`, `range []keyHash(nil)`}},
+		"cli/migration.TestReplaySkipsAKeyThatWasChangedBackInTidemark",
+	},
+	{
 		"migration: ignore the deletes in Tidemark's history",
 		[]edit{{"cli/migration/deleted_keys.go", `if m.replay.deletedKeys[key] {`, `if false {`}},
 		"cli/migration.TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected",

@@ -33,14 +33,14 @@ func (l conflictLog) addKey(key string) {
 }
 
 // logSkippedKey makes the next saveChangeSet save key in the conflict log, before the state passes the skipped change.
-func (m *Migration) logSkippedKey(key string) error {
-	if m.conflicts[hashKey(key)] || !m.replay.skippedKeys[hashKey(key)] {
+func (m *Migration) logSkippedKey(key keyHash) error {
+	if m.conflicts[key] || !m.replay.skippedKeys[key] {
 		return nil
 	}
 	if len(m.conflicts) >= maxConflictCount {
 		return fmt.Errorf("more than %d keys were changed in both etcd and Tidemark; %s", maxConflictCount, overwriteAdvice)
 	}
-	m.conflicts.addKey(key)
+	m.conflicts[key] = true
 	m.replay.hasUnsavedConflicts = true
 	return nil
 }

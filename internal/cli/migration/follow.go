@@ -93,7 +93,7 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 		m.digest.recordChange(change)
 		switch {
 		case m.replay.skipsChange(change, revision.number, m.hasChunkLogs):
-			if err := m.logSkippedKey(key); err != nil {
+			if err := m.logSkippedKey(hashKey(key)); err != nil {
 				return err
 			}
 		case isDelete(change) && m.copied.getVersion(key) == 0:

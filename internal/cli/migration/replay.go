@@ -20,6 +20,8 @@ type replayPlan struct {
 	deletedKeys map[keyHash]bool
 	// skippedKeys were changed in Tidemark, and need no change at endRevision. An older change would undo that.
 	skippedKeys map[keyHash]bool
+	// resolvedKeys are the skippedKeys that were copies, that both sides have changed, and that are equal at endRevision.
+	resolvedKeys []keyHash
 	// hasUnsavedConflicts means that logSkippedKey has added to the conflict log since it was last saved.
 	hasUnsavedConflicts bool
 }
@@ -69,6 +71,11 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 	}
 	for key := range earlier.versions { // Both sides have deleted these.
 		m.replay.skippedKeys[key] = true
+	}
+	for _, key := range m.replay.resolvedKeys { // Once the progress is saved, their versions no longer show the change.
+		if err := m.logSkippedKey(key); err != nil {
+			return err
+		}
 	}
 	m.replay.endDigest, m.digest = *m.digest, earlier.digest
 	return nil

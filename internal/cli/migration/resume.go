@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,19 @@ type earlierCopy struct {
 	versions versionMap
 	// digest is at the state's revision, or nil if etcd has compacted that.
 	digest *sourceDigest
+}
+
+// getExpectedVersion returns the version of record, whose value equals etcd's at the state's revision, if it is a copy.
+// It returns lostVersion if another client has written that value.
+func (m *Migration) getExpectedVersion(record client.Record) uint64 {
+	isNewerThanCopy := record.Version > cmp.Or(m.state.CopyCursor, m.stateVersion)
+	if m.copied != nil { // An earlier attempt of this run knows the exact versions.
+		isNewerThanCopy = isNewerThanCopy || record.Version > cmp.Or(m.copied.getVersion(record.Key), lostVersion)
+	}
+	if isNewerThanCopy {
+		return lostVersion
+	}
+	return record.Version
 }
 
 // recoverVersions finds the keys that earlier attempts copied, and their versions.
@@ -49,7 +63,7 @@ func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, 
 		}
 		digest.recordChange(pair.getChange())
 		if pair.IsEqual() {
-			expected[hashKey(pair.Key)] = pair.Destination.Version
+			expected[hashKey(pair.Key)] = m.getExpectedVersion(pair.Destination)
 		} else {
 			expected[hashKey(pair.Key)] = lostVersion
 		}
@@ -69,7 +83,7 @@ func (m *Migration) compareWithDigest(ctx context.Context) (versionMap, error) {
 			return nil, err
 		}
 		digest += hashRecord(record.Key, record.Value)
-		expected[hashKey(record.Key)] = record.Version
+		expected[hashKey(record.Key)] = m.getExpectedVersion(record)
 	}
 	if digest != m.state.Digest {
 		return nil, fmt.Errorf("keys were changed in Tidemark, and etcd has compacted revision %d, which would show which; %s", m.state.Revision, overwriteAdvice)
@@ -113,6 +127,9 @@ func (m *Migration) classifyPair(pair Pair, earlier *earlierCopy) (isCopy bool, 
 	}
 	switch {
 	case pair.IsEqual():
+		if expectedVersion == lostVersion && int64(pair.Source.Version) > m.state.Revision {
+			m.replay.resolvedKeys = append(m.replay.resolvedKeys, key)
+		}
 		return true, nil
 	case expectedVersion == 0 && !pair.IsInSource():
 		return false, nil

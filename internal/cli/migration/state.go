@@ -35,6 +35,9 @@ type state struct {
 	IsOverwriting bool `json:"overwriting,omitempty"`
 	// ResumeCursor is Tidemark's cursor when the copy was last interrupted, or 0 once it has caught up since.
 	ResumeCursor uint64 `json:"resume_cursor,omitempty"`
+	// CopyCursor is the cursor of the write that recorded Revision, or 0 if that is the state's version.
+	// No copy has a greater version, unless a chunk log lists it.
+	CopyCursor uint64 `json:"copy_cursor,omitempty"`
 }
 
 func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape(m.Prefix) }
@@ -65,8 +68,9 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 		}
 	}
 	m.state.ResumeCursor = cmp.Or(m.state.ResumeCursor, saved.Version)
-	if m.state.Revision == header.Revision { // There is nothing to replay, so no later save would clear it.
-		m.state.ResumeCursor = 0
+	m.state.CopyCursor = cmp.Or(m.state.CopyCursor, saved.Version)
+	if m.state.Revision == header.Revision { // There is nothing to replay, so no later save would clear them.
+		m.state.ResumeCursor, m.state.CopyCursor = 0, 0
 	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if err := m.saveState(ctx, nil, m.state); err != nil {
