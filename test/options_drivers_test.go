@@ -59,7 +59,7 @@ const (
 	embeddedAPI = "embedded"
 )
 
-func connectOptionDrivers(t *testing.T, replica *embed.Replica) map[string]optionDriver {
+func connectOptionDrivers(t *testing.T, replica *embed.Replica, httpAddress string) map[string]optionDriver {
 	address := replica.GetAddress()
 	connection, err := transport.Network{Dialer: new(net.Dialer)}.Connect(address)
 	require.NoError(t, err)
@@ -67,7 +67,7 @@ func connectOptionDrivers(t *testing.T, replica *embed.Replica) map[string]optio
 	return map[string]optionDriver{
 		nativeAPI:   newNativeDriver(api.NewTidemarkClient(connection)),
 		goClientAPI: newGoClientDriver(address),
-		httpAPI:     newHTTPDriver("http://" + address),
+		httpAPI:     newHTTPDriver("http://" + httpAddress),
 		etcdAPI:     newEtcdDriver(newGRPCInvoker(connection)),
 		gatewayAPI:  newEtcdDriver(newGatewayInvoker("http://" + address)),
 		embeddedAPI: newEmbeddedDriver(replica),

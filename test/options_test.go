@@ -192,12 +192,13 @@ func TestEveryAPIAppliesEveryOption(t *testing.T) {
 	s := startCluster(t, devcluster.Options{})
 	s.restartNodes(s.injectAction(devcluster.ActionKill, devcluster.TargetWriter)...) // Epoch 1 must end in a failure.
 	s.waitForStatus(s.listNodes(), func(status *api.NodeStatus) bool { return status.Epoch > 1 })
+	httpAddress := testnode.ReserveAddress(t)
 	replica, err := embed.Start(s.newContext(), embed.Options{
-		DataDirectory: t.TempDir(), Region: "us-east", Join: s.getAddresses(s.listVoters()), Logger: slog.New(slog.DiscardHandler),
+		DataDirectory: t.TempDir(), HTTPListen: httpAddress, Region: "us-east", Join: s.getAddresses(s.listVoters()), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, replica.Close()) })
-	drivers := connectOptionDrivers(t, replica)
+	drivers := connectOptionDrivers(t, replica, httpAddress)
 	native := optionCall{t: t, optionDriver: drivers[nativeAPI]}
 	data := optionData{clusterID: s.getStatus(remoteReplica).ClusterId}
 	data.oldVersion = native.requireWrite(&api.WriteOptions{}).cursor

@@ -26,6 +26,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/etcd"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
@@ -139,6 +140,10 @@ func (f *routeFixture) changeWatchedKeys() error {
 
 func (f *routeFixture) newRouteClient(t *testing.T, r route, load routeLoad) *routeClient {
 	c := &routeClient{route: r, routeLoad: load, address: f.target.Address, tlsConfig: f.administrator, request: r.encodeRequest(t, load.form)}
+	isEtcdPath := strings.HasPrefix(r.path, etcd.GatewayPathPrefix) || r.path == "/version" || r.path == "/health"
+	if r.httpMethod != "" && !isEtcdPath {
+		c.address = f.target.HTTPAddress
+	}
 	if strings.HasPrefix(r.path, "/tidemark.peer.") || strings.HasPrefix(r.path, "/debug/") || r.path == "/" {
 		c.tlsConfig = f.client
 	}
@@ -224,7 +229,7 @@ func (f *routeFixture) runLoad(t *testing.T, r route, load routeLoad, minDuratio
 
 // fetchPage returns an empty page if the node has no connection to spare.
 func (f *routeFixture) fetchPage(path string) string {
-	response, err := f.metrics.Get("https://" + f.target.Address + path)
+	response, err := f.metrics.Get("https://" + f.target.HTTPAddress + path)
 	if err != nil {
 		return ""
 	}

@@ -147,17 +147,23 @@ func TestGRPCAddressServesNoProfile(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, response.StatusCode)
 }
 
-func TestGRPCAddressServesNoStatusPage(t *testing.T) {
+func TestGRPCAddressServesOnlyTheHTTPPathsOfEtcd(t *testing.T) {
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "ops").NewClientConfig(auth.RoleReplica)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}
-	response, err := httpClient.Get("https://" + c.replica.Listen + "/")
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	if response.StatusCode != http.StatusNotFound {
-		err = errors.New(response.Status)
+	getStatusCode := func(address, path string) int {
+		response, err := httpClient.Get("https://" + address + path)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
 	}
-	knownbug.ExpectFailure(t, "K241", err, "200 OK")
+	for path, expected := range map[string]int{
+		"/version": http.StatusOK, "/health?serializable=true": http.StatusOK,
+		"/": http.StatusNotFound, "/v1/status": http.StatusNotFound, "/metrics": http.StatusNotFound, "/livez": http.StatusNotFound, "/readyz": http.StatusNotFound,
+	} {
+		require.Equal(t, expected, getStatusCode(c.replica.Listen, path), path)
+		require.Equal(t, http.StatusOK, getStatusCode(c.replica.HTTPListen, path), path)
+	}
 }
 
 func TestReplicaKeyCannotNameAnotherClient(t *testing.T) {

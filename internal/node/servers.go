@@ -158,30 +158,37 @@ func (n *Node) newHTTPHandler(nativeServer *native.Server, limiter *server.Limit
 	if err != nil {
 		return nil, err
 	}
-	mux := http.NewServeMux()
-	mux.Handle(etcd.GatewayPathPrefix, n.requireRole(etcdGateway, auth.Roles))
-	etcd.RegisterProbes(mux, n.service)
+	mux := n.newEtcdMux(etcdGateway)
 	mux.Handle(httpapi.PathPrefix, n.requireRole(gateway, auth.Roles))
 	administration := []auth.Role{auth.RoleAdministrator}
 	if profiles := n.environment.ProfileHandler; profiles != nil {
-		mux.Handle("/debug/pprof/", n.requireRole(n.requireHTTPListener(profiles), administration))
+		mux.Handle("/debug/pprof/", n.requireRole(profiles, administration))
 	}
 	n.registerMonitoring(mux)
 	for pattern, handler := range n.environment.AdminHandlers {
 		mux.Handle(pattern, n.requireRole(handler, administration))
 	}
 	hostName, _, err := net.SplitHostPort(n.identity.Address)
-	return httpapi.RejectBrowserRequests(mux, hostName), err
+	return httpapi.RejectBrowserRequests(n.routeByListener(n.newEtcdMux(etcdGateway), mux), hostName), err
 }
 
-// requireHTTPListener hides next from the HTTP connections to the gRPC address, which every client can reach.
-func (n *Node) requireHTTPListener(next http.Handler) http.Handler {
+// newEtcdMux returns a mux with the HTTP paths that etcd serves on its gRPC address.
+func (n *Node) newEtcdMux(gateway http.Handler) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle(etcd.GatewayPathPrefix, n.requireRole(gateway, auth.Roles))
+	etcd.RegisterProbes(mux, n.service)
+	return mux
+}
+
+// routeByListener passes the HTTP requests to the gRPC address, which every client can reach, to onGRPCAddress.
+func (n *Node) routeByListener(onGRPCAddress, onHTTPAddress http.Handler) http.Handler {
+	grpcAddress := n.listener.Addr().String()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Context().Value(listenerAddressKey{}) == n.listener.Addr().String() {
-			http.NotFound(writer, request)
-			return
+		if request.Context().Value(listenerAddressKey{}) == grpcAddress {
+			onGRPCAddress.ServeHTTP(writer, request)
+		} else {
+			onHTTPAddress.ServeHTTP(writer, request)
 		}
-		next.ServeHTTP(writer, request)
 	})
 }
 
