@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/internal/cli/backup"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -104,7 +106,18 @@ func describeNextSteps(source *backup.Backup, reviewer identity.Client) (steps s
 		steps = fmt.Sprintf("the cluster admits only %v until: tidemark admin permissions approve\n", reviewer)
 	}
 	if source.HasKeyWithTTL {
-		steps += "keys with a TTL are suspended until: tidemark admin resume-ttls --outage AGE_OF_THE_BACKUP\n"
+		steps += "keys with a TTL are suspended until: tidemark admin resume-ttls --outage " + describeOutage(source) + "\n"
 	}
 	return steps + fmt.Sprintf("confirmations fail until every old replica is stopped, and then: tidemark fleet remove %s\n", peerpb.RestorePlaceholderName)
+}
+
+// describeOutage names the duration that the TTL clock of source lacks.
+func describeOutage(source *backup.Backup) string {
+	if lease.GetDowntime(source.Cluster.State).HasGap {
+		return "OUTAGE\nOUTAGE is AGE_OF_THE_BACKUP plus the outage before the backup, which its node could not measure"
+	}
+	if source.Cluster.FormatVersion < batch.FormatVersion3 && source.Header.GetStale() {
+		return "OUTAGE\nOUTAGE is AGE_OF_THE_BACKUP plus the time for which its node had been stale"
+	}
+	return "AGE_OF_THE_BACKUP"
 }

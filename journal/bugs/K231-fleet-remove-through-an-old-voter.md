@@ -18,4 +18,4 @@ If only such voters answer, the command is refused. `admin set max-staleness` wi
 While every voter runs 0.2.0, `fleet remove` needs the CLI of that release.
 
 ## Test
-`TestFleetRemoveSkipsVotersThatIgnoreItsGuards` in `internal/cli`.
+`TestFleetRemoveSkipsVotersThatIgnoreItsGuards` in `internal/cli`, with a mutation.

@@ -17,4 +17,4 @@ its minimum size. A running node keeps its previous files and warns. A starting 
 One signature when a changed RSA key is loaded.
 
 ## Test
-`TestKeyThatCannotSignAHandshakeIsRefused` in `internal/serving/auth`.
+`TestKeyThatCannotSignAHandshakeIsRefused` in `internal/serving/auth`, with a mutation.

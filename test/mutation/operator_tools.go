@@ -2,7 +2,7 @@ package main
 
 func init() { mutations = append(mutations, operatorToolMutations...) }
 
-// operatorToolMutations removes each rule that keeps a backup, a restore or a migration from losing data.
+// operatorToolMutations removes each rule that keeps an operator's action from losing data, causing a wrong answer or stopping writes.
 var operatorToolMutations = []mutation{
 	{
 		"backup: accept a page from a node that lags",
@@ -33,6 +33,21 @@ var operatorToolMutations = []mutation{
 		"restore: start at any voter's cursor",
 		[]edit{{"voter/consensus/coldstart.go", `!v.hasMedianCursor(plan.participants)`, `false`}},
 		"voter/consensus.TestRestoredClusterStartsAtTheMedianCursor",
+	},
+	{
+		"backup: omit the time since the last batch from the TTL clock",
+		[]edit{{"serving/service/cluster_state.go", `s.advanceDowntime(head).`, `head.State.`}},
+		"serving/service.TestBackupCountsTheTimeSinceTheLastBatchForTTLs",
+	},
+	{
+		"fleet: send a removal to a voter that ignores its guards",
+		[]edit{{"cli/fleet_admin.go", ` && voter.Status.MaxFormatVersion >= formatVersion`, ``}},
+		"cli.TestFleetRemoveSkipsVotersThatIgnoreItsGuards",
+	},
+	{
+		"tls: load a key that cannot sign a handshake",
+		[]edit{{"serving/auth/credentials.go", `err = checkSigningKey(&certificate)`, ``}},
+		"serving/auth.TestKeyThatCannotSignAHandshakeIsRefused",
 	},
 	{
 		"migration: accept the writes of an earlier run",

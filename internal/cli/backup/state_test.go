@@ -13,13 +13,17 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
-	node := testnode.Start(t, testnode.Options{})
+	stoppedClock := new(clock.Manual) // The export adds the elapsed time to the downtime.
+	stoppedClock.Advance(time.Second)
+	node := testnode.Start(t, testnode.Options{Service: service.Options{Clock: stoppedClock}})
 	var expected []clusterstate.Change
 	for _, table := range []clusterstate.Table{clusterstate.Settings, clusterstate.Permissions, clusterstate.Revocations} {
 		expected = append(expected, clusterstate.Change{Table: table, Key: "key", Value: "value"})

@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -41,12 +42,24 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 	if err != nil {
 		return Header{}, 0, nil, fmt.Errorf("%w: ask the writer for the remaining time of each lease: %w", ErrUnavailable, err)
 	}
-	for change := range head.State.ApplyChanges(leaseRows...).ListChanges() {
+	for change := range s.advanceDowntime(head).ApplyChanges(leaseRows...).ListChanges() {
 		if !change.Table.HoldsMembers() { // A restored cluster has other nodes.
 			encoded = clusterstate.AppendChange(encoded, change)
 		}
 	}
 	return header, head.Uptime, encoded, nil
+}
+
+// advanceDowntime returns the state of head with the time since that batch added to its downtime, so that the TTL clock
+// of a backup is that of the moment of the export. If the node cannot measure that time, the downtime has a gap.
+func (s *Service) advanceDowntime(head *store.Head) *clusterstate.State {
+	if head.FormatVersion < batch.FormatVersion3 {
+		return head.State
+	}
+	downtime, estimate := lease.GetDowntime(head.State), s.options.TTLClock.Estimate(s.options.Clock.GetElapsed(), head)
+	downtime.Total += max(0, estimate.Time-lease.ReadTTLClock(head.Cluster).Time)
+	downtime.HasGap = downtime.HasGap || estimate.IsLowerBound
+	return head.State.ApplyChanges(downtime.EncodeRow())
 }
 
 // listExactLeaseRows returns the rows of the active leases with the time that each has left. A row in the journal only bounds that.

@@ -1,35 +1,41 @@
 package service_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
+
+func exportTTLClock(t *testing.T, node *testnode.Instance) lease.Reading {
+	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator})
+	_, uptime, encoded, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
+	require.NoError(t, err)
+	changes, err := clusterstate.ParseChanges(encoded)
+	require.NoError(t, err)
+	return lease.GetDowntime(new(clusterstate.State).ApplyChanges(changes...)).ReadClock(uptime)
+}
 
 func TestBackupCountsTheTimeSinceTheLastBatchForTTLs(t *testing.T) {
 	const silence = grantTTL / 2
 	n := startTTLNode(t)
-	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator})
-	exportTTLClock := func() lease.Milliseconds {
-		_, uptime, encoded, err := n.Service.ExportClusterState(ctx, service.ReadOptions{})
-		require.NoError(t, err)
-		changes, err := clusterstate.ParseChanges(encoded)
-		require.NoError(t, err)
-		return lease.GetDowntime(new(clusterstate.State).ApplyChanges(changes...)).ReadClock(uptime).Time
-	}
-	before := exportTTLClock()
+	before := exportTTLClock(t, n.Instance)
 	n.clock.Advance(silence)
-	var err error
-	if elapsed := exportTTLClock() - before; elapsed < lease.RoundDown(silence) {
-		err = fmt.Errorf("the exported TTL clock advanced by %d ms in %v", elapsed, silence)
-	}
-	knownbug.ExpectFailure(t, "K233", err, "the exported TTL clock advanced by")
+	after := exportTTLClock(t, n.Instance)
+	require.False(t, after.IsLowerBound)
+	require.GreaterOrEqual(t, after.Time-before.Time, lease.RoundDown(silence))
+	require.LessOrEqual(t, after.Time-before.Time, lease.RoundUp(silence+silence/100))
+}
+
+func TestBackupOfANodeWithoutATTLClockSampleHasAGap(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{Service: service.Options{Clock: new(clock.Manual)}}) // The time 0 stands for no proof.
+	node.Put(t, "key", "value")
+	require.False(t, lease.GetDowntime(node.Store.GetHead().State).HasGap)
+	require.True(t, exportTTLClock(t, node).IsLowerBound)
 }
