@@ -218,6 +218,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.voter != nil {
 		critical = append(critical, n.voter.Run)
 		tasks.Go(func() { n.archive.Run(running) })
+		tasks.Go(func() { n.archive.RunCopies(running, n.history.ReadPage) })
 	}
 	for _, run := range critical {
 		tasks.Go(func() {

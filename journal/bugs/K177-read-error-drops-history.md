@@ -32,11 +32,25 @@ only logged. The archive registers the call when it begins a file: before that i
 **Real processes.** Each voter had a log file truncated, and was killed as soon as the checkpoint appeared. Before the fix 5 of 9 kills left the archive's file unfinished, and now 0 of 9.
 No run lost the history on all three voters.
 
-## Open: a file that is damaged before the archive has read it
+## A file that is damaged before the archive has read it
 
-`archive.TestHistoryHasNoGapAfterADamagedLogFile` shows this, and is expected to fail. The archive must be behind by more than the newest log file, which stays in memory, as just after a crash.
-The store then has no other copy of those batches, so a fix must copy history between voters. That was not attempted. `ReadArchive` does not suffice for it: its pages lack
-the previous versions and the replaced records that an undo needs. A voter that installs a snapshot has the same kind of gap.
+The archive must be behind by more than the newest log file, which stays in memory, as just after a crash or a failed write. The voter then has no other copy of those batches.
+The gap stayed for good, so the history was lost once the other voters lost their archives too, even days later.
 
-No query skips the gap: `TestNoQuerySkipsTheGapOfADamagedLogFile` checks that ascending, descending and undo queries fail there with `ErrNotArchived`.
-The node then asks the other voters, and reports the history as trimmed if none has it.
+**Fix.** The voter copies each gap from the other voters' archives, in a goroutine of its own. That covers the gap of a snapshot too. `ReadArchive` now returns, on request, what a page lacked: each change's
+index, previous version, lease flag and age. The existing undo query supplies the replaced records. At a gap the archive skips 4,096 file numbers, so the copies are ordinary files
+in cursor order, which earlier builds read. A file is published only if its gap is unchanged, because a purge may have arrived meanwhile.
+
+**Rejected.** Copying before the archive continues needs no spare numbers, but one distant voter supplies less than the peak write rate, so the archive would never catch up.
+Repairing the log file from a peer would make `Sync` wait for the network, and peers keep batches for only 50 s at peak.
+
+**Cost.** After a snapshot, a voter reads the skipped history from other voters at bulk priority, where it takes turns with clients' queries. A gap that no voter has costs one small request to each every 10 s.
+A copied change can outlast the retention by 10 more minutes. Builds without this fix cannot supply a copy.
+
+**Limits.** If every voter loses the same changes before any has archived them, no archive has them to copy. No query skips such a gap (`TestNoQuerySkipsTheGapOfADamagedLogFile`).
+A voter that restarts before it has any file older than the gap cannot tell that gap from the time before it joined, and does not copy it.
+
+**Tests.** `archive.TestHistoryHasNoGapAfterADamagedLogFile`, `TestCopiedGapsMatchTheModelAcrossCrashes` and the others in `copy_test.go`. `TestPurgeDuringACopyRemovesItsFile` has a mutation.
+
+**Real processes.** One voter's log file was truncated while its archive was failing, and 35 s later the other two lost their archives. Before the fix `history` ended at the gap and `revert` failed as trimmed.
+Both now succeed, as they do in the control without the truncation. One run each.

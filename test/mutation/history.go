@@ -21,6 +21,11 @@ var historyMutations = []mutation{
 		"store/archive.TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash",
 	},
 	{
+		"history: publish a copied file whose gap a purge has removed",
+		[]edit{{"store/archive/copy.go", "current.afterCursor != file.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id", "current.fileID == 0 && false"}},
+		"store/archive.TestPurgeDuringACopyRemovesItsFile",
+	},
+	{
 		"history: keep changes that the store has lost",
 		[]edit{{archiveFile, "file.clusterID != recoveredHead.ClusterID, file.lastCursor > recoveredHead.Cursor, ", ""}},
 		"store/archive.TestChangesThatTheStoreHasLostAreNotKept",

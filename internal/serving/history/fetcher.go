@@ -30,7 +30,7 @@ const (
 )
 
 // Fetcher reads each page from any voter that has it. A voter lacks the changes
-// from before it joined, and those that it skipped by installing a snapshot.
+// from before it joined, and those of a gap that it has not copied yet.
 type Fetcher struct {
 	// Local is the node's own archive, or nil. Set it before the first read.
 	Local *Server

@@ -118,6 +118,12 @@ func TestVotersAreAskedFromTheNearest(t *testing.T) {
 	}
 }
 
+func TestDetailsAreEncoded(t *testing.T) {
+	require.True(t, decodeQuery(encodeQuery(archive.Query{WithDetails: true})).WithDetails)
+	details := []archive.ChangeDetail{{Index: 1, PreviousVersion: 2, HasLease: true, Uptime: 3}}
+	require.Equal(t, details, decodePage(encodePage(archive.Page{Details: details})).Details)
+}
+
 func TestServerRefusesAnotherCluster(t *testing.T) {
 	_, err := NewServer(openStore(t, [3]codes.Code{}).Reader, nil).ReadArchive(t.Context(), &peerpb.ArchiveQuery{ClusterId: make([]byte, 16)})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -78,6 +79,7 @@ func encodeQuery(query archive.Query) *peerpb.ArchiveQuery {
 	return &peerpb.ArchiveQuery{
 		Key: query.Keys.Key, KeyEnd: query.Keys.End, Start: encodePosition(query.Start), End: encodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.EncodeTime(query.Since), Until: archive.EncodeTime(query.Until), Limit: uint32(query.Limit), UndoCursor: query.UndoCursor,
+		WithDetails: query.WithDetails,
 	}
 }
 
@@ -85,6 +87,7 @@ func decodeQuery(query *peerpb.ArchiveQuery) archive.Query {
 	return archive.Query{
 		Keys: kv.Range{Key: query.Key, End: query.KeyEnd}, Start: decodePosition(query.Start), End: decodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.DecodeTime(query.Since), Until: archive.DecodeTime(query.Until), Limit: int(query.Limit), UndoCursor: query.UndoCursor,
+		WithDetails: query.WithDetails,
 	}
 }
 
@@ -95,6 +98,11 @@ func encodePage(page archive.Page) *peerpb.ArchivePage {
 			Key: change.Key, Value: change.Value, IsDelete: change.IsDelete, Cursor: change.Cursor, Author: change.Author, Time: archive.EncodeTime(change.Time),
 		}
 	}
+	for _, detail := range page.Details {
+		encoded.Details = append(encoded.Details, &peerpb.ArchivedChangeDetail{
+			Index: detail.Index, PreviousVersion: detail.PreviousVersion, HasLease: detail.HasLease, UptimeNanoseconds: int64(detail.Uptime),
+		})
+	}
 	return encoded
 }
 
@@ -104,6 +112,11 @@ func decodePage(page *peerpb.ArchivePage) archive.Page {
 		decoded.Changes[i] = archive.Change{
 			Key: change.Key, Value: change.Value, IsDelete: change.IsDelete, Cursor: change.Cursor, Author: change.Author, Time: archive.DecodeTime(change.Time),
 		}
+	}
+	for _, detail := range page.Details {
+		decoded.Details = append(decoded.Details, archive.ChangeDetail{
+			Index: detail.Index, PreviousVersion: detail.PreviousVersion, HasLease: detail.HasLease, Uptime: time.Duration(detail.UptimeNanoseconds),
+		})
 	}
 	return decoded
 }

@@ -3,7 +3,7 @@
 // unsaved (I2), and neither a write nor a read of the store ever waits for it.
 //
 // Each file holds a span of cursors and its own index, and memory holds one summary for
-// each file. A voter that installs a snapshot has a gap, which other voters' archives cover.
+// each file. A snapshot or a damaged log file leaves a gap, which is copied from other voters' archives.
 // No goroutine of the package outlives a call.
 package archive
 
@@ -70,7 +70,7 @@ type Archive struct {
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
 
-	// mutex guards the fields below against flushFile, which the store calls.
+	// mutex guards the fields below against CopyGaps, and against flushFile, which the store calls.
 	mutex sync.Mutex
 	// unloaded is the files whose summaries are not read yet.
 	unloaded []segment.Name
@@ -82,6 +82,10 @@ type Archive struct {
 	// builder is nil, or continues through cursor.
 	builder               *fileBuilder
 	cursor, expiredCursor uint64
+	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, or trimmed before Open.
+	startCursor uint64
+	// maxSize is the latest result of enforceRetention.
+	maxSize int64
 	// reservedSize is the space that is left free between two batches. One batch may take half of it.
 	reservedSize int64
 	lacksSpace   bool
@@ -97,7 +101,7 @@ func Open(options Options) (*Archive, error) {
 	}
 	a := &Archive{
 		options: options, directory: directory,
-		unloaded: names, expiredCursor: batch.Genesis.Cursor,
+		unloaded: names, expiredCursor: batch.Genesis.Cursor, startCursor: options.Store.GetHead().TrimCursor,
 	}
 	a.published.Store(&contents{})
 	options.Store.PinUnarchived(batch.Genesis.Cursor)
@@ -161,17 +165,18 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	a.maxSize = maxSize
 	// An earlier release, to which the cluster can still return, would never remove the files.
 	if maxSize <= 0 || head.FormatVersion < batch.FormatVersion3 {
 		a.discardFile()
-		a.cursor = head.Cursor
+		a.cursor, a.startCursor = head.Cursor, head.Cursor
 		return false, nil
 	}
 	if a.cursor < head.TrimCursor || a.isFileDue(head, maxSize) {
 		if err := a.finishFile(); err != nil {
 			return false, err
 		}
-		a.cursor = max(a.cursor, head.TrimCursor)
+		a.skipTrimmedChanges(head.TrimCursor)
 	}
 	err = a.followStore(head, maxSize)
 	if errors.Is(err, store.ErrTrimmed) {
@@ -259,10 +264,18 @@ func (a *Archive) beginFile(head *store.Head, maxSize int64) error {
 	if err == nil {
 		a.builder = &fileBuilder{
 			summary: file, saved: a.options.Store.Reader, writer: writer,
-			referenceCursor: a.getReferenceCursor(head, maxSize), copyLimit: min(maxSize/referenceDivisor, a.reservedSize/2),
+			referenceCursor: a.getReferenceCursor(head, maxSize), copyLimit: a.getCopyLimit(maxSize),
 		}
 	}
 	return err
+}
+
+func (a *Archive) getCopyLimit(maxSize int64) int64 {
+	return min(maxSize/referenceDivisor, a.reservedSize/2)
+}
+
+func (a *Archive) getMaxFileDuration() time.Duration {
+	return min(maxFileDuration, a.options.MaxAge/minFilesRetained)
 }
 
 func (a *Archive) isFileDue(head *store.Head, maxSize int64) bool {
@@ -273,7 +286,7 @@ func (a *Archive) isFileDue(head *store.Head, maxSize int64) bool {
 		return true // The store has trimmed past the pin, as after damage, so a restart could not archive these changes again.
 	}
 	return a.builder.getCurrentSize() >= min(maxFileSize, maxSize/minFilesRetained) || len(a.builder.entries) >= maxIndexSize ||
-		head.Uptime-a.builder.firstUptime >= min(maxFileDuration, a.options.MaxAge/minFilesRetained) || a.options.Store.IsWaitingForArchive()
+		head.Uptime-a.builder.firstUptime >= a.getMaxFileDuration() || a.options.Store.IsWaitingForArchive()
 }
 
 // finishFile makes the changes through cursor durable. After an error, cursor is back at the start of the file.

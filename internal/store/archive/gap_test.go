@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newFixtureWithDamagedLog returns an archive of three changes, of which the second was durable only in a damaged log file.
@@ -74,6 +72,8 @@ func TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash(t *testing.T) {
 
 func TestHistoryHasNoGapAfterADamagedLogFile(t *testing.T) {
 	f := newFixtureWithDamagedLog(t, false)
-	_, err := f.readAll(f.newQuery(allKeys, 1))
-	knownbug.ExpectFailure(t, "K177", err, ErrNotArchived.Error())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
 }

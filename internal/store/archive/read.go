@@ -119,6 +119,9 @@ func (r *pageReader) readFile(file *summary) error {
 			return err
 		}
 		r.page.Changes, r.size = append(r.page.Changes, change), r.size+getPageCost(e.key, e.author, len(change.Value))
+		if r.query.WithDetails {
+			r.page.Details = append(r.page.Details, ChangeDetail{Index: e.Index, PreviousVersion: e.previousVersion, HasLease: e.kind == kindLeasedPut, Uptime: file.lastUptime})
+		}
 		r.advanceTo(r.query.getBoundAfter(e.Position))
 		if r.isFull() && i < len(selected.entries)-1 {
 			return nil

@@ -61,7 +61,7 @@ func (a *Archive) enforceRetention(head *store.Head) (maxSize int64, err error) 
 		if isExpired {
 			a.expiredCursor = max(a.expiredCursor, oldest.lastCursor)
 		}
-		a.files, size = a.files[1:], size-oldest.getSize()
+		a.files, size, a.startCursor = a.files[1:], size-oldest.getSize(), oldest.lastCursor
 	}
 	return maxSize, nil
 }

@@ -38,6 +38,7 @@ type ArchiveQuery struct {
 	Until         int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
 	Limit         uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
 	UndoCursor    uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
+	WithDetails   bool   `protobuf:"varint,12,opt,name=with_details,json=withDetails,proto3" json:"with_details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *ArchiveQuery) GetUndoCursor() uint64 {
 	return 0
 }
 
+func (x *ArchiveQuery) GetWithDetails() bool {
+	if x != nil {
+		return x.WithDetails
+	}
+	return false
+}
+
 // ChangePosition is an archive.Position.
 type ChangePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -204,9 +212,10 @@ func (x *ChangePosition) GetIndex() uint64 {
 
 // ArchivePage is an archive.Page.
 type ArchivePage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*ArchivedChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	Next          *ChangePosition        `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Changes       []*ArchivedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Next          *ChangePosition         `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Details       []*ArchivedChangeDetail `protobuf:"bytes,3,rep,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +264,82 @@ func (x *ArchivePage) GetNext() *ChangePosition {
 	return nil
 }
 
+func (x *ArchivePage) GetDetails() []*ArchivedChangeDetail {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+// ArchivedChangeDetail is an archive.ChangeDetail.
+type ArchivedChangeDetail struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Index             uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PreviousVersion   uint64                 `protobuf:"varint,2,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	HasLease          bool                   `protobuf:"varint,3,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	UptimeNanoseconds int64                  `protobuf:"varint,4,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ArchivedChangeDetail) Reset() {
+	*x = ArchivedChangeDetail{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedChangeDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedChangeDetail) ProtoMessage() {}
+
+func (x *ArchivedChangeDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedChangeDetail.ProtoReflect.Descriptor instead.
+func (*ArchivedChangeDetail) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchivedChangeDetail) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchivedChangeDetail) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *ArchivedChangeDetail) GetHasLease() bool {
+	if x != nil {
+		return x.HasLease
+	}
+	return false
+}
+
+func (x *ArchivedChangeDetail) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
+	}
+	return 0
+}
+
 // ArchivedChange is an archive.Change.
 type ArchivedChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +355,7 @@ type ArchivedChange struct {
 
 func (x *ArchivedChange) Reset() {
 	*x = ArchivedChange{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +367,7 @@ func (x *ArchivedChange) String() string {
 func (*ArchivedChange) ProtoMessage() {}
 
 func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +380,7 @@ func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedChange.ProtoReflect.Descriptor instead.
 func (*ArchivedChange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchivedChange) GetKey() []byte {
@@ -344,7 +429,7 @@ var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xe4\x02\n" +
+	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\x87\x03\n" +
 	"\fArchiveQuery\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x16\n" +
@@ -359,13 +444,20 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\rR\x05limit\x12\x1f\n" +
 	"\vundo_cursor\x18\v \x01(\x04R\n" +
-	"undoCursor\">\n" +
+	"undoCursor\x12!\n" +
+	"\fwith_details\x18\f \x01(\bR\vwithDetails\">\n" +
 	"\x0eChangePosition\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x7f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x01\n" +
 	"\vArchivePage\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .tidemark.peer.v1.ArchivedChangeR\achanges\x124\n" +
-	"\x04next\x18\x02 \x01(\v2 .tidemark.peer.v1.ChangePositionR\x04next\"\x99\x01\n" +
+	"\x04next\x18\x02 \x01(\v2 .tidemark.peer.v1.ChangePositionR\x04next\x12@\n" +
+	"\adetails\x18\x03 \x03(\v2&.tidemark.peer.v1.ArchivedChangeDetailR\adetails\"\xa3\x01\n" +
+	"\x14ArchivedChangeDetail\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
+	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12\x1b\n" +
+	"\thas_lease\x18\x03 \x01(\bR\bhasLease\x12-\n" +
+	"\x12uptime_nanoseconds\x18\x04 \x01(\x03R\x11uptimeNanoseconds\"\x99\x01\n" +
 	"\x0eArchivedChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1b\n" +
@@ -388,25 +480,27 @@ func file_internal_transport_peerpb_history_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_history_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_transport_peerpb_history_proto_goTypes = []any{
-	(*ArchiveQuery)(nil),   // 0: tidemark.peer.v1.ArchiveQuery
-	(*ChangePosition)(nil), // 1: tidemark.peer.v1.ChangePosition
-	(*ArchivePage)(nil),    // 2: tidemark.peer.v1.ArchivePage
-	(*ArchivedChange)(nil), // 3: tidemark.peer.v1.ArchivedChange
+	(*ArchiveQuery)(nil),         // 0: tidemark.peer.v1.ArchiveQuery
+	(*ChangePosition)(nil),       // 1: tidemark.peer.v1.ChangePosition
+	(*ArchivePage)(nil),          // 2: tidemark.peer.v1.ArchivePage
+	(*ArchivedChangeDetail)(nil), // 3: tidemark.peer.v1.ArchivedChangeDetail
+	(*ArchivedChange)(nil),       // 4: tidemark.peer.v1.ArchivedChange
 }
 var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
 	1, // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
 	1, // 1: tidemark.peer.v1.ArchiveQuery.end:type_name -> tidemark.peer.v1.ChangePosition
-	3, // 2: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
+	4, // 2: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
 	1, // 3: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
-	0, // 4: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
-	2, // 5: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: tidemark.peer.v1.ArchivePage.details:type_name -> tidemark.peer.v1.ArchivedChangeDetail
+	0, // 5: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
+	2, // 6: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_history_proto_init() }
@@ -420,7 +514,7 @@ func file_internal_transport_peerpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_history_proto_rawDesc), len(file_internal_transport_peerpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,243 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+)
+
+const (
+	gapCheckInterval = time.Second
+	// reservedIDCount is the number of file IDs that are skipped at a gap, so that its copies keep the IDs in cursor order.
+	reservedIDCount = 4096
+)
+
+// ReadPageFunc is ReadPage of the other voters' archives.
+type ReadPageFunc func(context.Context, Query) (Page, error)
+
+// gap is the changes after afterCursor, through lastCursor, which the store trimmed before they were archived.
+type gap struct {
+	afterCursor, lastCursor uint64
+	// fileID is the unused ID for the gap's first file.
+	fileID uint32
+}
+
+// RunCopies calls CopyGaps until ctx ends.
+func (a *Archive) RunCopies(ctx context.Context, readPage ReadPageFunc) {
+	for ctx.Err() == nil {
+		interval := gapCheckInterval
+		if err := a.CopyGaps(ctx, readPage); err != nil {
+			interval = errorRetryInterval
+			if ctx.Err() == nil && !errors.Is(err, ErrNotArchived) {
+				a.options.Logger.Warn("copying history from other voters failed and will be retried", "error", err)
+			}
+		}
+		clock.Sleep(ctx, interval)
+	}
+}
+
+// CopyGaps fills each gap from its start, for as long as readPage supplies the changes. It may
+// run beside Maintain, which never waits for it, but not beside another call of CopyGaps.
+func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
+	var failure error
+	for minCursor := uint64(0); ; {
+		a.mutex.Lock()
+		target, isFound := a.findGap(minCursor)
+		copier := gapCopier{readPage: readPage, maxFileSize: min(maxFileSize, a.maxSize/minFilesRetained), maxFileDuration: a.getMaxFileDuration()}
+		copier.copyLimit = a.getCopyLimit(a.maxSize)
+		a.mutex.Unlock()
+		if !isFound {
+			return failure
+		}
+		if err := a.copyFile(ctx, &copier, target); err != nil {
+			minCursor, failure = target.lastCursor, fmt.Errorf("copy the changes after cursor %d: %w", target.afterCursor, err)
+		}
+	}
+}
+
+// findGap returns the first gap from minCursor on that has an unused file ID. The caller holds the mutex.
+func (a *Archive) findGap(minCursor uint64) (_ gap, isFound bool) {
+	if len(a.unloaded) > 0 || len(a.unread) > 0 { // Those files have IDs, and unknown cursors.
+		return gap{}, false
+	}
+	end := &summary{id: a.lastID + 1, afterCursor: a.cursor}
+	if a.builder != nil {
+		end = &a.builder.summary
+	}
+	previous := &summary{}
+	for _, next := range append(slices.Clip(a.files), end) {
+		found := gap{afterCursor: max(previous.lastCursor, a.expiredCursor), lastCursor: next.afterCursor, fileID: previous.id + 1}
+		if previous.id == 0 {
+			found.afterCursor = max(found.afterCursor, a.startCursor)
+		}
+		if minCursor <= found.afterCursor && found.afterCursor < found.lastCursor && found.fileID < next.id {
+			return found, true
+		}
+		previous = next
+	}
+	return gap{}, false
+}
+
+// skipTrimmedChanges leaves a gap through trimCursor, unless the archive has passed it.
+func (a *Archive) skipTrimmedChanges(trimCursor uint64) {
+	if len(a.files) > 0 && a.cursor < trimCursor {
+		a.lastID = max(a.lastID, a.files[len(a.files)-1].id+reservedIDCount)
+	} else if max(a.cursor, a.startCursor) < trimCursor {
+		a.lastID = max(a.lastID, reservedIDCount)
+	}
+	a.cursor = max(a.cursor, trimCursor)
+}
+
+// copyFile adds one file at the start of target.
+func (a *Archive) copyFile(ctx context.Context, copier *gapCopier, target gap) error {
+	query := Query{Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(target.afterCursor), End: NewPositionAfter(target.lastCursor), WithDetails: true}
+	page, err := copier.readDetails(ctx, query)
+	if err != nil {
+		return err
+	}
+	copier.summary = summary{id: target.fileID, clusterID: a.options.Store.GetHead().ClusterID, afterCursor: target.afterCursor}
+	if copier.writer, err = a.directory.Create(copier.getName()); err != nil {
+		return err
+	}
+	if err := copier.appendPages(ctx, query, page); err != nil {
+		copier.writer.Abort()
+		return err
+	}
+	if err := copier.finishFile(); err != nil {
+		return err
+	}
+	return errors.Join(a.insertFile(new(copier.summary)), a.directory.Sync())
+}
+
+// insertFile publishes a copied file, or removes it if the retention or a purge has changed its gap meanwhile.
+func (a *Archive) insertFile(file *summary) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if current, _ := a.findGap(file.afterCursor); current.afterCursor != file.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id {
+		return a.directory.Remove(file.getName())
+	}
+	index := slices.IndexFunc(a.files, func(next *summary) bool { return next.id > file.id })
+	if index < 0 {
+		index = len(a.files)
+	}
+	a.files = slices.Concat(a.files[:index], []*summary{file}, a.files[index:])
+	a.publishContents()
+	a.options.Logger.Info("copied history from other voters", "after_cursor", file.afterCursor, "last_cursor", file.lastCursor)
+	return nil
+}
+
+// gapCopier builds one file from the pages of other archives. The file refers to no other file.
+type gapCopier struct {
+	fileBuilder
+	readPage        ReadPageFunc
+	maxFileSize     int64
+	maxFileDuration time.Duration
+}
+
+func (c *gapCopier) readDetails(ctx context.Context, query Query) (Page, error) {
+	page, err := c.readPage(ctx, query)
+	if err == nil && len(page.Details) != len(page.Changes) {
+		return Page{}, fmt.Errorf("a page has %d changes and %d details; upgrade the other voters", len(page.Changes), len(page.Details))
+	}
+	return page, err
+}
+
+// appendPages adds page, the first one of query, and the following ones until the file is full or the other archives end.
+func (c *gapCopier) appendPages(ctx context.Context, query Query, page Page) error {
+	for {
+		if count := c.findFileEnd(page); count < len(page.Changes) {
+			query.End = Position{Cursor: page.Changes[count].Cursor}
+			page = Page{Changes: page.Changes[:count], Details: page.Details[:count], Next: query.End}
+		}
+		if err := c.appendReplacedRecords(ctx, query, page.Next); err != nil {
+			return err
+		}
+		for i := range page.Changes {
+			c.appendCopiedChange(&page.Changes[i], page.Details[i])
+		}
+		if query.Advance(page); query.IsFinished() {
+			break
+		}
+		var err error
+		if page, err = c.readDetails(ctx, query); errors.Is(err, ErrNotArchived) && query.Start.Index == 0 {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	if c.lastCursor == 0 {
+		return ErrNotArchived // A file must have a change.
+	}
+	c.lastCursor = query.Start.Cursor - 1
+	return nil
+}
+
+// findFileEnd returns the number of page's changes that belong in the file. A file ends between two transactions.
+func (c *gapCopier) findFileEnd(page Page) int {
+	isEmpty := c.lastCursor == 0
+	isFull := !isEmpty && (c.getCurrentSize() >= c.maxFileSize || len(c.entries) >= maxIndexSize)
+	for i, detail := range page.Details {
+		if isEmpty && i == 0 {
+			c.firstUptime = detail.Uptime
+		} else if detail.Index == 0 && (isFull || detail.Uptime-c.firstUptime >= c.maxFileDuration) {
+			return i
+		}
+	}
+	return len(page.Changes)
+}
+
+// appendReplacedRecords adds the records from before the file that the changes of query replaced, up to end.
+// Without a record, which no voter may have, an undo fails.
+func (c *gapCopier) appendReplacedRecords(ctx context.Context, query Query, end Position) error {
+	query.End, query.UndoCursor = end, c.afterCursor
+	for !query.IsFinished() && c.getCurrentSize() < c.copyLimit {
+		page, err := c.readDetails(ctx, query)
+		if errors.Is(err, ErrNotArchived) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for i, change := range page.Changes {
+			if version := page.Details[i].PreviousVersion; version != 0 {
+				// An undo deletes an existing record only if that had a lease.
+				c.addCopiedPut(entry{key: change.Key, Position: Position{Cursor: version}}, change.Value, change.IsDelete)
+			}
+		}
+		query.Advance(page)
+	}
+	return nil
+}
+
+func (c *gapCopier) appendCopiedChange(change *Change, detail ChangeDetail) {
+	e := entry{
+		key: change.Key, Position: Position{Cursor: change.Cursor, Index: detail.Index},
+		previousVersion: detail.PreviousVersion, unixNanoseconds: EncodeTime(change.Time), author: change.Author,
+	}
+	if change.IsDelete {
+		c.addEntry(&e, nil)
+	} else {
+		c.addCopiedPut(e, change.Value, detail.HasLease)
+	}
+	if c.lastCursor == 0 {
+		c.minTime = e.unixNanoseconds
+	}
+	c.lastCursor, c.lastUptime = change.Cursor, max(c.lastUptime, detail.Uptime)
+	c.minTime, c.maxTime = min(c.minTime, e.unixNanoseconds), max(c.maxTime, e.unixNanoseconds)
+}
+
+func (c *gapCopier) addCopiedPut(e entry, value []byte, hasLease bool) {
+	e.kind, e.valueHash, e.valueSize = kindPut, kv.HashValue(value), uint64(len(value))
+	if hasLease {
+		e.kind = kindLeasedPut
+	}
+	if compressed := compression.CompressValue(value); compressed != nil {
+		value = compressed
+	}
+	c.addEntry(&e, value)
+}

@@ -1,0 +1,216 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+)
+
+// newPeer returns another voter that has archived all of f's batches.
+func (f *fixture) newPeer() *fixture {
+	peer := newFixture(f.t, 2, Options{})
+	for _, b := range f.batches {
+		require.NoError(f.t, peer.store.Apply(b))
+		require.NoError(f.t, peer.runArchive())
+	}
+	return peer
+}
+
+func (f *fixture) readPage(_ context.Context, query Query) (Page, error) {
+	return f.archive.ReadPage(query)
+}
+
+// trimUnarchivedChanges leaves a gap from the archive's cursor through the store's.
+func (f *fixture) trimUnarchivedChanges() {
+	f.store.PinUnarchived(0)
+	f.advanceTime(2 * time.Minute)
+	f.runStore()
+	require.Equal(f.t, f.journal.GetCursor(), f.store.GetHead().TrimCursor)
+	require.NoError(f.t, f.runArchive())
+}
+
+func (f *fixture) writeGap(batchCount int) {
+	for range batchCount {
+		f.writeRandomBatch()
+	}
+	f.appendTransaction("publisher", batchtest.Write{Key: "gap", Value: []byte("value in the gap")})
+	f.sealBatch()
+	f.trimUnarchivedChanges()
+}
+
+func TestCopiedGapsMatchTheModelAcrossCrashes(t *testing.T) {
+	for seed := range uint64(2) {
+		f := newFixture(t, seed, Options{MaxBytes: 16 << 20, MaxAge: time.Hour})
+		for round := range 4 {
+			f.writeGap(1 + f.random.IntN(150))
+			for range round % 2 * 10 {
+				f.writeRandomBatch()
+				f.runMaintenance()
+			}
+			peer := f.newPeer()
+			require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+				query.Limit = 1 + f.random.IntN(200) // Pages then end within transactions.
+				return peer.readPage(ctx, query)
+			}))
+			for range 2 {
+				for range 3 {
+					f.checkRandomQuery()
+				}
+				_, err := f.store.Sync()
+				require.NoError(t, err)
+				require.NoError(t, f.fs.CutPower(faultfs.OutcomeVanish))
+				f.openNode()
+				require.NoError(t, f.runArchive())
+			}
+		}
+		changes, err := f.readAll(f.newQuery(allKeys, 1))
+		require.NoError(t, err)
+		require.Equal(t, f.changes, changes)
+	}
+}
+
+func TestCopyEndsAtThePeersGapAndContinuesAfterARestart(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("key", "first")
+	f.writeGap(3)
+	partialPeer, partialCount := f.newPeer(), len(f.changes)
+	f.writeGap(3)
+	f.put("key", "last")
+	require.ErrorIs(t, f.archive.CopyGaps(t.Context(), partialPeer.readPage), ErrNotArchived)
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.ErrorIs(t, err, ErrNotArchived)
+	require.Equal(t, f.changes[:partialCount], changes)
+
+	require.NoError(t, f.archive.Close())
+	require.NoError(t, f.store.Close())
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	changes, err = f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
+func TestGapThatNoPeerHasDoesNotBlockLaterGaps(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(3)
+	cursor := f.put("key", "value")
+	f.writeGap(3)
+	peer := f.newPeer()
+	require.ErrorIs(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		if query.Start.Cursor < cursor {
+			return Page{}, ErrNotArchived
+		}
+		return peer.readPage(ctx, query)
+	}), ErrNotArchived)
+	query := f.newQuery(allKeys, cursor)
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Equal(t, f.listExpected(query), changes)
+}
+
+func TestPageWithoutDetailsIsNotCopied(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(3)
+	peer := f.newPeer()
+	require.ErrorContains(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		query.WithDetails = false
+		return peer.readPage(ctx, query)
+	}), "0 details")
+	require.Empty(t, f.readFiles())
+}
+
+func TestPurgeDuringACopyRemovesItsFile(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(3)
+	peer := f.newPeer()
+	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		f.journal.ChangeState(store.NewPurgeRow(f.journal.GetCursor()))
+		f.sealBatch()
+		require.NoError(t, f.runArchive())
+		return peer.readPage(ctx, query)
+	}))
+	require.Empty(t, f.readFiles())
+}
+
+func TestCopiedChangesExpireByTheirOwnAgeAndAreNotCopiedAgain(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxAge: 10 * time.Hour})
+	for _, value := range []string{"older", "newer"} {
+		f.appendTransaction("publisher", batchtest.Write{Key: value, Value: []byte(value)})
+		f.sealBatch()
+		f.advanceTime(4 * time.Hour)
+		f.sealBatch()
+	}
+	f.trimUnarchivedChanges()
+	peer := f.newPeer()
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	require.Contains(t, string(f.readFiles()), "older")
+
+	f.advanceTime(3 * time.Hour)
+	f.sealBatch()
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	require.NotContains(t, string(f.readFiles()), "older")
+	require.Contains(t, string(f.readFiles()), "newer")
+}
+
+func TestCopiedFileEndsBetweenTransactionsAtItsSize(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 32 << 20})
+	for transactionIndex := range 3 {
+		var writes []batchtest.Write
+		for i := range 1500 {
+			writes = append(writes, batchtest.Write{Key: fmt.Sprintf("%04d", i), Value: bytes.Repeat([]byte{byte(transactionIndex)}, 2<<10)})
+		}
+		f.appendTransaction("publisher", writes...)
+		f.sealBatch()
+	}
+	f.trimUnarchivedChanges()
+	f.archive.maxSize = 16 << 10 * minFilesRetained
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	require.Len(t, f.archive.files, 3)
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
+func TestUndoOfCopiedChangesTakesARecordWithALeaseAsAbsent(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	putLeased := func(key string) uint64 {
+		record, cursor := kv.Record{Key: []byte(key), Value: []byte("temporary")}, f.journal.GetCursor()+1
+		record.Metadata = record.ApplyPut(cursor, record.Value)
+		record.Lease = 7
+		f.journal.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: cursor}}, []batch.Change{{Record: record}})
+		f.journal.Records[key] = record
+		f.sealBatch()
+		return cursor
+	}
+	putLeased("before the gap")
+	f.trimUnarchivedChanges()
+	require.NoError(t, f.store.Close())
+	f.openNode()
+	f.archive.startCursor = f.journal.GetCursor() // No local file has the first record.
+	require.NoError(t, f.runArchive())
+	cursor := putLeased("in the gap")
+	f.appendTransaction("publisher", batchtest.Write{Key: "before the gap", Value: []byte("new")}, batchtest.Write{Key: "in the gap", Value: []byte("new")})
+	f.sealBatch()
+	f.trimUnarchivedChanges()
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+
+	query := f.newQuery(allKeys, cursor)
+	query.UndoCursor = cursor
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Len(t, changes, 2)
+	require.False(t, slices.ContainsFunc(changes, func(change Change) bool { return !change.IsDelete }))
+}
