@@ -244,4 +244,9 @@ var accessMutations = []mutation{
 		[]edit{{"node/node.go", "store.IsMismatch(err) || ", ""}},
 		"node.TestDivergedReplicaServesNoStaleReadAfterARestart",
 	},
+	{
+		"access: decide a request ID by the revocation of the node that forwards it",
+		[]edit{{"voter/sequencer/authorize.go", "if denial == nil ||", "if true || denial == nil ||"}},
+		"voter/sequencer.TestWriteThatARevokedNodeForwardsIsOrderedAfterItsRenewal",
+	},
 }

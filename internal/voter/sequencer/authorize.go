@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -136,10 +137,29 @@ func (s *Sequencer) authorizeLeases(write *peerpb.ForwardedWrite, scans *scanSet
 	return err
 }
 
-// isVoterWithoutSlot reports whether sender is a voter that the latest membership in the order omits. Its writes get
-// no entry: a denial would become the result of their request IDs, which the clients may repeat on another node.
+// dropsWrite reports whether write gets no entry, because sender is revoked or is a voter without a slot. A denial would
+// become the result of the request ID, although the write may arrive again with a renewed certificate or through another node.
+//
+// The close request of a revoked sender is ordered: its denial closes the ID too, before a repeat can be applied (P2).
+func (s *Sequencer) dropsWrite(write *peerpb.ForwardedWrite, sender *Sender, client *peerpb.Client) bool {
+	if sender == nil || write.GetBarrier() {
+		return false
+	}
+	if s.isVoterWithoutSlot(sender) {
+		return true
+	}
+	s.authorizer.selectRights(s.builder.GetCluster().State, sender, client)
+	denial := s.authorizer.senderRights.CheckCertificate()
+	if denial == nil || errors.Is(denial, access.ErrUnreviewed) || write.GetCloseRequest() {
+		return false
+	}
+	sender.RecordDenial(sender.Identity, denial)
+	return true
+}
+
+// isVoterWithoutSlot reports whether sender is a voter that the latest membership in the order omits.
 func (s *Sequencer) isVoterWithoutSlot(sender *Sender) bool {
-	if sender == nil || sender.Identity.Role != identity.RoleVoter || s.authorizer.membership == nil || s.authorizer.membership.HasVoter(sender.Identity.Name) {
+	if sender.Identity.Role != identity.RoleVoter || s.authorizer.membership == nil || s.authorizer.membership.HasVoter(sender.Identity.Name) {
 		return false
 	}
 	return s.authorizer.policies.GetPolicy(s.builder.GetCluster().State, sender.GetFileGrants()).IsInJournal

@@ -105,6 +105,18 @@ func TestVoterWithoutASlotNeitherWritesNorDecidesARequestID(t *testing.T) {
 	}
 }
 
+func TestWriteThatARevokedNodeForwardsIsOrderedAfterItsRenewal(t *testing.T) {
+	for _, node := range []identity.Client{edge, member} {
+		writer, write := newSecuredWriter(t), addRequestID(newPutWrite("billing/a"))
+		writer.forwardWrites(member, administrator, newUpgradeWrite(), newRevocationWrite(node))
+		require.Empty(t, writer.forwardWrites(node, billing, write))
+
+		writer.lastSequence-- // The forwarder resends the write under its sequence number.
+		node.Certificate = "renewed"
+		require.Equal(t, batch.OutcomeApplied, writer.forwardWrites(node, billing, write)[0].Outcome)
+	}
+}
+
 func TestRepeatAfterADeniedCloseRequestIsNotAReusedID(t *testing.T) {
 	writer := newSecuredWriter(t)
 	writer.forwardWrites(member, administrator, newUpgradeWrite(), newRevocationWrite(edge))
@@ -148,7 +160,7 @@ func TestReplicaChangesOnlyItsOwnRosterEntries(t *testing.T) {
 
 func TestUnsavedChangeOfPolicyRefusesTheNextWrite(t *testing.T) {
 	for _, change := range []*peerpb.ForwardedWrite{
-		newRevocationWrite(billing), newRevocationWrite(edge), newRowWrite(access.NewGrants().GetRow()),
+		newRevocationWrite(billing), newRowWrite(access.NewGrants().GetRow()),
 		newRowWrite(access.NewNameRevocation(billing, "leaked")), newRowWrite(access.NewReview(administrator)),
 	} {
 		writer := newSecuredWriter(t)

@@ -43,7 +43,7 @@ func (s *Sequencer) deferWrite(write incomingWrite, scans scanSet) {
 }
 
 func (s *Sequencer) resumeWrite(write *deferredWrite) (isOrdered bool) {
-	if s.isVoterWithoutSlot(write.sender) {
+	if s.dropsWrite(write.ForwardedWrite, write.sender, write.client) {
 		write.window.unmarkOrdered(write.Sequence)
 		return true
 	}

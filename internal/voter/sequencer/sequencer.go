@@ -85,7 +85,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 
 // Add orders the writes of request that are not duplicates, and keeps references
 // to them. It calls emit with each batch that fills up. It ignores a request of
-// another epoch and the writes of a replaced voter, and refuses a write that it does not understand: with an entry, or
+// another epoch and the writes of a replaced or revoked node, and refuses a write that it does not understand: with an entry, or
 // in a journal of format version 1, which has no such outcome, with an error.
 func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
@@ -102,7 +102,8 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 		if err != nil && formatVersion < batch.FormatVersion2 {
 			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
 		}
-		if !write.GetBarrier() && s.isVoterWithoutSlot(request.Sender) {
+		client := request.GetWriteClient(i)
+		if s.dropsWrite(write, request.Sender, client) {
 			continue
 		}
 		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
@@ -110,7 +111,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 			continue
 		}
 		incoming := incomingWrite{
-			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: request.GetWriteClient(i),
+			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: client,
 			compressedValues: request.compressedValues, validationErr: err,
 		}
 		s.state.selectLookup(request.lookups, i)
