@@ -7,18 +7,30 @@ Two independent model testers, of the clients and of the core. A create of an ab
 The fingerprint of a refused write covers no key and no value, so that it [reveals neither](../request-ids.md).
 
 ## Fix
-Partial. Before the writer repeats a failed condition or an absent key, it checks the new write against its saved state at the first attempt's cursor. If that write would not have been refused so, the ID is reused.
-Nothing new enters the journal.
+Partial, in two parts. Nothing new enters the journal.
 
-A write of the same shape still gets the first refusal if that refusal is true for it too, if it has a condition on a range, if the cursor is trimmed or unsaved, or if the refusal has another cause, such as `not_integer`.
-It is refused in each case. Telling all of them apart needs a record of the refused keys that survives a failover, and the journal, which every node reads, is the only such record.
+The writer keeps the keyed fingerprint of each refused write in memory: at least the latest 65,536 with a cursor, and as many without one. While it has that, the answer is exact.
+A second reader proposed this, after the first had considered only records that survive a failover.
 
-The rest was examined again, on paper. A fingerprint of the keys would not change how batches apply, but fails twice. Every node has the fingerprint's key, so it could test
-guesses of a refused key or value. And released writers of format version 3 compare the shape's fingerprint, so after a failover to one, a true retry would get `request_id_reused`.
-Executing the new write at the first cursor cannot separate two writes that have the same refusal, and needs the leases of that cursor, which the store does not keep.
+Otherwise, before the writer repeats a failed condition or an absent key, it checks the new write against its saved state at the first attempt's cursor. If that write would not have been refused so, the ID is reused.
+
+## What remains
+After a failover or an eviction, a write of the same shape still gets the first refusal if that refusal is true for it too, if it has a condition on a range, if the cursor is trimmed or unsaved, or if the refusal has another cause, such as `not_integer`.
+It is refused in each case.
+
+Two refused writes of one shape leave the same journal, and a new writer has only the journal. So it must give a true retry and the other write the same answer, unless the data separates them. These ways around that fail:
+
+| Option | Why not |
+|---|---|
+| A fingerprint of the keys in the journal | Every node has the fingerprint's key, so it could test guesses of a refused key or value. And released writers of format version 3 compare the shape's fingerprint, so after a failover to one, a true retry would get `request_id_reused` |
+| Withholding the code where it may be another write's | A true retry after a failover, which is what IDs are for, would no longer get its first outcome |
+| Executing the new write at the first cursor | It cannot separate two writes that have the same refusal, and needs the leases of that cursor, which the store does not keep |
+| Sending the writer's fingerprints to the other voters | It needs a second replicated log, and a restart of all voters would still lose it |
 
 ## Cost
-One lookup in the index for each condition of a repeated, refused write.
+Up to about 10 MB on the writer, and one map insertion for each refused write. One lookup in the index for each condition of a repeated, refused write that the writer no longer has.
+Whoever can write under a client's name and knows its request ID can test one guess of the refused write with each request, as it can for a saved one.
 
 ## Test
-`sequencer.TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite`, with a mutation. `TestReusedIDOfARefusedIncrementIsReported` is expected to fail. The first tester's case with real processes passes.
+`sequencer.TestReusedIDOfARefusedIncrementIsReported` and `TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite`, with a mutation each. `TestReusedIDOfARefusedIncrementIsReportedAfterAFailover` is expected to fail.
+With real processes, an increment of another key under a refused increment's ID got `not_integer` before the fix, and now gets `request_id_reused`. A true retry gets `not_integer`, also after a failover.

@@ -10,6 +10,11 @@ var refusalMutations = []mutation{
 		"serving/httpapi.TestOverloadedNodeDoesNotRefuseTheRepeatOfASavedWrite",
 	},
 	{
+		"refusals: ignore the writer's fingerprint of a refused write",
+		[]edit{{"voter/sequencer/request_id.go", "; isFound && first.Outcome", "; false && isFound && first.Outcome"}},
+		"voter/sequencer.TestReusedIDOfARefusedIncrementIsReported",
+	},
+	{
 		"refusals: repeat a refusal for any write of the same shape",
 		[]edit{{"voter/sequencer/refusal.go", "}, err == nil", "}, false && err == nil"}},
 		"voter/sequencer.TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite",

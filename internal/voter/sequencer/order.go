@@ -58,6 +58,9 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	}
 	if !entry.RequestID.IsZero() {
 		entry.Fingerprint = s.computeFingerprint(write, entry.Outcome)
+		if entry.Outcome != batch.OutcomeApplied && s.builder.GetCluster().FormatVersion >= batch.FormatVersion3 {
+			s.state.refusals.addRefusal(&entry, s.computeFingerprint(write, batch.OutcomeApplied))
+		}
 	}
 	s.builder.AppendEntry(entry, changes)
 	s.requestReports(write, entry.Outcome)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -27,6 +28,7 @@ func TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite(t *testing.T) {
 		writer.saveTransaction(txn.NewPut([]byte("existing"), nil))
 		require.Equal(t, refusal, writer.orderAttempt(billing, newTransactionWrite(transactions[0])).Outcome)
 		writer.saveTransaction(txn.NewDelete(kv.Range{Key: []byte("existing")}), txn.NewPut([]byte("absent"), nil))
+		writer.replaceSequencer()
 
 		require.Equal(t, refusal, writer.orderAttempt(billing, newTransactionWrite(transactions[0])).Outcome, "a retry")
 		for _, other := range transactions[1:] {
@@ -35,17 +37,51 @@ func TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite(t *testing.T) {
 	}
 }
 
-func TestReusedIDOfARefusedIncrementIsReported(t *testing.T) {
+// newWriterWithRefusedIncrement returns a writer that has refused an increment of "text", and a function that reuses its request ID.
+func newWriterWithRefusedIncrement(t *testing.T) (_ *testWriter, incrementKey func(string) batch.Outcome) {
 	writer := newUpgradedWriter(t)
 	writer.saveTransaction(txn.NewPut([]byte("text"), []byte("no integer")))
-	incrementKey := func(key string) batch.Outcome {
+	incrementKey = func(key string) batch.Outcome {
 		return writer.orderAttempt(billing, newTransactionWrite(txn.New(txn.NewIncrement([]byte(key), 1)))).Outcome
 	}
 	require.Equal(t, batch.OutcomeNotInteger, incrementKey("text"))
+	return writer, incrementKey
+}
+
+func TestReusedIDOfARefusedIncrementIsReported(t *testing.T) {
+	_, incrementKey := newWriterWithRefusedIncrement(t)
+	require.Equal(t, batch.OutcomeIDReused, incrementKey("counter"))
+	require.Equal(t, batch.OutcomeNotInteger, incrementKey("text"), "a retry")
+}
+
+func TestReusedIDOfARefusedIncrementIsReportedAfterAFailover(t *testing.T) {
+	writer, incrementKey := newWriterWithRefusedIncrement(t)
+	writer.saveBatches(len(writer.unsaved))
+	writer.replaceSequencer()
+	require.Equal(t, batch.OutcomeNotInteger, incrementKey("text"), "a retry")
 	var err error
 	if outcome := incrementKey("counter"); outcome != batch.OutcomeIDReused {
 		require.Equal(t, batch.OutcomeNotInteger, outcome)
 		err = errors.New("a different write got the first write's refusal")
 	}
 	knownbug.ExpectFailure(t, "K164", err, "the first write's refusal")
+}
+
+func TestRefusalCacheIsBoundedAndKeepsTheLatestUseOfAnID(t *testing.T) {
+	var cache refusalCache
+	retained := batch.Entry{RequestID: batch.RequestID{15: 1}, IsRetained: true}
+	cache.addRefusal(&retained, 1)
+	var evictable batch.Entry
+	for i := range uint32(2*refusalGenerationLength + 1) {
+		binary.LittleEndian.PutUint32(evictable.RequestID[:], i+1)
+		cache.addRefusal(&evictable, i)
+	}
+	_, isFound := cache.findFingerprint(batch.RequestID{1})
+	require.False(t, isFound)
+	fingerprint, _ := cache.findFingerprint(retained.RequestID)
+	require.EqualValues(t, 1, fingerprint)
+
+	cache.addRefusal(&batch.Entry{RequestID: retained.RequestID}, 2)
+	fingerprint, _ = cache.findFingerprint(retained.RequestID)
+	require.EqualValues(t, 2, fingerprint)
 }

@@ -55,7 +55,7 @@ func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWr
 		ids = newRequestIDs(write, client)
 	}
 	if first, isKnown := s.state.lookupRequest(ids.scoped); isKnown {
-		s.answerRetry(entry, first, write)
+		s.answerRetry(entry, ids.scoped, first, write)
 		return false
 	}
 	if first, isKnown := s.state.lookupRequest(ids.shared); isKnown {
@@ -98,7 +98,7 @@ var dataOutcomes = []batch.Outcome{
 }
 
 // answerRetry gives entry the result of the first attempt with a scoped ID, if write repeats that attempt.
-func (s *Sequencer) answerRetry(entry *batch.Entry, first store.RequestResult, write *peerpb.ForwardedWrite) {
+func (s *Sequencer) answerRetry(entry *batch.Entry, id batch.RequestID, first store.RequestResult, write *peerpb.ForwardedWrite) {
 	switch {
 	case first.Outcome == batch.OutcomeClosed, first.Outcome != batch.OutcomeApplied && write.GetCloseRequest():
 		repeatResult(entry, first, true) // One side has no transaction to compare, and either answer is a refusal.
@@ -107,8 +107,16 @@ func (s *Sequencer) answerRetry(entry *batch.Entry, first store.RequestResult, w
 	case write.GetCloseRequest() && write.KeyedFingerprint == nil:
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
 	default:
-		repeatResult(entry, first, first.Fingerprint == s.computeFingerprint(write, first.Outcome) && canCauseResult(s.state.saved, write.GetTransaction(), first))
+		repeatResult(entry, first, s.isSameTransaction(id, first, write))
 	}
+}
+
+// isSameTransaction can return true for two refused writes of one shape, unless s.state.refusals has the first.
+func (s *Sequencer) isSameTransaction(id batch.RequestID, first store.RequestResult, write *peerpb.ForwardedWrite) bool {
+	if fingerprint, isFound := s.state.refusals.findFingerprint(id); isFound && first.Outcome != batch.OutcomeApplied {
+		return fingerprint == s.computeFingerprint(write, batch.OutcomeApplied)
+	}
+	return first.Fingerprint == s.computeFingerprint(write, first.Outcome) && canCauseResult(s.state.saved, write.GetTransaction(), first)
 }
 
 func repeatResult(entry *batch.Entry, first store.RequestResult, isSameTransaction bool) {
