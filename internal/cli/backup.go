@@ -66,6 +66,9 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 				summary, err = source.Write(command.Context(), output)
 				return err
 			}
+			if arguments[0] == "-" {
+				source.StreamSpoolDirectory = os.TempDir()
+			}
 			err := saveBackup(writeBackup)
 			if !backup.IsTrimmed(err) || arguments[0] == "-" {
 				return err

@@ -150,3 +150,9 @@ func TestBackupToAFileIsRepeatedAfterItsCursorIsTrimmed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "no temporary file remains")
 }
+
+func TestBackupToStandardOutputContinuesAfterItsCursorIsTrimmed(t *testing.T) {
+	output := runWithoutTLS(t, exitSuccess, "backup", "-", "-o", "json", "--endpoint", serveFakeNode(t, trimmingSource{fakeBackupSource{cursor: 5}}))
+	require.Equal(t, 1, strings.Count(output, "tidemark backup 1\n"))
+	require.Contains(t, output, `"records":1,`)
+}

@@ -15,6 +15,11 @@ var operatorToolMutations = []mutation{
 		"cli/backup.TestBackupWithASpoolOutlastsTheRetainedHistory",
 	},
 	{
+		"backup: omit the values that changed before a stream's second list",
+		[]edit{{"cli/backup/stream_copy.go", `record.Version <= baseCursor`, `true`}},
+		"cli/backup.TestBackupToAStreamOutlastsTheRetainedHistory",
+	},
+	{
 		"backup: replace the file without verification",
 		[]edit{{"cli/backup.go", `verify(file); err != nil`, `verify(file); false`}},
 		"cli.TestBackupThatCannotBeRestoredKeepsThePreviousFile",

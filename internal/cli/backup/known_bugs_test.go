@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
@@ -11,19 +10,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
-	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
-
-func TestBackupOutlastsTheRetainedHistory(t *testing.T) {
-	node := testnode.Start(t, testnode.Options{})
-	for index := range 40 {
-		node.Put(t, fmt.Sprint(index), "allow")
-	}
-	trimHistory := func() { node.Compact(t, node.Put(t, "other", "")) }
-	source := backup.Source{Node: changingNode{api.NewTidemarkClient(node.Connect(t, nil)), trimHistory}, Timeout: time.Minute, Progress: func(int) {}}
-	_, err := source.Write(t.Context(), io.Discard)
-	knownbug.ExpectFailure(t, "K21", err, "trimmed")
-}
 
 func TestRestoreStartsAboveAnEarlierOneThatWasAheadOnMostVoters(t *testing.T) {
 	source, now := &backup.Backup{Summary: backup.Summary{Header: &api.Header{Cursor: 5}}}, time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)

@@ -30,24 +30,33 @@ type spooledRecord struct {
 type watchedCopy struct {
 	Source
 	changes *changeTracker
-	// spool receives the base section without its values, and then one frame for each read of a changed key.
+	// spool receives the records without the values that the base section supplies, and then one frame for each read of a changed key.
 	spool   frameWriter
 	records map[string]spooledRecord
 }
 
 func (s Source) copyWithWatch(ctx context.Context, frames *frameWriter, version uint32) (Summary, *api.GetClusterStateResponse, error) {
+	return s.runWatchedPass(ctx, frames, version, s.newInitialOptions(), func(page *api.ListResponse) error {
+		err := frames.writeFrame(page)
+		for _, record := range page.Records {
+			record.Value = nil
+		}
+		return err
+	})
+}
+
+// runWatchedPass lists all records, and then writes the final section. takeValues
+// receives each page of that list, and removes the values that the final section does not need.
+func (s Source) runWatchedPass(ctx context.Context, frames *frameWriter, version uint32, firstOptions *api.ReadOptions, takeValues func(*api.ListResponse) error) (Summary, *api.GetClusterStateResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &watchedCopy{Source: s, spool: frameWriter{output: s.Spool}, records: map[string]spooledRecord{}}
-	_, options, err := s.writeBaseSection(ctx, func(page *api.ListResponse) error {
+	_, options, err := s.writeBaseSection(ctx, firstOptions, func(page *api.ListResponse) error {
 		if c.changes == nil {
 			c.changes = startChangeTracker(ctx, s.Node, page.Header)
 		}
-		if err := frames.writeFrame(page); err != nil {
+		if err := takeValues(page); err != nil {
 			return err
-		}
-		for _, record := range page.Records {
-			record.Value = nil
 		}
 		return c.spool.writeFrame(page)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -78,6 +79,32 @@ func (w *shortLivedWatch) Recv() (*api.WatchResponse, error) {
 }
 
 func TestBackupWithASpoolOutlastsTheRetainedHistory(t *testing.T) {
+	checkBackupOfShortHistory(t, backUpWithSpool)
+}
+
+func TestBackupToAStreamOutlastsTheRetainedHistory(t *testing.T) {
+	checkBackupOfShortHistory(t, func(t *testing.T, node api.TidemarkClient) (uint64, []string) {
+		return writeVerifiedBackup(t, backup.Source{Node: node, StreamSpoolDirectory: t.TempDir()})
+	})
+}
+
+func TestBackupToAStreamNeedsATemporaryFileOnlyIfItIsTrimmed(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	for index := range 40 {
+		node.Put(t, fmt.Sprint(index), "allow")
+	}
+	changing := changingNode{api.NewTidemarkClient(node.Connect(t, nil)), func() { node.Put(t, "0", "deny") }}
+	source := backup.Source{Node: changing, StreamSpoolDirectory: filepath.Join(t.TempDir(), "absent"), Timeout: time.Minute, Progress: func(int) {}}
+	_, records := writeVerifiedBackup(t, source)
+	require.Len(t, records, 40)
+
+	source.Node = &shortHistoryNode{changingNode: changing}
+	_, err := source.Write(t.Context(), io.Discard)
+	require.ErrorContains(t, err, "trimmed")
+	require.ErrorContains(t, err, source.StreamSpoolDirectory)
+}
+
+func checkBackupOfShortHistory(t *testing.T, takeBackup func(*testing.T, api.TidemarkClient) (cursor uint64, records []string)) {
 	node := testnode.Start(t, testnode.Options{})
 	current, expectedByCursor := map[string]string{}, map[uint64][]string{}
 	changeKeys := func() {
@@ -102,7 +129,7 @@ func TestBackupWithASpoolOutlastsTheRetainedHistory(t *testing.T) {
 		changeKeys()
 	}
 	source := &shortHistoryNode{changingNode: changingNode{api.NewTidemarkClient(node.Connect(t, nil)), changeKeys}}
-	cursor, records := backUpWithSpool(t, source)
+	cursor, records := takeBackup(t, source)
 	require.True(t, source.hasRefusedMultiGet)
 	require.Equal(t, expectedByCursor[cursor], records)
 }
@@ -112,8 +139,13 @@ func backUpWithSpool(t *testing.T, source api.TidemarkClient) (cursor uint64, re
 	spool, err := os.Create(filepath.Join(t.TempDir(), "spool"))
 	require.NoError(t, err)
 	defer spool.Close()
+	return writeVerifiedBackup(t, backup.Source{Node: source, Spool: spool})
+}
+
+func writeVerifiedBackup(t *testing.T, source backup.Source) (cursor uint64, records []string) {
+	source.Timeout, source.Progress = time.Minute, func(int) {}
 	var file bytes.Buffer
-	summary, err := backup.Source{Node: source, Spool: spool, Timeout: time.Minute, Progress: func(int) {}}.Write(t.Context(), &file)
+	summary, err := source.Write(t.Context(), &file)
 	require.NoError(t, err)
 	require.NoError(t, backup.Verify(bytes.NewReader(file.Bytes())))
 	records, err = readRecords(file.Bytes())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -52,13 +51,16 @@ type Source struct {
 	Timeout time.Duration
 	// Progress receives the number of records in the base section so far.
 	Progress func(recordCount int)
-	// Spool, if set, is an empty temporary file. With it Write follows the changes, and needs little retained history.
-	Spool *os.File
+	// Spool, if set, makes Write follow the changes, so that it needs little retained history.
+	Spool Spool
+	// StreamSpoolDirectory is set instead of Spool if the output cannot be rewound. Write then keeps
+	// encrypted temporary files there, and follows the changes only after its cursor was trimmed.
+	StreamSpoolDirectory string
 }
 
 // Write writes a backup to output. Its cursor is the node's near the end of the copy.
 func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
-	initialState, err := s.getClusterState(ctx, s.newReadOptions(s.ClusterID, !s.OmitsProof))
+	initialState, err := s.getClusterState(ctx, s.newInitialOptions())
 	if err != nil {
 		return Summary{}, err
 	}
@@ -66,6 +68,8 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 	frames, copyRecords := newFrameWriter(output, version), s.copyInTwoPasses
 	if s.Spool != nil {
 		copyRecords = s.copyWithWatch
+	} else if s.StreamSpoolDirectory != "" {
+		copyRecords = s.copyToStream
 	}
 	summary, state, err := copyRecords(ctx, frames, version)
 	if err != nil || state == nil {
@@ -79,10 +83,15 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 }
 
 func (s Source) copyInTwoPasses(ctx context.Context, frames *frameWriter, version uint32) (Summary, *api.GetClusterStateResponse, error) {
-	baseCursor, options, err := s.writeBaseSection(ctx, func(page *api.ListResponse) error { return frames.writeFrame(page) })
+	baseCursor, options, err := s.writeBaseSection(ctx, s.newInitialOptions(), func(page *api.ListResponse) error { return frames.writeFrame(page) })
 	if err != nil {
 		return Summary{}, nil, err
 	}
+	return s.runSecondPass(ctx, frames, version, baseCursor, options)
+}
+
+// runSecondPass chooses the backup's cursor, and writes the final section.
+func (s Source) runSecondPass(ctx context.Context, frames *frameWriter, version uint32, baseCursor uint64, options *api.ReadOptions) (Summary, *api.GetClusterStateResponse, error) {
 	state, err := s.readFinalState(ctx, options, version)
 	if err != nil {
 		return Summary{}, nil, err
@@ -118,6 +127,10 @@ func (s Source) newReadOptions(clusterID string, isLinearizable bool) *api.ReadO
 	return &api.ReadOptions{ClusterId: clusterID, Linearizable: isLinearizable, IgnoreStalenessBound: s.IgnoresStalenessBound}
 }
 
+func (s Source) newInitialOptions() *api.ReadOptions {
+	return s.newReadOptions(s.ClusterID, !s.OmitsProof)
+}
+
 // getClusterState returns nil if the cluster has format version 1.
 func (s Source) getClusterState(ctx context.Context, options *api.ReadOptions) (*api.GetClusterStateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
@@ -141,8 +154,8 @@ func (s Source) listPage(ctx context.Context, request *api.ListRequest) (*api.Li
 
 // writeBaseSection returns the cursor of the first page, and the options for the next read. Each read requires
 // the cursor of the previous one, because a load balancer can send it to a node that lags.
-func (s Source) writeBaseSection(ctx context.Context, writePage func(*api.ListResponse) error) (baseCursor uint64, _ *api.ReadOptions, _ error) {
-	request := &api.ListRequest{Options: s.newReadOptions(s.ClusterID, !s.OmitsProof)}
+func (s Source) writeBaseSection(ctx context.Context, firstOptions *api.ReadOptions, writePage func(*api.ListResponse) error) (baseCursor uint64, _ *api.ReadOptions, _ error) {
+	request := &api.ListRequest{Options: firstOptions}
 	for recordCount := 0; ; {
 		page, err := s.listPage(ctx, request)
 		if err != nil {
