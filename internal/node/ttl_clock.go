@@ -29,6 +29,14 @@ func (n *Node) loadTTLClock() {
 	}
 }
 
+// saveTTLSample first lists the data directory, which fails if another one has replaced it. ttlclock.File does not use n.fs.
+func (n *Node) saveTTLSample(sample ttlclock.Sample) error {
+	if _, err := n.fs.ListDirectory(n.settings.DataDirectory); err != nil {
+		return err
+	}
+	return n.getTTLClockFile().WriteSample(sample)
+}
+
 // sampleTTLClock passes the node's proofs to its estimator, and saves each sample that this selects, until ctx ends.
 func (n *Node) sampleTTLClock(ctx context.Context) {
 	saved, isFailing := n.ttlClock.GetSample(), false
@@ -40,7 +48,7 @@ func (n *Node) sampleTTLClock(ctx context.Context) {
 		if sample == saved {
 			continue
 		}
-		err := n.getTTLClockFile().WriteSample(*sample)
+		err := n.saveTTLSample(*sample)
 		if err == nil {
 			saved = sample
 		} else if !isFailing {
