@@ -4,9 +4,9 @@
 services:
   voter:
     image: tidemark
-    command: [voter, --config, /etc/tidemark/voter.toml]
+    # No restart policy exempts the exit status of a replaced voter, so that voter must not exit.
+    command: [voter, --config, /etc/tidemark/voter.toml, --idle-if-retired]
     network_mode: host
-    # This also restarts a replaced voter, which exits with status 7 each time, until docker compose down.
     restart: unless-stopped
     # The default of 10 s is below the 20 s that a shutdown may take.
     stop_grace_period: 30s

@@ -1,23 +1,38 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
-// The test needs no container engine: each of these policies restarts without limit after any nonzero exit status.
+// The test needs no container engine: no restart policy applies to a process that has not exited.
 func TestComposeFileDoesNotRestartARetiredVoter(t *testing.T) {
 	content, err := os.ReadFile("../../deploy/compose.yaml")
 	require.NoError(t, err)
-	require.Contains(t, string(content), "command: [voter,")
-	if groups := regexp.MustCompile(`(?m)^ +restart: (always|unless-stopped|on-failure)$`).FindSubmatch(content); groups != nil {
-		err = fmt.Errorf("policy %s restarts the voter after exit status %d", groups[1], exitRetired)
-	}
-	knownbug.ExpectFailure(t, "K170", err, "restarts the voter after exit status 7")
+	groups := regexp.MustCompile(`command: \[voter, (.*)\]`).FindStringSubmatch(string(content))
+	require.NotNil(t, groups)
+	command := newVoterCommand()
+	require.NoError(t, command.ParseFlags(strings.Split(groups[1], ", ")))
+	idlesIfRetired, err := command.Flags().GetBool("idle-if-retired")
+	require.NoError(t, err)
+	require.True(t, idlesIfRetired)
+}
+
+func TestOnlyARetiredVoterIdles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		waitIfRetired(ctx, nil)
+		waitIfRetired(ctx, exitError{status: exitFailure})
+		require.NoError(t, ctx.Err())
+		waitIfRetired(ctx, exitError{status: exitRetired})
+		require.Error(t, ctx.Err())
+	})
 }

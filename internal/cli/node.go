@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -129,6 +130,7 @@ Never run it to replace a lost disk: start that voter blank, and it rejoins.`,
 func newVoterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "voter --config FILE", Short: "Run a voter", Args: cobra.NoArgs}
 	path, process := addConfigFlag(command), addProcessFlags(command)
+	idlesIfRetired := command.Flags().Bool("idle-if-retired", false, "if this voter was replaced, wait for SIGINT or SIGTERM before exiting with status 7")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings, err := config.LoadVoter(*path)
 		if err != nil {
@@ -139,7 +141,7 @@ func newVoterCommand() *cobra.Command {
 			return err
 		}
 		slot := settings.Voters[settings.GetSlotIndex()]
-		return process.runNode(command, faults.Peer{Name: slot.Name, Region: slot.Region}, true, func(environment node.Environment) error {
+		err = process.runNode(command, faults.Peer{Name: slot.Name, Region: slot.Region}, true, func(environment node.Environment) error {
 			gcpacer.Start(voterHeadroomBytes)
 			opened, err := node.OpenVoter(settings, environment)
 			if err != nil {
@@ -147,8 +149,19 @@ func newVoterCommand() *cobra.Command {
 			}
 			return opened.Run(command.Context())
 		})
+		if *idlesIfRetired {
+			waitIfRetired(command.Context(), err)
+		}
+		return err
 	}
 	return command
+}
+
+// waitIfRetired blocks until ctx ends if err has the status exitRetired, which Compose cannot exempt from its restarts.
+func waitIfRetired(ctx context.Context, err error) {
+	if exit, _ := errors.AsType[exitError](err); exit.status == exitRetired {
+		<-ctx.Done()
+	}
 }
 
 func newReplicaCommand() *cobra.Command {

@@ -6,7 +6,10 @@
 
 **Fix.** The file and the manual now give the missing steps: the directory's owner, and `init`. Running the container as another user would have locked existing voters out of their volume.
 
-**Open.** Compose has no restart policy that exempts one exit status, and the image has no shell for a wrapper. `on-failure` with a limit would leave a healthy voter down after a reboot.
-A replaced voter exits again at every start, so the loop takes no part in the cluster.
+Compose has no restart policy that exempts one exit status, and the image has no shell for a wrapper. `on-failure` with a limit would leave a healthy voter down after a reboot.
+The file therefore passes `--idle-if-retired`: a replaced voter prints its error, releases its ports and its data directory, and exits only on a signal.
 
-**Test.** `cli.TestComposeFileDoesNotRestartARetiredVoter` is expected to fail. It only reads the file's restart policy, because no container engine was available.
+**Cost.** Compose lists that container as running. An image of an earlier release refuses the flag.
+
+**Test.** `cli.TestComposeFileDoesNotRestartARetiredVoter` and `cli.TestOnlyARetiredVoterIdles`. No container engine was available. A real replaced voter with the file's flags,
+under a loop that restarts it, was restarted 95 times in 10 s before the fix, and not once after it.
