@@ -36,6 +36,8 @@ type openSegment struct {
 	segment *segment.Segment // nil until the first append
 	// flushAt is set by the first change. Heartbeats alone are not worth a file.
 	flushAt time.Duration
+	// flushUptime is flushAt of a log segment in the writers' uptime, which a restart does not reset.
+	flushUptime time.Duration
 	// fullSize is the size in bytes at which the segment is sealed.
 	fullSize int64
 }
@@ -50,6 +52,9 @@ func (w *writeBuffers) bufferBatch(b batch.Batch) index.Location {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	target := w.prepareAppend(&w.log, segment.KindLog, b.GetPosition().Cursor > b.GetPreviousCursor() || len(b.GetEncodedStateChanges()) > 0 || b.GetMembership() != nil)
+	if w.log.flushAt != 0 && w.log.flushUptime == 0 {
+		w.log.flushUptime = b.GetUptime() + maxUnflushedAge
+	}
 	defer w.sealIfFull(&w.log)
 	return index.Location{Segment: target.ID, Offset: target.AppendBatch(b)}
 }
@@ -111,8 +116,10 @@ func (w *writeBuffers) sealSegments(isDue func(*openSegment) bool) []*segment.Se
 
 // flushDueSegments writes the segments that are full or have waited long enough.
 func (w *writeBuffers) flushDueSegments() error {
-	now := w.options.Clock.GetElapsed()
-	return w.flushSegments(w.sealSegments(func(open *openSegment) bool { return open.flushAt != 0 && open.flushAt <= now }))
+	now, uptime := w.options.Clock.GetElapsed(), w.GetHead().Uptime
+	return w.flushSegments(w.sealSegments(func(open *openSegment) bool {
+		return open.flushAt != 0 && open.flushAt <= now || open.flushUptime != 0 && open.flushUptime <= uptime
+	}))
 }
 
 // syncSegments makes all segments durable.

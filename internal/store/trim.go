@@ -85,7 +85,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 		return true
 	case base.position.Cursor < t.GetHead().GetPurgeCursor(): // No reader may keep an erased value.
 		return age >= retention.MinAge
-	case localAge < retention.MinAge:
+	case localAge < retention.MinAge && (!oldest.isReplayed || age <= retention.MaxAge): // An earlier process has served a replayed batch.
 		return false
 	case oldest.position.Cursor > t.readPin.getCursor(now):
 		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)

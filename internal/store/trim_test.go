@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -34,6 +35,46 @@ func TestRestartDoesNotRenewTheRetention(t *testing.T) {
 	applyAfter(30 * time.Minute) // The node was stopped for that time.
 	f.maintainUntilIdle()
 	require.Equal(t, uint64(2), f.GetHead().TrimIndex)
+}
+
+// No process lives for the 10 s after which it would write its log, so each applies all batches again.
+func TestRepeatedKillsDoNotRestoreExpiredHistory(t *testing.T) {
+	f := newFixture(t, newModel(1), func(options *store.Options) {
+		options.Retention, options.PurgeInterval = store.Retention{MinAge: 5 * time.Second, MaxAge: 20 * time.Second}, 100*time.Hour
+	})
+	journal := batchtest.NewJournal()
+	batches := []batch.Batch{journal.BuildBatch(batchtest.Write{Key: "secret", Value: []byte("first")})}
+	for round := range 5 {
+		f.reopenStore()
+		for _, b := range batches[f.GetHead().Index:] {
+			require.NoError(t, f.Apply(b))
+		}
+		f.maintainUntilIdle()
+		if round == 4 {
+			require.Equal(t, journal.GetCursor(), f.GetHead().TrimCursor)
+		}
+		f.clock.Advance(7 * time.Second)
+		journal.AdvanceTime(7*time.Second, time.Unix(1, 0))
+		batches = append(batches, journal.Seal(nil))
+		require.NoError(t, f.Apply(batches[len(batches)-1]))
+		f.maintainUntilIdle()
+	}
+}
+
+func TestExpiredBatchAtTheEndOfTheRecoveredLogIsTrimmedAtOnce(t *testing.T) {
+	f := newFixture(t, newModel(1), func(options *store.Options) {
+		options.Retention = store.Retention{MinAge: 5 * time.Second, MaxAge: time.Hour}
+	})
+	journal := batchtest.NewJournal()
+	require.NoError(t, f.Apply(journal.BuildBatch(batchtest.Write{Key: "secret", Value: []byte("first")})))
+	require.NoError(t, f.Close())
+	f.reopenStore()
+	for range 2 {
+		journal.AdvanceTime(2*time.Hour, time.Unix(1, 0))
+		require.NoError(t, f.Apply(journal.Seal(nil)))
+	}
+	f.maintainUntilIdle()
+	require.EqualValues(t, 1, f.GetHead().TrimIndex, "a batch that this process has applied stays for MinAge")
 }
 
 func TestCatchUpDoesNotKeepLongPurgedHistory(t *testing.T) {
