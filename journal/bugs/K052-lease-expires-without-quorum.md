@@ -27,6 +27,17 @@ batch's stall by its own record of the writer's saves, and those clocks are muta
 looser than before, because its 20 overdue batches counted only from when the writer may end the lease. It now allows none. It also adds to each TTL the outages that
 a writer outlasts, which it finds from its own record of the delivered reports.
 
+A third reviewer found that it excused a stall whenever one voter was absent or the writer's own sync was slow. It now needs the loss of a majority.
+
+**Silences under 200 ms are no bug.** The promises are that a lease never ends before its deadline, and that time without a quorum does not count. Such a silence
+breaks neither. The lease still lasts for its whole TTL, no write is refused, and a keep-alive is only delayed, as by the round trips of up to 200 ms that the requirements
+make normal. A clock that stopped for every such delay would extend leases on a healthy cluster. `sim.TestSilencesBelowMaxSaveGapEndNoLeaseEarly` shows a lease that is renewed
+shortly before each deadline while half of the time is silent.
+
+**A suspected regression that is none.** With both followers' writes and syncs delayed by 700 ms, a tester saw a lease of 3 s last 27 s, against 18 s in one run before the classification of gaps.
+In three runs of each build at the same time, it lasted 29.6 to 29.7 s in all six, and a trace showed no gap that was classified as an outage. Saves are then 1.4 s apart, and each gap counts for 200 ms.
+If the followers' syncs are out of phase, there are two saves in that time: an offset of 100 ms gave 24 s. That probably explains the 18 s.
+
 **Test.** `sim.TestRepeatedOutagesOfOneWriterDoNotCountForALease`, `TestLeaseEndsOnSlowDisks`,
 `TestTimeWithoutAQuorumDoesNotCountForALease`, `TestLeaseThatIsDueJustAfterTheLossOfTheQuorumSurvives` and `TestExpiryIsOrderedOneCommitAfterTheDeadline`.
 With real processes, 0 of 5 leases ended. The second case also expects a native TTL to outlast the

@@ -12,4 +12,4 @@ was then attached. All 12 later keep-alives succeeded.
 **Cost.** The first keep-alive after a put with a large lease scans its keys again. A lease with keys takes one more map entry.
 As in 0.2.0, the node checks the keys that it has applied, so a keep-alive can pass until the put reaches its node.
 
-**Test.** `serving/service.TestKeepAliveChecksAKeyThatIsAttachedAfterACachedCheck`.
+**Test.** `serving/service.TestKeepAliveChecksAKeyThatIsAttachedAfterACachedCheck`, with two mutations.

@@ -180,4 +180,24 @@ var ttlMutations = []mutation{
 		[]edit{{"serving/service/lease.go", "caller.GetClient(), policy}", "caller.GetClient(), access.Policy{}}"}},
 		"serving/service.TestKeepAliveChecksTheKeysOfALargeLeaseOnceForEachPolicy",
 	},
+	{
+		"lease: remember a keep-alive's check after a key is attached",
+		[]edit{{"serving/service/lease.go", "s.options.Store.GetLeaseGeneration(request.Id)", "0"}},
+		"serving/service.TestKeepAliveChecksAKeyThatIsAttachedAfterACachedCheck",
+	},
+	{
+		"lease: keep the generation when a key is attached",
+		[]edit{{"store/index/leases.go", "if delta > 0 {", "if keySet.generation == 0 {"}},
+		"serving/service.TestKeepAliveChecksAKeyThatIsAttachedAfterACachedCheck",
+	},
+	{
+		"lease: classify a gap as an outage if any one voter is silent",
+		[]edit{{"voter/consensus/writer.go", "return w != nil && w.peers.hasAdmittedQuorum(func(p *peer) bool {", "return w != nil && len(w.peers.listMissingVoters()) == 0 && w.peers.hasAdmittedQuorum(func(p *peer) bool {"}},
+		ttlSimulation,
+	},
+	{
+		"lease: classify a slow sync of the writer as an outage",
+		[]edit{{"voter/consensus/writer.go", "return w != nil && w.peers.hasAdmittedQuorum(func(p *peer) bool {", "return w != nil && w.disk.getOutstandingLatency(w.now) < ElectionTimeout && w.peers.hasAdmittedQuorum(func(p *peer) bool {"}},
+		ttlSimulation,
+	},
 }

@@ -91,6 +91,22 @@ func TestLeaseEndsOnSlowDisks(t *testing.T) {
 	}
 }
 
+// Such a silence delays a keep-alive as latency does, and the lease clock keeps running.
+func TestSilencesBelowMaxSaveGapEndNoLeaseEarly(t *testing.T) {
+	const ttl, silence, contactDuration = 2 * time.Second, 100 * time.Millisecond, 100 * time.Millisecond
+	c := startLoadCluster(t, gigabitRate)
+	c.interruptLease(200*time.Millisecond, 0)
+	for _, duration := range []time.Duration{ttl - maxSaveGap, ttl - maxSaveGap, ttl} {
+		c.submitLeaseRequest(&peerpb.LeaseRequest{Action: peerpb.LeaseAction_LEASE_ACTION_RENEW, Id: testLeaseID})
+		for renewalTime := c.now; c.now < renewalTime+duration; {
+			c.reportLossEndTime = c.now + silence
+			c.blockBatches(silence)
+			require.True(t, c.hasLeaseAfter(contactDuration), "%v after a renewal", c.now-renewalTime)
+		}
+	}
+	require.False(t, c.hasLeaseAfter(ttl/2), "the silences must count")
+}
+
 const testLeaseID = 7
 
 // interruptLease grants a lease of 2 s. After delay, it lets no batch reach a follower for outage.

@@ -13,11 +13,15 @@ type contactHistory struct {
 	// runningTime omits the process's pauses, in which the silence of the others shows nothing. It was updated at stepTime.
 	runningTime, stepTime time.Duration
 	senders               map[batch.Incarnation]*senderContact
-	// In the current gap, hasLostQuorum is true if a majority has been silent, and mayHaveLostQuorum unless every voter has worked throughout.
+	// lastShipped is the last batch that the core has sent to any follower as the writer.
+	lastShipped batch.ID
+	// loggedVoters are those of the last membership in the core's disk tasks. A writer needs their majority even before that record is saved.
+	loggedVoters []batch.Voter
+	// In the current gap, hasLostQuorum is true if a majority has been silent, and mayHaveLostQuorum unless a majority has worked throughout.
 	hasLostQuorum, mayHaveLostQuorum bool
 }
 
-// senderContact holds the runningTime of the last report, of the last one with a new echo, and of the last one with a longer log.
+// senderContact holds the runningTime of the last report, of the last one with a new echo, and at which its log last grew or lacked no shipped batch.
 type senderContact struct {
 	report                             *consensus.Report
 	reportTime, echoTime, progressTime time.Duration
@@ -44,6 +48,20 @@ func (h *contactHistory) recordReport(report *consensus.Report) {
 	sender.report = report
 }
 
+func (h *contactHistory) recordShipment(shipped *consensus.Append) {
+	if id := shipped.Batch.GetPosition().GetID(); shipped.Epoch != consensus.NoWriterEpoch && h.lastShipped.IsBefore(id) {
+		h.lastShipped = id
+	}
+}
+
+func (h *contactHistory) recordLoggedVoters(task *consensus.DiskTask) {
+	for _, b := range task.Batches {
+		if membership := b.GetMembership(); membership != nil {
+			h.loggedVoters = membership.Voters
+		}
+	}
+}
+
 // classifySaveGap follows each tick of the core.
 func (p *process) classifySaveGap() {
 	h, own, now := &p.voter.contacts, p.voter.report, p.GetElapsed()
@@ -57,9 +75,15 @@ func (p *process) classifySaveGap() {
 			heardCount++
 		}
 	}
-	for _, voter := range voters {
+	for _, voter := range h.loggedVoters {
 		sender := h.senders[voter.Incarnation]
-		if sender == nil || h.runningTime > min(sender.echoTime+maxSaveGap, sender.progressTime+2*maxSaveGap) {
+		if sender == nil {
+			continue
+		}
+		if r := sender.report; r.Last.GetID() == h.lastShipped && r.Last.Epoch == own.Epoch && !r.CatchingUp {
+			sender.progressTime = h.runningTime
+		}
+		if h.runningTime > min(sender.echoTime+maxSaveGap, sender.progressTime+2*maxSaveGap) {
 			continue
 		}
 		if r := sender.report; r.Admitted && !r.Failed && r.Epoch == own.Epoch && r.Echo.Incarnation == own.Incarnation {
@@ -67,7 +91,7 @@ func (p *process) classifySaveGap() {
 		}
 	}
 	h.hasLostQuorum = h.hasLostQuorum || 2*heardCount <= len(voters)
-	h.mayHaveLostQuorum = h.mayHaveLostQuorum || workingCount < len(voters)
+	h.mayHaveLostQuorum = h.mayHaveLostQuorum || 2*workingCount <= len(voters)
 }
 
 func (p *process) receiveConsensusMessage(message consensus.Message) {

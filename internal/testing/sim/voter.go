@@ -137,6 +137,7 @@ func (p *process) flushCore() {
 		batchSize := 0
 		if shipped, isAppend := envelope.Message.(*consensus.Append); isAppend {
 			batchSize = shipped.Batch.GetSize()
+			v.contacts.recordShipment(shipped)
 		}
 		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, batchSize, func(recipient *process) { recipient.receiveConsensusMessage(envelope.Message) })
 	}
@@ -145,6 +146,7 @@ func (p *process) flushCore() {
 	}
 	if output.DiskTask != nil {
 		s.observeDiskTask(p, output.DiskTask)
+		v.contacts.recordLoggedVoters(output.DiskTask)
 		p.scheduleDiskTask(output.DiskTask)
 	}
 	v.needsCatchUp = v.needsCatchUp || output.StartCatchUp
