@@ -24,6 +24,7 @@ Two rules in the writer, one for each order.
 
 ## Cost
 One row in the batch of a replacement. A replacement that loses the race times out, and takes effect if the revoked voter returns under the same writer.
+Replacing the revoked voter cancels it ([K244](K244-pending-replacement-blocks-another.md)).
 A writer of an earlier version has neither rule.
 
 ## Test

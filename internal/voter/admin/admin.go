@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -88,7 +87,8 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 		}
 	}
 	_, err := s.waitForHead(ctx, func(head *store.Head) bool {
-		return slices.ContainsFunc(head.Membership.Voters, func(member batch.Voter) bool { return member.Name == slot.Name })
+		// A request that supersedes this one may give slot.Name to another slot.
+		return head.Membership.HasVoter(slot.Name) && !head.Membership.HasVoter(request.OldName)
 	})
 	return &peerpb.ReplaceVoterResponse{}, err
 }

@@ -120,7 +120,8 @@ func (w *Writer) replaceVoter(oldName string, replacement config.Slot) error {
 		return fmt.Errorf("%q is not a voter", oldName)
 	case oldName == replacement.Name:
 		return fmt.Errorf("the replacement of %s needs another name", oldName)
-	case findSlotIndex(voters, w.replacedName) >= 0:
+	// A pending replacement without a quorum is superseded by that of another voter, which can restore the quorum.
+	case findSlotIndex(voters, w.replacedName) >= 0 && (oldName == w.replacedName || w.hasQuorumWithout(w.replacedName, 0)):
 		return fmt.Errorf("the replacement of %s is still in progress", w.replacedName)
 	case !w.hasQuorumWithout(oldName, 0):
 		return fmt.Errorf("the voters that are running have no quorum without %s", oldName)

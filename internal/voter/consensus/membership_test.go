@@ -213,6 +213,22 @@ func TestReplaceVoterRejectsBadInputAndChangesNothing(t *testing.T) {
 	require.Nil(t, c.getMachine("A").GetWriter().GetMembershipChange())
 }
 
+func TestPendingReplacementIsSupersededOnlyIfItHasNoQuorum(t *testing.T) {
+	c := newCluster(t, 3)
+	writer := c.getMachine("A")
+	c.stopVoters("C")
+	require.NoError(t, writer.ReplaceVoter("B", newSlot("D", "west")), "C still counts as responsive")
+	require.ErrorContains(t, writer.ReplaceVoter("C", newSlot("E", "europe")), "the replacement of B is still in progress")
+	c.advanceTime(time.Second)
+	require.ErrorContains(t, writer.ReplaceVoter("B", newSlot("D", "west")), "the replacement of B is still in progress")
+
+	c.replaceVoter("C", "E")
+	c.advanceTime(time.Second)
+	require.Len(t, c.writers, 1)
+	require.Equal(t, []string{"A", "B", "E"}, listNames(writer.peers.getVoters(), func(batch.Voter) bool { return true }))
+	c.waitForPublication("ABE", c.saveBatch("A"))
+}
+
 func TestReplacedVoterStopsCountingAndHalts(t *testing.T) {
 	c := newCluster(t, 3)
 	c.dropUnless(func(p packet) bool { return !p.isTo("C") })
