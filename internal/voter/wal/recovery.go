@@ -83,10 +83,18 @@ func Open(options Options) (*Log, Recovered, error) {
 // Inspect returns what Open would with DiscardsUnreadable, without writing. The batches are not known to be durable.
 func Inspect(options Options) (Recovered, error) {
 	l := newLog(options)
-	var err error
-	if l.salt, err = readSalt(options); err != nil {
+	salt, err := readSalt(options)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		l.loss = lossBlank
+		return l.describeRecovery(nil), nil
+	case errors.Is(err, errCorruptIdentity):
+		l.loss = lossDamaged
+		return l.describeRecovery(nil), nil
+	case err != nil:
 		return Recovered{}, err
 	}
+	l.salt = salt
 	confirmed, shipped, err := l.readFrames(0)
 	return l.describeRecovery(append(confirmed, shipped...)), errors.Join(err, l.Close())
 }
