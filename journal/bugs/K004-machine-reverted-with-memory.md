@@ -10,3 +10,8 @@ The tests are `voter.TestSnapshotOfTheMachineEndsTheIncarnation` and `consensus.
 **Still open** without that counter. A and B save a write while C is cut off. B is reverted and then reaches only C. Both are in exactly the state in which A had crashed before the write,
 where they must elect a writer. Only the wall clock differs, and it may step by any amount. A fix needs state outside the machine, or elections that include every voter.
 `consensus.TestRevertedMachineLosesNoBatchWhenNoPeerRemembersMore` shows the loss, and is expected to fail.
+
+**Second reading.** A model reader who did not write that argument agrees with it. B's memory and disk are restored, and C has received nothing since the snapshot, so no message between them can differ.
+The closed connections also occur in a partition. A jump of a hardware clock is no evidence, because a hypervisor may restore that clock too, and a pause, which must cost no admission, shows the same jump.
+Requiring every voter in each write would work as well as requiring all in elections, and both stop writes when one region is lost.
+With the counter, a snapshot between its check and the sending of a cycle's messages is harmless: those messages repeat what was true at the snapshot, and the next cycle halts.

@@ -32,6 +32,10 @@ The second has one restored disk and two replaced machines, which the fault mode
 A second phase of the admission only moves the problem. B and c must be able to continue without A after some last write to A's disk, and both histories can stop A after that write.
 With five voters, the admission is saved by three, of which two may be restored. Only an operator can know that the newer disk is gone, and the wipe states that.
 
+A second model reader checked this argument and agrees. The second history stays within the fault model at every step, and the voters have no other input: they could dial c, but it may be cut off.
+One step was too short. A second phase, which retires the old disk first and admits the new one afterwards, does make the first record harmless by itself. But the wait then begins with the second record, one commit later,
+and lasts for good, since an old disk is refused after a saved admission too. The operator would need the same wipe.
+
 The simulator's recovery check therefore keeps its wipe. Without it the check would have to accept a cluster that never recovers, and would no longer test the operator's step.
 
 ### The proof of a restore

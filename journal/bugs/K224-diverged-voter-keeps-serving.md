@@ -20,6 +20,10 @@ An exit with `ErrDiverged` did not forbid the next stale start either (K190, for
 
 **Limit.** With `serve_stale`, the voter answers, marked stale, from its start until an election timeout after it has met the writer. If the writer runs an earlier release, a voter with the shorter journal still runs on.
 
+That limit breaks no promise. Journals diverge only outside the fault model, where the manual promises that a node which finds a different history stops and says why, and it does.
+The answers show writes that were saved in the voter's own history, and are marked stale. They are the answers that `serve_stale` gives for any length of time while the voter is cut off, so halting 600 ms
+sooner would give a client no guarantee. The wait is needed because a conflict does not show which side is wrong: a voter that has just started may yet hear from its own writer.
+
 **Tests.** `consensus.TestDivergedVoterHaltsOnContactWithTheWriter` and `node.TestDivergedVoterServesNoStaleReadAfterARestart`, with three mutations.
 
 **Real processes.** The voter exits with `journals have diverged`, and refuses reads after an isolated restart.

@@ -13,4 +13,5 @@ A denied close request, which a revocation can still cause, matches every repeat
 
 **Cost.** Such a write waits until its voter exits or its timeout ends. No format changes.
 
-**Tests.** `voter/sequencer.TestVoterWithoutASlotNeitherWritesNorDecidesARequestID` and `TestRepeatAfterADeniedCloseRequestIsNotAReusedID`.
+**Tests.** `voter/sequencer.TestVoterWithoutASlotNeitherWritesNorDecidesARequestID`, `TestDeferredWriteOfAVoterThatLosesItsSlotDecidesNoRequestID` and
+`TestRepeatAfterADeniedCloseRequestIsNotAReusedID`, each with a mutation.

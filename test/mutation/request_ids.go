@@ -71,4 +71,19 @@ var requestIDMutations = []mutation{
 		[]edit{{requestIDFile, "first.Outcome != batch.OutcomeApplied && write.GetCloseRequest()", "write.GetCloseRequest()"}},
 		"voter/sequencer.TestCloseReportsSavedOnlyForTheSameTransaction",
 	},
+	{
+		"request IDs: decide those of a voter without a slot",
+		[]edit{{"voter/sequencer/sequencer.go", "s.isVoterWithoutSlot(request.Sender)", "false"}},
+		"voter/sequencer.TestVoterWithoutASlotNeitherWritesNorDecidesARequestID",
+	},
+	{
+		"request IDs: decide those of the deferred writes of a voter without a slot",
+		[]edit{{"voter/sequencer/deferred.go", "s.isVoterWithoutSlot(write.sender)", "false"}},
+		"voter/sequencer.TestDeferredWriteOfAVoterThatLosesItsSlotDecidesNoRequestID",
+	},
+	{
+		"request IDs: report a repeat after a denied close as a reused ID",
+		[]edit{{requestIDFile, "first.Outcome == batch.OutcomeForbidden && first.Fingerprint", "false && first.Fingerprint"}},
+		"voter/sequencer.TestRepeatAfterADeniedCloseRequestIsNotAReusedID",
+	},
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -217,4 +218,16 @@ func BenchmarkLargestDelete(b *testing.B) {
 		require.Len(b, writer.unsaved, 1)
 	}
 	b.ReportMetric(stepDuration.Seconds()*1000/float64(b.N), "ms/step")
+}
+
+func TestDeferredWriteOfAVoterThatLosesItsSlotDecidesNoRequestID(t *testing.T) {
+	for slotName, expectedCount := range map[string]int{member.Name: 1, "replacement": 0} {
+		writer := newSecuredWriter(t)
+		transaction := txn.New(txn.NewDelete(kv.NewPrefixRange([]byte("a"))))
+		write := addRequestID(&peerpb.ForwardedWrite{Kind: newTransactionKind(transaction)})
+		require.Empty(t, writer.forwardWrites(member, administrator, write), "the write must wait for its scan")
+		writer.Seal(&batch.Membership{Voters: []batch.Voter{{Name: slotName}}})
+		writer.RunScansNow(writer.emitBatch)
+		require.Len(t, slices.Collect(writer.Seal(nil).GetEntries()), expectedCount, slotName)
+	}
 }
