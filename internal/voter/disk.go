@@ -92,7 +92,7 @@ func openLog(options DiskOptions) (*wal.Log, consensus.Recovered, error) {
 	return log, decodeRecovered(recovered), nil
 }
 
-// InspectDisk is OpenDisk for a disk that cannot be written. If it finds no log, the result has no disk ID.
+// InspectDisk is OpenDisk for a disk that cannot be written. The result has no disk ID if an error that shows no damage prevents the read.
 func InspectDisk(options DiskOptions) consensus.Recovered {
 	recovered, err := wal.Inspect(options.getLogOptions())
 	if err == nil {
@@ -151,8 +151,8 @@ const (
 	flagRetired
 )
 
-// encodeState returns the epoch (8 bytes), the vote (16), the flags (1) and the
-// incarnation (16), which release 0.1.0 neither writes nor reads.
+// encodeState returns the epoch (8 bytes), the vote (16), the flags (1), the incarnation (16), which release 0.1.0
+// neither writes nor reads, and the admission proof if there is one, which any reader may ignore.
 func encodeState(state consensus.State) []byte {
 	var flags byte
 	if state.LostData {
@@ -161,7 +161,11 @@ func encodeState(state consensus.State) []byte {
 	if state.Retired {
 		flags |= flagRetired
 	}
-	return slices.Concat(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:], []byte{flags}, state.Incarnation[:])
+	data := slices.Concat(binary.LittleEndian.AppendUint64(nil, state.Epoch), state.Vote[:], []byte{flags}, state.Incarnation[:])
+	if state.AdmissionProof.Index == 0 {
+		return data
+	}
+	return batch.AppendPosition(data, state.AdmissionProof)
 }
 
 func decodeState(data []byte) (state consensus.State, isValid bool) {
@@ -172,5 +176,6 @@ func decodeState(data []byte) (state consensus.State, isValid bool) {
 	state.LostData, state.Retired = flags&flagLostData != 0, flags&flagRetired != 0
 	isValid = decoder.GetError() == nil
 	copy(state.Incarnation[:], decoder.ReadBytes(uint64(idSize)))
+	state.AdmissionProof = batch.ReadPosition(&decoder)
 	return state, isValid
 }

@@ -52,3 +52,16 @@ func TestBlankAndDamagedDisksAreMarkedUntilFormatted(t *testing.T) {
 	require.True(t, recoverState().LostData)
 	require.ErrorIs(t, FormatDisk(options), wal.ErrFormatted)
 }
+
+func TestAdmissionProofOnlyExtendsTheEncodedState(t *testing.T) {
+	const sizeWithoutProof = 41
+	withoutProof := consensus.State{Epoch: 3, Vote: batch.Incarnation{1}, Incarnation: batch.Incarnation{2}}
+	withProof := withoutProof
+	withProof.AdmissionProof = batch.Position{Epoch: 3, Index: 4, Cursor: 5, Digest: 6, Hash: batch.Hash{7}}
+	require.Equal(t, encodeState(withoutProof), encodeState(withProof)[:sizeWithoutProof])
+	for _, state := range []consensus.State{withoutProof, withProof} {
+		decoded, isValid := decodeState(encodeState(state))
+		require.True(t, isValid)
+		require.Equal(t, state, decoded)
+	}
+}

@@ -2,7 +2,6 @@ package voter_test
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -67,7 +65,6 @@ func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
 }
 
 func TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs(t *testing.T) {
-	const coldStartTimeout = 15 * time.Second
 	c := startForcedCluster(t)
 	c.waitForAdmission(c.nodes[:2]...)
 	storeBlock, unblockStores := context.WithCancel(t.Context())
@@ -91,12 +88,5 @@ func TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs(t *testing.T) {
 	for _, n := range c.nodes {
 		n.startNode()
 	}
-
-	err := errors.New("no writer was elected")
-	for deadline := time.Now().Add(coldStartTimeout); err != nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if c.nodes[0].voter.GetStatus().Writer != "" {
-			err = nil
-		}
-	}
-	knownbug.ExpectFailure(t, "K225", err, "no writer was elected")
+	c.waitForAdmission(c.nodes...)
 }

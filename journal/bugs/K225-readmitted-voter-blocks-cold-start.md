@@ -4,14 +4,24 @@
 
 **Cause.** After a reboot the watermark is the store's durable head, which was up to 30 s old. The admission was in the log, but not known to be saved, so the forced record still counted.
 
-**Fix.** A voter starts a sync of its store as soon as it applies a record that gives an incarnation to a slot without one. That covers `replace-voter` too. No rule of the cold start has changed.
+**First fix.** A voter starts a sync of its store as soon as it applies a record that gives an incarnation to a slot without one. That covers `replace-voter` too.
+It left a window of one store sync, in which the voter was already shown as admitted.
+
+**Second fix.** The admitted voter writes a saved position to its log's state, and reports its admission only once that is durable. Recovery raises the watermark to that position
+if the log contains it, hash included, as it does for a resume record. No rule of the cold start has changed. The delay costs no quorum, because an excluded slot was in none.
 
 **Rejected.** Ignoring a forced record that a later one in the log supersedes. The later one may be unsaved, and a second `force-quorum` may have retired a disk meanwhile, which is K6 again.
 
-**Cost.** One more sync of each voter's store for each such admission. Failovers and ordinary reboots add none.
+**Cost.** One more sync of each voter's store, and one of the admitted voter's log, for each such admission. Failovers and ordinary reboots add none.
+The state gains an optional field, without a format version. Earlier releases ignore it and drop it with their next write.
 
-**Limit.** A power loss before that sync completes, together with a lost or full disk, still needs `force-quorum`. With a full disk the status then says only `missing voters`.
+**Still open** if a cold start admits the voter. That record is saved by the voter's own acknowledgement, so the voter cannot withhold it until it has a proof. A second power loss before any store has synced,
+together with a lost or full disk, needs `force-quorum`. With a full disk the status then says only `missing voters`. The same window remains if the voter's process restarts during the one sync of its log.
 
-**Test.** `voter.TestReadmittedVoterCountsInAColdStart`. `TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs` shows the limit, and is expected to fail.
+No rule can end that wait. Let A and C hold the record, with no proof, and let B be blank. Either B had it too and it was saved, or B never got it, was forced to continue with a new disk for A,
+saved more writes and then lost its disk. The three disks are the same in both histories, and a cold start in the second loses writes. Only a new field in the report could keep `admin voters` from showing the admission before its proof is durable.
 
-**Real processes.** A writer is elected with an empty and with a full disk. Before, none was in 25 s.
+**Tests.** `voter.TestReadmittedVoterCountsInAColdStart` and `TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs`. `consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted` and
+`TestAdmissionProofSavesNoOtherBatchAtItsIndex` have three mutations. `consensus.TestExcludedVoterThatAColdStartAdmitsCountsInTheNextOne` shows what is open, and is expected to fail.
+
+**Real processes.** With slow disks, all voters lost power as soon as the admission was reported. A writer is elected with an empty and with a full disk. With only the first fix, none was in 20 s.

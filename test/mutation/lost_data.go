@@ -84,4 +84,24 @@ var lostDataMutations = []mutation{
 		[]edit{{"voter/consensus/extension.go", "b.GetEpoch() > previous.Epoch && ", ""}},
 		"voter/consensus.TestExtensionReplacesNoBatchOfALaterEpoch",
 	},
+	{
+		"lost data: report an admission before its proof is durable",
+		[]edit{{"voter/consensus/reporter.go", " && !r.lacksAdmissionProof()", ""}},
+		"voter/consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted",
+	},
+	{
+		"lost data: ignore the admission proof in recovery",
+		[]edit{{"voter/consensus/machine.go", "m.log.advanceWatermark(proof.Index)", ""}},
+		"voter/consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted",
+	},
+	{
+		"lost data: compare only the index of the admission proof",
+		[]edit{{"voter/consensus/machine.go", "m.log.containsPosition(proof)", "proof.Index <= m.log.getLastIndex()"}},
+		"voter/consensus.TestAdmissionProofSavesNoOtherBatchAtItsIndex",
+	},
+	{
+		"lost data: give a blank, full disk no disk ID",
+		[]edit{{"voter/wal/recovery.go", "l.loss = lossBlank\n\t\treturn l.describeRecovery(nil), nil", "return Recovered{}, err"}},
+		"voter.TestFullDiskWithoutALogBlocksNoColdStart",
+	},
 }

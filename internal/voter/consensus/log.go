@@ -47,6 +47,10 @@ func (r membershipRecord) needsOneOf(isIncluded func(batch.Voter) bool) bool {
 	return r.Membership != nil && !hasQuorum(r.Voters, func(voter batch.Voter) bool { return !isExcludedSlot(voter) && !isIncluded(voter) })
 }
 
+func (r membershipRecord) excludesVoter(name string) bool {
+	return r.Membership != nil && slices.ContainsFunc(r.Voters, func(voter batch.Voter) bool { return voter.Name == name && isExcludedSlot(voter) })
+}
+
 // isExcludedSlot reports whether force-quorum may take voter to be in no quorum.
 func isExcludedSlot(voter batch.Voter) bool {
 	return voter.Incarnation.IsZero() && !voter.AdmissionDeferred

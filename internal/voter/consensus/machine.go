@@ -77,6 +77,9 @@ func New(options Options) *StateMachine {
 	} else {
 		m.state.Incarnation = options.Incarnation
 	}
+	if proof := m.state.AdmissionProof; proof.Index > m.log.watermark.Index && m.log.containsPosition(proof) {
+		m.log.advanceWatermark(proof.Index)
+	}
 	m.peers.updateMembers()
 	m.updateOwnReport()
 	return m
@@ -195,6 +198,7 @@ func (m *StateMachine) Step() {
 		m.log.advanceWatermark(index)
 	}
 	m.updateDiskMarks()
+	m.updateAdmissionProof()
 	m.peers.updateMembers()
 	m.follower.joinNeighborTimeout()
 	m.updateOwnReport()

@@ -154,6 +154,9 @@ type State struct {
 	Retired bool
 	// Incarnation is the last one that has used the disk.
 	Incarnation batch.Incarnation
+	// AdmissionProof is zero, or a saved batch at or after this voter's last admission to an excluded slot.
+	// After a reboot it shows that the exclusion has ended, even if the store has lost that record.
+	AdmissionProof batch.Position
 }
 
 // Recovered is the confirmed content of the write-ahead log.

@@ -55,7 +55,7 @@ func (r *reporter) getHealth(isWriter bool) Health {
 	// A cold start ignores the log of a disk that has the mark, so that disk must not count as a copy.
 	hasLostDataMark := r.state.LostData || r.disk.state.LostData
 	return Health{
-		Admitted:   !hasLostDataMark && r.log.admitsIncarnation(r.state.Incarnation, r.log.getLastIndex()),
+		Admitted:   !hasLostDataMark && !r.lacksAdmissionProof() && r.log.admitsIncarnation(r.state.Incarnation, r.log.getLastIndex()),
 		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
 		Failed:     r.failure != nil,
 		Slow:       r.isSlow(isWriter),

@@ -47,7 +47,8 @@ func (s *searchState) getKey(records recordCache) stateKey {
 func (k *keyBuilder) addDisk(v *testVoter) {
 	disk := &v.disk
 	k.addDiskID(disk.Disk)
-	k.addFlags(disk.State.LostData, disk.State.Retired, disk.State.Vote.IsZero(), v.resumeRecord.Incarnation.IsZero())
+	k.addFlags(disk.State.LostData, disk.State.Retired, disk.State.Vote.IsZero(), v.resumeRecord.Incarnation.IsZero(),
+		disk.State.AdmissionProof.Index > uint64(len(disk.store)))
 	k.epochs = append(k.epochs, disk.State.Epoch)
 	k.addID(getLastID(disk.store))
 	k.addRecord(k.records.findLastRecord(disk.store))

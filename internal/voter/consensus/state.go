@@ -34,6 +34,9 @@ type baseState struct {
 	peers      peerSet
 	self       *peer
 
+	// minProofIndex is the least index of a State.AdmissionProof that ends the last exclusion of this voter's slot, or 0.
+	minProofIndex uint64
+
 	isStopping bool
 	// failure is why this voter no longer uses its disk or acknowledges.
 	failure error
@@ -119,6 +122,26 @@ func (s *baseState) updateDiskMarks() {
 	case s.log.admitsIncarnation(s.state.Incarnation, s.disk.confirmed):
 		s.state.LostData = false
 	}
+}
+
+// updateAdmissionProof sets State.AdmissionProof once the exclusion of this voter's slot has ended.
+func (s *baseState) updateAdmissionProof() {
+	saved := s.log.getSavedRecord()
+	switch isExcluded := saved.excludesVoter(s.self.name); {
+	case isExcluded && s.log.admitsIncarnation(s.state.Incarnation, s.log.getLastIndex()):
+		s.minProofIndex = 0 // A cold start's record is saved only after this voter has acknowledged it.
+	case isExcluded:
+		s.minProofIndex = s.log.watermark.Index + 1
+	case s.state.AdmissionProof.Index < s.minProofIndex && saved.index <= s.disk.confirmed:
+		if proof, found := s.log.getPosition(min(s.disk.confirmed, s.log.watermark.Index)); found {
+			s.state.AdmissionProof = proof
+		}
+	}
+}
+
+// lacksAdmissionProof reports whether a saved record admits this voter, but a cold start could still find its slot excluded.
+func (s *baseState) lacksAdmissionProof() bool {
+	return s.disk.state.AdmissionProof.Index < s.minProofIndex && s.log.getSavedRecord().namesIncarnation(s.state.Incarnation)
 }
 
 // haltIfRetired waits until the mark is durable, so that the disk stays retired without any contact.

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
+)
+
+// rebootWithUnsyncedStores restarts the named voters as after a power loss that leaves only batch 1 in each store.
+func (c *testCluster) rebootWithUnsyncedStores(names string) {
+	for _, v := range c.getVoters(names) {
+		disk := &v.disk
+		if base := disk.Base.Index; base > 1 {
+			disk.Batches = append(c.journal[1:base:base], disk.Batches...)
+			disk.Base, disk.confirmedCount = c.journal[0].GetPosition(), disk.confirmedCount+int(base-1)
+		}
+		disk.store = disk.store[:min(1, len(disk.store))]
+		v.disk = disk.cloneDisk()
+	}
+	c.inFlight = nil
+	c.startVoters(names)
+}
+
+func TestExcludedVoterCountsInAColdStartOnceItIsAdmitted(t *testing.T) {
+	for name, failDisk := range map[string]func(*testCluster){
+		"blank disk": func(c *testCluster) { c.wipeDisks("B") },
+		"full disk":  func(c *testCluster) { c.getVoter("B").isDiskFull = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.continueWithoutC()
+			saved := c.saveBatch(c.waitForWriter("AB").Name)
+			c.startVoters("C")
+			c.waitUntil("C reports its admission", func() bool { return c.getMachine("C").self.report.Admitted })
+			failDisk(c)
+			c.rebootWithUnsyncedStores("ABC")
+			c.waitForPublication("AC", c.saveBatch(c.waitForWriter("AC").Name))
+			require.True(t, containsBatch(c.getVoter("C").disk.store, saved))
+		})
+	}
+}
+
+// A log that has lost its end can receive another, unsaved batch at the index of the proof.
+func TestAdmissionProofSavesNoOtherBatchAtItsIndex(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	c.partitionNetwork("A", "BC")
+	unsaved := c.proposeBatch("A")
+	c.waitForWriter("BC")
+	v := c.getVoter("A")
+	require.True(t, v.disk.hasDurably(unsaved))
+	v.disk.State.AdmissionProof = c.journal[unsaved.GetIndex()-1].GetPosition()
+	c.startVoters("A")
+	require.Less(t, v.machine.log.watermark.Index, unsaved.GetIndex())
+}
+
+// A cold start needs the voter's acknowledgement to save its record, so that voter is admitted before any proof exists.
+func TestExcludedVoterThatAColdStartAdmitsCountsInTheNextOne(t *testing.T) {
+	c := newCluster(t, 3)
+	c.continueWithoutC()
+	c.startVoters("ABC")
+	c.waitUntil("a voter lists C as admitted", func() bool {
+		return c.getMachine("A").GetStatus().Voters[2].State == StateAdmitted
+	})
+	c.wipeDisks("B")
+	c.rebootWithUnsyncedStores("ABC")
+	c.advanceTime(time.Minute)
+	var err error
+	if c.findWriter("ABC") == nil {
+		err = errors.New(c.getMachine("A").GetStaleReason())
+	}
+	knownbug.ExpectFailure(t, "K225", err, "an earlier force-quorum left out C")
+}
