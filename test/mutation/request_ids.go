@@ -73,12 +73,12 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: decide those of a voter without a slot",
-		[]edit{{"voter/sequencer/sequencer.go", "s.isVoterWithoutSlot(request.Sender)", "false"}},
+		[]edit{{"voter/sequencer/sequencer.go", "s.dropsWrite(write, request.Sender, client)", "false"}},
 		"voter/sequencer.TestVoterWithoutASlotNeitherWritesNorDecidesARequestID",
 	},
 	{
 		"request IDs: decide those of the deferred writes of a voter without a slot",
-		[]edit{{"voter/sequencer/deferred.go", "s.isVoterWithoutSlot(write.sender)", "false"}},
+		[]edit{{"voter/sequencer/deferred.go", "s.dropsWrite(write.ForwardedWrite, write.sender, write.client)", "false"}},
 		"voter/sequencer.TestDeferredWriteOfAVoterThatLosesItsSlotDecidesNoRequestID",
 	},
 	{
