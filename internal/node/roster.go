@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -68,6 +69,7 @@ func (n *Node) newRosterAgent(entry roster.Entry) (*roster.Agent, error) {
 			caller := auth.GetClient(ctx)
 			return caller, n.permissions.CheckCertificate(caller)
 		},
+		GetServer:   auth.GetServer,
 		SaveRequest: n.saveRosterRequest,
 		GetParents:  n.replica.GetParents,
 		Network:     n.newNetwork(auth.RoleVoter, auth.RoleReplica),
@@ -108,9 +110,32 @@ func (n *Node) listRosterWarnings() (warnings []string) {
 }
 
 func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (reportIndex uint64, err error) {
-	result := n.forwarder.Write(ctx, forward.Request{StateUpdate: request.StateUpdate, ReportRecipient: string(request.ReportRecipient), Client: request.Client})
+	forwarder := n.forwarder
+	if request.Owner != "" && request.Owner != n.getRosterOwner() {
+		var stopForwarder func()
+		if forwarder, stopForwarder, err = n.startFormerForwarder(ctx, request.Owner); err != nil {
+			return 0, fmt.Errorf("%w: %w", roster.ErrRefused, err)
+		}
+		defer stopForwarder()
+	}
+	result := forwarder.Write(ctx, forward.Request{StateUpdate: request.StateUpdate, ReportRecipient: string(request.ReportRecipient), Client: request.Client})
 	if result.Outcome == forward.Refused {
 		return 0, fmt.Errorf("%w: %w", roster.ErrRefused, result.Err)
 	}
 	return result.ReportIndex, result.Err
+}
+
+// startFormerForwarder returns a forwarder with the certificate that the node had as owner. No other may remove the entry of that name.
+func (n *Node) startFormerForwarder(ctx context.Context, owner string) (_ *forward.Forwarder, stopForwarder func(), _ error) {
+	for _, former := range n.credentials.ListFormer() {
+		if peerpb.FormatOwner(former.GetClient()) != owner || n.permissions.CheckCertificate(former.GetClient()) != nil {
+			continue
+		}
+		forwarder := forward.New(forward.Options{Store: n.store.Reader, Network: n.newMemberNetworkWith(former), Clock: n.clock, Logger: n.logger})
+		ctx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { forwarder.Run(ctx) })
+		return forwarder, func() { cancel(); running.Wait() }, nil
+	}
+	return nil, nil, fmt.Errorf("the node has no valid certificate of %s", owner)
 }

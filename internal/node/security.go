@@ -86,9 +86,11 @@ func (n *Node) checkOwnIdentity(own identity.Client) error {
 }
 
 // newMemberNetwork returns a network that connects only to voters with a slot, for the calls whose addresses come from the store.
-func (n *Node) newMemberNetwork() transport.Network {
+func (n *Node) newMemberNetwork() transport.Network { return n.newMemberNetworkWith(n.credentials) }
+
+func (n *Node) newMemberNetworkWith(credentials *auth.Credentials) transport.Network {
 	network := n.newNetwork(auth.RoleVoter)
-	network.TLS = n.credentials.NewVoterClientConfig(func(name string) bool {
+	network.TLS = credentials.NewVoterClientConfig(func(name string) bool {
 		membership := n.store.GetHead().Membership
 		return membership == nil || membership.HasVoter(name)
 	})

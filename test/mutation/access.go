@@ -166,7 +166,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: do not track an HTTP connection from its handshake",
-		[]edit{{"serving/auth/connections.go", "c.addSocket(hello.Conn, &state, x509.ExtKeyUsageClientAuth)", ""}},
+		[]edit{{"serving/auth/connections.go", "c.addSocket(hello.Conn, own, &state, x509.ExtKeyUsageClientAuth)", "_ = own"}},
 		"serving/auth.TestHTTPConnectionIsClosedBeforeItsFirstRequest",
 	},
 	{
@@ -248,5 +248,10 @@ var accessMutations = []mutation{
 		"access: decide a request ID by the revocation of the node that forwards it",
 		[]edit{{"voter/sequencer/authorize.go", "if denial == nil ||", "if true || denial == nil ||"}},
 		"voter/sequencer.TestWriteThatARevokedNodeForwardsIsOrderedAfterItsRenewal",
+	},
+	{
+		"access: keep the entry of a certificate's earlier name",
+		[]edit{{"replica/roster/registration.go", "a.removalNeeded.Notify()", ""}},
+		"node.TestReplicaWhoseCertificateIsRenamedKeepsOneEntry",
 	},
 }

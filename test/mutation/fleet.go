@@ -290,7 +290,7 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: remove a member that answers a probe",
-		[]edit{{"replica/roster/running.go", "hasAnswered[status.MemberId] = true", "hasAnswered[status.MemberId] = false"}},
+		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",
 	},
 	{

@@ -32,6 +32,8 @@ type Request struct {
 	ReportRecipient Location
 	// Client is the caller of the command that makes the request, or zero. The writer authorizes it in order.
 	Client identity.Client
+	// Owner, if set, selects the certificate that the node sends the request with. It may be one that the node had earlier.
+	Owner string
 }
 
 var (
@@ -48,6 +50,8 @@ type Options struct {
 	Store *store.Store
 	// Authenticate returns the caller of a gRPC method, or an error if its certificate no longer counts.
 	Authenticate func(context.Context) (identity.Client, error)
+	// GetServer returns the identity of the gRPC peer in a context, which is a server.
+	GetServer func(context.Context) identity.Client
 	// SaveRequest returns once the store has applied request. reportIndex is its batch, if it has a ReportRecipient.
 	SaveRequest func(ctx context.Context, request Request) (reportIndex uint64, err error)
 	// ObserveStateChanges, if set, also gets the changes of each batch that the store applies. It must not block.
@@ -69,6 +73,8 @@ type Agent struct {
 	entryChanged syncutil.Wakeup
 	registered   syncutil.Signal
 	syncNeeded   syncutil.Wakeup
+	// removalNeeded wakes runFormerRemovals.
+	removalNeeded syncutil.Wakeup
 
 	// requestsMutex is apart from mutex because Store.Apply takes it.
 	requestsMutex sync.Mutex
@@ -106,7 +112,7 @@ func NewAgent(options Options) (*Agent, error) {
 	}
 	a := &Agent{
 		Member: member, options: options, aggregator: NewAggregator(options.Entry.MemberId),
-		stateChanged: syncutil.NewWakeup(), entryChanged: syncutil.NewWakeup(), syncNeeded: syncutil.NewWakeup(),
+		stateChanged: syncutil.NewWakeup(), entryChanged: syncutil.NewWakeup(), syncNeeded: syncutil.NewWakeup(), removalNeeded: syncutil.NewWakeup(),
 		links:  linkSet{network: options.Network, links: map[string]*link{}},
 		waits:  waitSet{added: syncutil.NewWakeup(), groups: map[*slot]*waitGroup{}},
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -77,6 +77,7 @@ func (v *testVoter) newAgent(entry *peerpb.RosterEntry, saveRequest func(context
 		},
 		Store: v.store, SaveRequest: saveRequest, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
 		Authenticate: func(context.Context) (identity.Client, error) { return testAdministrator, nil },
+		GetServer:    func(context.Context) identity.Client { return identity.Client{} },
 		GetParents:   func() ([]*peerpb.Peer, bool) { return nil, false },
 	})
 	require.NoError(v.t, err)

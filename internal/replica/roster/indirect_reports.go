@@ -45,14 +45,14 @@ func (t *PositionTable) listOverdueIDs() (memberIDs []uint64) {
 // observeIndirectReports takes another voter's ListMembers as signs of life. It confirms
 // nothing, because only a member's own certificate may report its position.
 func (t *PositionTable) observeIndirectReports(listed []*peerpb.FleetMember) {
-	silences := map[uint64]time.Duration{}
+	silences := map[processKey]time.Duration{}
 	for _, m := range listed {
 		if m.ConfirmedCursor != 0 { // Otherwise the silence counts from the start of that voter.
-			silences[m.Entry.GetProcessID()] = time.Duration(max(m.SilenceNanos, 0))
+			silences[getProcessKey(m.Entry)] = time.Duration(max(m.SilenceNanos, 0))
 		}
 	}
 	for _, m := range t.members {
-		if silence, isListed := silences[m.GetProcessID()]; isListed {
+		if silence, isListed := silences[getProcessKey(m.RosterEntry)]; isListed {
 			missedCount := int(silence.Round(heartbeatInterval) / heartbeatInterval)
 			m.record.activeHeartbeatCount = max(m.record.activeHeartbeatCount, t.heartbeatCount-missedCount)
 		}

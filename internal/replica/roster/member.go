@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -56,7 +58,9 @@ type Member struct {
 	mutex sync.Mutex
 	// wasRegistered is true once a head has held the process's own entry.
 	wasRegistered bool
-	synced        batch.Position
+	// owners holds each result of GetOwner so far.
+	owners []string
+	synced batch.Position
 
 	// syncMutex serializes SyncStore.
 	syncMutex          sync.Mutex
@@ -73,8 +77,11 @@ type memberState struct {
 	settings                             Settings
 	// owner is the result of GetOwner when the state was computed.
 	owner string
-	// location is where the own entry is, or is to be put.
-	location Location
+	// targetLocation is where a registration puts the entry. location is the same, except
+	// while the process has a row only from before its certificate got another name.
+	location, targetLocation Location
+	// formerEntries holds the process's rows at other locations than location.
+	formerEntries []Entry
 	// entry is the row at location in either table, or nil. It may be a predecessor's.
 	entry *peerpb.RosterEntry
 	// isRegistered is true if entry is the process's own, and its eviction has not begun.
@@ -107,7 +114,16 @@ func (m *Member) getState(head *store.Head) *memberState {
 	defer m.mutex.Unlock()
 	state := &memberState{rosterRows: roster, expiredRows: expired, settingRows: settings, settings: GetSettings(head.State)}
 	state.owner = m.options.GetOwner()
-	state.location, state.entry = m.findOwnLocation(head.State, state.owner)
+	if !slices.Contains(m.owners, state.owner) {
+		m.owners = append(m.owners, state.owner)
+	}
+	state.targetLocation = m.findOwnLocation(head.State, state.owner)
+	state.location, state.entry = state.targetLocation, findInBothTables(head.State, state.targetLocation)
+	state.formerEntries = m.listFormerEntries(head.State, state.targetLocation)
+	if last := len(state.formerEntries) - 1; last >= 0 && state.entry.GetProcessID() != m.options.Entry.MemberId {
+		state.location, state.entry = state.formerEntries[last].Location, state.formerEntries[last].RosterEntry
+		state.formerEntries = state.formerEntries[:last]
+	}
 	state.isOwn = state.entry.GetProcessID() == m.options.Entry.MemberId
 	state.isRegistered = state.isOwn && state.entry.EvictionId == 0
 	m.wasRegistered = m.wasRegistered || state.isOwn
@@ -121,19 +137,42 @@ func (m *Member) getState(head *store.Head) *memberState {
 
 // findOwnLocation requires mutex. The process uses a private location if it cannot have its usual one:
 // that belongs to another certificate, or a process on a cloned machine has replaced this one's entry.
-func (m *Member) findOwnLocation(state *clusterstate.State, owner string) (Location, *peerpb.RosterEntry) {
-	findInBothTables := func(location Location) *peerpb.RosterEntry {
-		return cmp.Or(findEntry(state, clusterstate.Roster, location), findEntry(state, clusterstate.ExpiredMembers, location))
-	}
-	own := m.options.Entry
-	private := Location(fmt.Sprint(own.MemberId))
-	entry, privateEntry := findInBothTables(own.Location), findInBothTables(private)
+// After a change of its certificate's name, it returns to the usual one, where its successor can inherit the entry.
+func (m *Member) findOwnLocation(state *clusterstate.State, owner string) Location {
+	own, private := m.options.Entry, m.getPrivateLocation(owner)
+	entry := findInBothTables(state, own.Location)
 	isReplaced := m.wasRegistered && entry != nil && entry.GetProcessID() != own.MemberId
 	isForeign := !entry.IsWritableBy(owner) && !own.IsVoter
-	if privateEntry != nil || isForeign || isReplaced {
-		return private, privateEntry
+	if isForeign || isReplaced || len(m.owners) == 1 && findInBothTables(state, private) != nil {
+		return private
 	}
-	return own.Location, entry
+	return own.Location
+}
+
+// getPrivateLocation differs for each owner, because none may replace the row of another.
+func (m *Member) getPrivateLocation(owner string) Location {
+	return Location(fmt.Sprint(xxh3.HashStringSeed(owner, m.options.Entry.MemberId)))
+}
+
+// listFormerEntries returns the process's rows at other locations than target. It requires mutex.
+func (m *Member) listFormerEntries(state *clusterstate.State, target Location) (entries []Entry) {
+	locations := []Location{m.options.Entry.Location}
+	for _, owner := range m.owners {
+		locations = append(locations, m.getPrivateLocation(owner))
+	}
+	for _, location := range locations {
+		if location == target {
+			continue
+		}
+		if entry := findInBothTables(state, location); entry.GetProcessID() == m.options.Entry.MemberId {
+			entries = append(entries, Entry{location, entry})
+		}
+	}
+	return entries
+}
+
+func findInBothTables(state *clusterstate.State, location Location) *peerpb.RosterEntry {
+	return cmp.Or(findEntry(state, clusterstate.Roster, location), findEntry(state, clusterstate.ExpiredMembers, location))
 }
 
 // IsListed reports whether a row accounts for the reads that the node answers at head or later.

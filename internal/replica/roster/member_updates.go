@@ -22,7 +22,7 @@ func (m *Member) NewRegistration(head *store.Head) *peerpb.StateUpdate {
 		m.cached.Store(nil) // The node has a certificate with another name, whose reports do not count for its entry.
 	}
 	state := m.getState(head)
-	isCurrent := state.isRegistered && state.settings.isAdoptedBy(state.entry) && state.entry.Owner == state.owner
+	isCurrent := state.isRegistered && state.settings.isAdoptedBy(state.entry) && state.entry.Owner == state.owner && state.location == state.targetLocation
 	if head.FormatVersion < batch.FormatVersion2 || isCurrent {
 		return nil
 	}
@@ -31,14 +31,14 @@ func (m *Member) NewRegistration(head *store.Head) *peerpb.StateUpdate {
 	entry.MaxStalenessNanos, entry.PrefixBounds = int64(state.settings.MaxStaleness), state.settings.PrefixBounds
 
 	change := newUpdate(head.State)
-	change.setEntry(clusterstate.Roster, state.location, entry)
+	change.setEntry(clusterstate.Roster, state.targetLocation, entry)
 	if head.FormatVersion >= batch.FormatVersion3 {
-		change.removeEntry(clusterstate.ExpiredMembers, state.location)
+		change.removeEntry(clusterstate.ExpiredMembers, state.targetLocation)
 	}
 	change.expectRow(clusterstate.Settings, maxStalenessKey)
 	change.expectRow(clusterstate.Settings, prefixBoundsKey)
 	if entry.ListenerId != 0 {
-		removePredecessors(change, Entry{state.location, entry})
+		removePredecessors(change, Entry{state.targetLocation, entry})
 	}
 	return change.StateUpdate
 }
@@ -68,10 +68,23 @@ func (m *Member) NewDeregistration(head *store.Head) *peerpb.StateUpdate {
 	if !state.isOwn || m.options.Entry.ServesStale {
 		return nil
 	}
-	change := newUpdate(head.State)
+	return newRowRemoval(head.State, state.location)
+}
+
+// listFormerRemovals returns a request for each row that the process's current entry has superseded.
+// They may be submitted only after SyncStore, because confirmations that wait for such a row then end.
+func (m *Member) listFormerRemovals(head *store.Head) (requests []Request) {
+	for _, entry := range m.getState(head).formerEntries {
+		requests = append(requests, Request{StateUpdate: newRowRemoval(head.State, entry.Location), Owner: entry.Owner})
+	}
+	return requests
+}
+
+func newRowRemoval(state *clusterstate.State, location Location) *peerpb.StateUpdate {
+	change := newUpdate(state)
 	for _, table := range clusterstate.MemberTables {
-		if findEntry(head.State, table, state.location) != nil {
-			change.removeEntry(table, state.location)
+		if findEntry(state, table, location) != nil {
+			change.removeEntry(table, location)
 		}
 	}
 	return change.StateUpdate

@@ -17,6 +17,8 @@ import (
 
 const (
 	retryInterval = 50 * time.Millisecond
+	// maxRemovalBackoff bounds the load of removals with an earlier certificate that no longer counts.
+	maxRemovalBackoff = 5 * time.Minute
 	// renewalSpacing, times the size of the roster, spreads the registrations that follow a change of the bound.
 	renewalSpacing = time.Millisecond
 	// minSyncInterval bounds the disk writes that confirmations cause.
@@ -28,12 +30,16 @@ const (
 // KeepRegistered gives the process an entry, and keeps that current until ctx ends.
 // It returns only once no registration is in flight, or deregistrationTimeout later.
 func (a *Agent) KeepRegistered(ctx context.Context) {
-	var announcing sync.WaitGroup
-	defer announcing.Wait()
-	announcing.Go(func() { a.keepAnnounced(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { a.keepAnnounced(ctx) })
+	tasks.Go(func() { a.runFormerRemovals(ctx) })
 	for ctx.Err() == nil {
 		changed, head := a.options.Store.GetChangeChannel(), a.options.Store.GetHead()
 		bound := a.getShortestBound(head)
+		if len(a.getState(head).formerEntries) > 0 {
+			a.removalNeeded.Notify()
+		}
 		switch {
 		case head.Index == 0:
 			select {
@@ -41,7 +47,7 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		case a.NewRegistration(head) != nil:
-			if _, isRegistered := a.GetLocation(head); isRegistered {
+			if state := a.getState(head); state.isRegistered && state.entry.Owner == state.owner {
 				clock.Sleep(ctx, rand.N(renewalSpacing*time.Duration(head.State.GetRows(clusterstate.Roster).GetCount())))
 			}
 			if err := a.submitRegistration(ctx); err != nil {
@@ -58,6 +64,33 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 			a.entryChanged.Wait(ctx)
 		}
 	}
+}
+
+func (a *Agent) runFormerRemovals(ctx context.Context) {
+	for backoff := retryInterval; a.removalNeeded.Wait(ctx); {
+		if err := a.removeFormerEntries(ctx); err == nil {
+			backoff = retryInterval
+		} else if ctx.Err() == nil {
+			a.options.Logger.Warn("cannot remove the roster entry of an earlier certificate; tidemark fleet remove can", "error", err)
+			clock.Sleep(ctx, backoff)
+			backoff = min(4*backoff, maxRemovalBackoff)
+		}
+	}
+}
+
+func (a *Agent) removeFormerEntries(ctx context.Context) error {
+	requests := a.listFormerRemovals(a.options.Store.GetHead())
+	if len(requests) == 0 {
+		return nil
+	}
+	if err := a.SyncStore(); err != nil {
+		return err
+	}
+	var removals errgroup.Group
+	for _, request := range requests {
+		removals.Go(func() error { return a.submitRequest(ctx, request) })
+	}
+	return removals.Wait()
 }
 
 // GetRegistrationChannel returns a channel that is closed when the result of IsListed may have changed.
@@ -113,6 +146,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 	}).Stop()
 	var removals errgroup.Group
 	removals.Go(func() error { return a.removeOwnEntry(ctx) })
+	removals.Go(func() error { return a.removeFormerEntries(ctx) })
 	removals.Go(func() error { return a.revertUnresolvedRegistration(ctx) })
 	if err := removals.Wait(); err != nil {
 		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again or expires", "error", err)
@@ -121,11 +155,12 @@ func (a *Agent) Deregister(ctx context.Context) {
 
 func (a *Agent) removeOwnEntry(ctx context.Context) error {
 	for ; ; clock.Sleep(ctx, retryInterval) {
-		update := a.NewDeregistration(a.options.Store.GetHead())
+		head := a.options.Store.GetHead()
+		update := a.NewDeregistration(head)
 		if update == nil {
 			return nil
 		}
-		if err := a.submitRequest(ctx, Request{StateUpdate: update}); err == nil || ctx.Err() != nil {
+		if err := a.submitRequest(ctx, Request{StateUpdate: update, Owner: a.getState(head).entry.GetOwner()}); err == nil || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -15,8 +15,8 @@ type Removal struct {
 	*peerpb.RemoveMembersRequest
 	// Liveness is a confirmation of a batch that was saved after the request. The members that have confirmed it are running.
 	Liveness *Confirmation
-	// IsRunning holds the IDs of further processes that are running, however far they lag.
-	IsRunning map[uint64]bool
+	// IsRunning holds further processes that are running, however far they lag.
+	IsRunning map[processKey]bool
 	// MayRemovePlaceholders is true for an administrator.
 	MayRemovePlaceholders bool
 }
@@ -78,7 +78,7 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 	for _, m := range removal.Liveness.members {
 		switch {
 		case m.departure != statusUnconfirmed || !removal.selectsEntry(m.RosterEntry, now-m.record.activeTime):
-		case m.record != m.initial || removal.Liveness.hasConfirmed(m.record) || removal.IsRunning[m.GetProcessID()]:
+		case m.record != m.initial || removal.Liveness.hasConfirmed(m.record) || removal.IsRunning[getProcessKey(m.RosterEntry)]:
 			runningNames = append(runningNames, m.Name)
 		default:
 			rows = append(rows, removedRow{clusterstate.Roster, m.Entry})
@@ -87,7 +87,7 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 	for _, m := range t.getExpired().members {
 		switch {
 		case !removal.selectsEntry(m.RosterEntry, t.head.Uptime-time.Duration(m.ReportUptimeNanos)):
-		case removal.IsRunning[m.GetProcessID()]:
+		case removal.IsRunning[getProcessKey(m.RosterEntry)]:
 			runningNames = append(runningNames, m.Name)
 		default:
 			rows = append(rows, removedRow{clusterstate.ExpiredMembers, m.Entry})

@@ -1,21 +1,72 @@
 package roster
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
-	j := newTestJournal(t)
-	j.owner = "replica:edge"
-	member := j.registerMember(j.newMember("renamed"))
-	member.options.GetOwner = func() string { return "replica:fleet" }
-	j.registerMember(member)
-	var err error
-	if rosterCount, _ := j.getRowCounts(); rosterCount > 1 {
-		err = errors.New("the entry of the old name stays")
+// applyAs applies update, and requires that owner may change each of its rows.
+func (j *testJournal) applyAs(owner string, update *peerpb.StateUpdate) {
+	for _, change := range peerpb.DecodeStateRows(update.Changes) {
+		require.True(j.t, findInBothTables(j.head.State, Location(change.Key)).IsWritableBy(owner))
 	}
-	knownbug.ExpectFailure(t, "K232", err, "the entry of the old name stays")
+	require.True(j.t, j.applyUpdate(update))
+}
+
+// renameMember gives member a certificate of owner, and registers it.
+func (j *testJournal) renameMember(member *Member, owner string) {
+	member.options.GetOwner = func() string { return owner }
+	registration := member.NewRegistration(j.head)
+	require.True(j.t, member.IsListed(j.head), "the earlier entry must account for reads until the registration")
+	j.applyAs(owner, registration)
+}
+
+func (j *testJournal) removeFormerEntries(member *Member) {
+	for _, request := range member.listFormerRemovals(j.head) {
+		j.applyAs(request.Owner, request.StateUpdate)
+	}
+	require.True(j.t, member.IsListed(j.head))
+}
+
+func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
+	for _, owners := range [][]string{{"replica b"}, {"replica b", "replica c"}, {"replica b", "replica a"}} {
+		j, disk := newTestJournal(t), faultfs.NewMemory(0)
+		j.owner = "replica a"
+		member := j.registerMember(j.startMember("renamed", disk, true))
+		for _, j.owner = range owners[:len(owners)-1] {
+			j.renameMember(member, j.owner)
+		}
+		j.owner = owners[len(owners)-1]
+		member.options.GetOwner = func() string { return j.owner }
+		for range 2 { // The second registration returns to the usual location.
+			if member.NewRegistration(j.head) != nil {
+				j.renameMember(member, j.owner)
+			}
+			j.removeFormerEntries(member)
+			j.requireRowCounts(1, 0)
+		}
+		require.Nil(t, member.NewRegistration(j.head))
+		require.Equal(t, j.owner, findEntry(j.head.State, clusterstate.Roster, "renamed").GetOwner())
+		require.NoError(t, member.SyncStore())
+		require.True(t, j.startMember("renamed", disk, true).IsListed(j.head), "the next process must inherit the entry")
+	}
+}
+
+func TestReportsUnderANewNameDoNotDelayTheExpiryOfTheEarlierEntry(t *testing.T) {
+	j := newTestJournal(t)
+	j.owner = "replica a"
+	member := j.registerMember(j.newMember("renamed"))
+	j.renameMember(member, "replica b")
+	location, _ := member.GetLocation(j.head)
+	reported := &peerpb.FleetMember{Entry: findEntry(j.head.State, clusterstate.Roster, location), ConfirmedCursor: 1}
+	for range 2 * DefaultMemberTimeout / heartbeatInterval {
+		j.runWriter(heartbeatInterval)
+		j.getPositions().observeIndirectReports([]*peerpb.FleetMember{reported})
+	}
+	j.requireRowCounts(1, 1)
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -16,6 +17,16 @@ import (
 
 // probeConcurrency bounds the connections of one removal.
 const probeConcurrency = 256
+
+// processKey identifies a process under one certificate name. Its rows under other names say nothing about that one.
+type processKey struct {
+	owner     string
+	processID uint64
+}
+
+func getProcessKey(entry *peerpb.RosterEntry) processKey {
+	return processKey{entry.GetOwner(), entry.GetProcessID()}
+}
 
 // findRunningMembers sets removal.Liveness and removal.IsRunning. The batch at index must have requested reports.
 func (a *Agent) findRunningMembers(ctx context.Context, removal *Removal, index uint64) error {
@@ -29,7 +40,7 @@ func (a *Agent) findRunningMembers(ctx context.Context, removal *Removal, index 
 		return ctx.Err() // Some members may not have been probed.
 	}
 	for {
-		var isReporting map[uint64]bool
+		var isReporting map[processKey]bool
 		var isDecided bool
 		a.usePositions(func(now time.Duration) { isReporting, isDecided = removal.findReportingMembers(now) })
 		if isDecided {
@@ -42,17 +53,17 @@ func (a *Agent) findRunningMembers(ctx context.Context, removal *Removal, index 
 	}
 }
 
-// findReportingMembers returns the IDs of the processes that are not silent. isDecided is false while
+// findReportingMembers returns the processes that are not silent. isDecided is false while
 // a selected member has neither become silent nor sent a report that is certainly later than the request.
-func (r Removal) findReportingMembers(now time.Duration) (isReporting map[uint64]bool, isDecided bool) {
-	isReporting = map[uint64]bool{}
+func (r Removal) findReportingMembers(now time.Duration) (isReporting map[processKey]bool, isDecided bool) {
+	isReporting = map[processKey]bool{}
 	for _, m := range r.Liveness.members {
 		silence := now - m.record.activeTime
 		if silence > SilenceTimeout || m.departure != statusUnconfirmed {
 			continue
 		}
 		if r.Liveness.hasConfirmed(m.record) || m.record.activeTime > r.Liveness.startTime+responseTimeout {
-			isReporting[m.GetProcessID()] = true
+			isReporting[getProcessKey(m.RosterEntry)] = true
 		} else if r.selectsEntry(m.RosterEntry, SilenceTimeout) {
 			return nil, false
 		}
@@ -60,15 +71,20 @@ func (r Removal) findReportingMembers(now time.Duration) (isReporting map[uint64
 	return isReporting, true
 }
 
-// probeMembers returns the IDs of the selected processes that answer at their
-// addresses. A node can serve reads long after its reports have stopped.
-func (a *Agent) probeMembers(ctx context.Context, removal Removal) (hasAnswered map[uint64]bool) {
-	hasAnswered = map[uint64]bool{}
+// probeMembers returns the selected processes that answer at their addresses. A node can serve reads long after its reports
+// have stopped. One that has a row under the name in its current certificate counts as running only for that name.
+func (a *Agent) probeMembers(ctx context.Context, removal Removal) (hasAnswered map[processKey]bool) {
+	hasAnswered = map[processKey]bool{}
 	var mutex sync.Mutex
 	var probes errgroup.Group
 	probes.SetLimit(probeConcurrency)
 	listed := a.ListMembers()
-	for _, m := range slices.Concat(listed.Members, listed.Expired) {
+	members := slices.Concat(listed.Members, listed.Expired)
+	isListed := map[processKey]bool{}
+	for _, m := range members {
+		isListed[getProcessKey(m.Entry)] = true
+	}
+	for _, m := range members {
 		if m.Entry.IsPlaceholder() || !removal.selectsEntry(m.Entry, time.Duration(m.SilenceNanos)+responseTimeout+SilenceTimeout) {
 			continue
 		}
@@ -76,11 +92,16 @@ func (a *Agent) probeMembers(ctx context.Context, removal Removal) (hasAnswered 
 			ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 			defer cancel()
 			return a.callNode(m.Entry.Address, func(connection *grpc.ClientConn) error {
-				status, err := peerpb.NewInspectionClient(connection).Probe(ctx, &peerpb.ProbeRequest{})
+				var server peer.Peer
+				status, err := peerpb.NewInspectionClient(connection).Probe(ctx, &peerpb.ProbeRequest{}, grpc.Peer(&server))
 				if status.GetMemberId() == m.Entry.GetProcessID() {
+					key := processKey{peerpb.FormatOwner(a.options.GetServer(peer.NewContext(ctx, &server))), status.GetMemberId()}
+					if !isListed[key] {
+						key = getProcessKey(m.Entry)
+					}
 					mutex.Lock()
 					defer mutex.Unlock()
-					hasAnswered[status.MemberId] = true
+					hasAnswered[key] = true
 				}
 				return err
 			})

@@ -49,7 +49,7 @@ type trackedPeer struct {
 	openTime     time.Time
 	// chains is the result of the latest verification, if any.
 	chains [][]*x509.Certificate
-	// ownCertificate is the one that this node had when the connection opened.
+	// ownCertificate is the one that this node had when the handshake began.
 	ownCertificate *x509.Certificate
 	rotationDelay  time.Duration
 }
@@ -59,11 +59,15 @@ func NewConnections(credentials *Credentials, permissions *Permissions, logger *
 	return &Connections{credentials: credentials, permissions: permissions, logger: logger}
 }
 
-func (c *Connections) addSocket(socket net.Conn, state *tls.ConnectionState, usage x509.ExtKeyUsage) {
+func (c *Connections) getOwnCertificate() *x509.Certificate {
+	return c.credentials.current.Load().certificate.Leaf
+}
+
+func (c *Connections) addSocket(socket net.Conn, own *x509.Certificate, state *tls.ConnectionState, usage x509.ExtKeyUsage) {
 	if len(state.PeerCertificates) > 0 {
 		c.bySocket.Store(socket, &trackedPeer{
 			identity: ParseClient(state.PeerCertificates[0]), certificates: state.PeerCertificates, usage: usage, openTime: time.Now(),
-			chains: state.VerifiedChains, ownCertificate: c.credentials.current.Load().certificate.Leaf, rotationDelay: rand.N(rotationPeriod),
+			chains: state.VerifiedChains, ownCertificate: own, rotationDelay: rand.N(rotationPeriod),
 		})
 	}
 }
@@ -98,6 +102,8 @@ func (c *Connections) checkPeer(peer *trackedPeer, material *keyMaterial, now ti
 		return errOwnExpired
 	case isNode(peer.identity) && !peer.ownCertificate.Equal(material.certificate.Leaf) && now.Sub(material.renewalTime) >= peer.rotationDelay:
 		return errRenewed
+	case isNode(peer.identity) && peer.ownCertificate.Subject.CommonName != material.client.Name:
+		return errRenewed // The node can neither register nor report under its new name on this connection.
 	case now.Sub(peer.openTime) < denialGracePeriod:
 		return nil
 	default:
@@ -121,9 +127,10 @@ func (c *Connections) NewHTTPListener(inner net.Listener) net.Listener {
 	// A probe has no certificate, so handlers ask for one themselves.
 	getConfig := c.credentials.NewServerConfig(tls.VerifyClientCertIfGiven).GetConfigForClient
 	return tls.NewListener(inner, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		own := c.getOwnCertificate()
 		tlsConfig, err := getConfig(hello)
 		tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-			c.addSocket(hello.Conn, &state, x509.ExtKeyUsageClientAuth)
+			c.addSocket(hello.Conn, own, &state, x509.ExtKeyUsageClientAuth)
 			return nil
 		}
 		return tlsConfig, err
@@ -164,15 +171,17 @@ func (t trackingCredentials) Clone() credentials.TransportCredentials {
 }
 
 func (t trackingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	own := t.connections.getOwnCertificate()
 	secured, info, err := t.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err
 	}
-	t.connections.addSocket(socket, new(info.(credentials.TLSInfo).State), x509.ExtKeyUsageClientAuth)
+	t.connections.addSocket(socket, own, new(info.(credentials.TLSInfo).State), x509.ExtKeyUsageClientAuth)
 	return trackedConnection{secured, socket, t.connections}, info, nil
 }
 
 func (t trackingCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	own := t.connections.getOwnCertificate()
 	secured, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
 	if err != nil {
 		return nil, nil, err
@@ -181,7 +190,7 @@ func (t trackingCredentials) ClientHandshake(ctx context.Context, authority stri
 	if err := t.connections.checkCertificate(ParseClient(state.PeerCertificates[0]), x509.ExtKeyUsageServerAuth); err != nil {
 		return nil, nil, errors.Join(err, secured.Close())
 	}
-	t.connections.addSocket(socket, &state, x509.ExtKeyUsageServerAuth)
+	t.connections.addSocket(socket, own, &state, x509.ExtKeyUsageServerAuth)
 	return trackedConnection{secured, socket, t.connections}, info, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 type Credentials struct {
 	files   config.TLS
 	current atomic.Pointer[keyMaterial]
+	// former maps each name that Reload has replaced by another to its last *keyMaterial.
+	former sync.Map
 }
 
 type keyMaterial struct {
@@ -68,8 +71,23 @@ func (c *Credentials) Reload(checkIdentity func(identity.Client) error) (err err
 	if err := checkIdentity(material.client); err != nil {
 		return fmt.Errorf("certificate %s: %w", c.files.CertificateFile, err)
 	}
+	if previous := c.current.Load(); previous != nil && previous.client.Name != material.client.Name {
+		c.former.Store(previous.client.Name, previous)
+	}
 	c.current.Store(material)
 	return nil
+}
+
+// ListFormer returns the last certificate of each name that Reload has replaced by another, with the current CAs.
+func (c *Credentials) ListFormer() (list []*Credentials) {
+	current := c.current.Load()
+	for _, value := range c.former.Range {
+		material, former := *value.(*keyMaterial), &Credentials{files: c.files}
+		material.authorities, material.isAuthority = current.authorities, current.isAuthority
+		former.current.Store(&material)
+		list = append(list, former)
+	}
+	return list
 }
 
 func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
