@@ -16,7 +16,7 @@ location includes an ID of its data directory. The voters remember the nodes tha
 serves nothing before a barrier.
 
 One case remains: a `--serve-stale` node that starts cut off, with its whole data directory put back from
-an older copy.
+a snapshot of its volume.
 
 ## Why the remaining case has no complete fix
 `--serve-stale` has two requirements. (A) A node that restarts on its intact disk while cut off answers reads, after a reboot too. (B) It never answers from before a write that it has confirmed.
@@ -33,22 +33,26 @@ A time limit on stale starts gives up (A) after that time, and a staleness bound
 
 A fix therefore needs state that a restore does not revert, such as a hardware counter or a reachable peer, and the fault model guarantees neither.
 
-The argument does not exclude checks that detect some restores. Neither of these was built:
+A second model checked this argument, and found no gap for a block-level restore. It also holds for a copy that was taken after a clean stop, since a node that stayed stopped has the same disk.
+Encrypting the store with a key that each confirmation replaces does not help: (A) needs that key on the disk.
 
-| Check | Detects | Misses | Drawback |
-|---|---|---|---|
-| Inode number and birth time in `confirmed-index` | `cp`, `tar`, `rsync` | Volume snapshots, `cp -al` | Changes the file's format, and breaks (A) after a move to another volume or where those numbers are not stable |
-| A copy of the index in `/dev/shm` | Any restore within one boot | A reboot or a new container | Every replica needs a tmpfs that outlives it |
+## File-level copies
+The argument does not apply to `cp`, `tar` or `rsync`, which give each file a new birth time. `confirmed-index` is a new file at each write, and now holds its own birth time.
+A node whose file has another one waits for the cluster, as if the file were absent. The inode number was left out, because some file systems do not keep it across mounts.
 
-Deleting `confirmed-index` from a restored directory makes the node wait for the cluster.
+The check misses volume snapshots, hard links (`cp -al`), file systems without birth times, and copies of a file that an earlier build wrote. Deleting `confirmed-index` from such a copy makes the node wait.
+A copy of the index in `/dev/shm` would detect any restore within one boot. It was not built, because every replica would need a tmpfs that outlives it.
 
 ## Cost
-Further steps for the operator, which the changelog lists.
+Further steps for the operator, which the changelog lists. A `--serve-stale` node needs the writer for its first start after its directory was copied to another volume. So it does after a rollback,
+because earlier builds take the longer file for damaged, and at every start on a file system that changes birth times.
 
 ## Test
 In `test`: `TestRemovalWaitsOutTheBoundOfANodeThatIsOnlyCutOff`, `TestRemovalOfANodeThatServesStaleNeedsItsDataErased`,
 `TestReplicaWithTheSameHostNameAndPathReplacesNoEntry` and `TestUpgradeFromFormatVersion1ForgetsNoReplica`.
-`TestOlderCopyOfADataDirectoryServesNoStaleStart` in `internal/replica/roster` shows the remaining case, and is expected to fail.
+In `internal/replica/roster`: `TestFileLevelCopyOfADataDirectoryServesNoStaleStart`, with a mutation. `TestOlderCopyOfADataDirectoryServesNoStaleStart` shows the remaining case, and is expected to fail.
 
 ## Real processes
 None of the four scripts shows its fault. One was adapted to continue after the refused removal, and one to upgrade through 0.2.0.
+A replica that was restored with `cp -a` served the old rule before the birth time was checked. It now refuses after `cp -r`, `cp -a`, `tar` and a copy over the existing files,
+and still serves after a SIGKILL, a rename, a `chmod` and an upgrade.

@@ -31,6 +31,10 @@ the later one is the greater at most half of the time. Refusing the earlier rest
 This leaves two partial measures, neither implemented. A record on the old machines is absent when they are lost. Refusing a `--start-cursor`
 that is ahead of the clock would defeat the flag, whose purpose is to replace a clock that is behind.
 
+A second model checked this argument, and found no gap. It covers the clocks' permitted skew of 5 s too, but there the second restore would have to follow the first within 10 s.
+Three further measures fail. A replica of the earlier cluster knows its cursors, but a restore cannot wait for one. Random ranges would make a repeated version unlikely, but not a lower one.
+Refusing an etcd watch far above the current revision would expose some cases, but etcd allows such a watch, and no threshold separates it from a resumed one.
+
 ## Test
 `voter/consensus.TestRestoredClusterStartsAtTheMedianCursor`, with a mutation, `TestNearestCursorWinsIfTheMedianVoterHasFailed`,
 `TestCrashAfterAdoptingALowerStartCursorLosesNoData`, and `cli.TestOneFastClockDoesNotAdvanceARestoredCluster`. Each fails without the fix.

@@ -12,6 +12,7 @@ import (
 // confirmedIndexFile exists only on a member that serves stale. It holds the least index
 // from which the next process may answer before it has registered, and the complement of that index.
 // A disk that was wiped, or whose store has lost data, therefore serves nothing below what it confirmed.
+// The file's own birth time follows if the file system has one, because a copy of the file may hold an outdated index.
 type confirmedIndexFile struct {
 	fs        vfs.FS
 	directory string
@@ -19,17 +20,26 @@ type confirmedIndexFile struct {
 
 func (f confirmedIndexFile) getPath() string { return filepath.Join(f.directory, "confirmed-index") }
 
-// readIndex returns 0 if the file is absent or damaged.
+// readIndex returns 0 if the file is absent, damaged or a copy.
 func (f confirmedIndexFile) readIndex() uint64 {
 	data, err := vfs.ReadFile(f.fs, f.getPath())
-	if err != nil || len(data) != 16 || binary.LittleEndian.Uint64(data) != ^binary.LittleEndian.Uint64(data[8:]) {
+	if err != nil || len(data) != 16 && len(data) != 24 || binary.LittleEndian.Uint64(data) != ^binary.LittleEndian.Uint64(data[8:]) {
+		return 0
+	}
+	if len(data) == 24 && int64(binary.LittleEndian.Uint64(data[16:])) != f.fs.ReadBirthTime(f.getPath()) {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(data)
 }
 
 func (f confirmedIndexFile) writeIndex(index uint64) error {
-	return vfs.ReplaceFile(f.fs, f.getPath(), binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, index), ^index))
+	return vfs.ReplaceFileWith(f.fs, f.getPath(), func(temporaryPath string) []byte {
+		data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, index), ^index)
+		if birthTime := f.fs.ReadBirthTime(temporaryPath); birthTime != 0 {
+			data = binary.LittleEndian.AppendUint64(data, uint64(birthTime))
+		}
+		return data
+	})
 }
 
 func (f confirmedIndexFile) removeFile() error {
