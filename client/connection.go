@@ -13,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // progressSize is the received data that counts like a heartbeat, which can queue behind it. It exceeds the
@@ -33,6 +34,38 @@ type connection struct {
 	// progressTime is when receivedSize last passed a multiple of progressSize.
 	receivedSize atomic.Int64
 	progressTime atomic.Pointer[time.Time]
+	transfers    rpc.TransferMeter
+}
+
+// measureSilence returns a function that reports the time since this call, without the time in which c was receiving
+// a message. That message is the awaited response, or can delay it. Other traffic does not hide a silent
+// stream, which an HTTP/2 load balancer may have routed to a paused node, unless it saturates the link.
+func (c *connection) measureSilence() (getSilence func() time.Duration) {
+	startTime, startDuration := time.Now(), c.transfers.GetDuration()
+	return func() time.Duration { return time.Since(startTime) - (c.transfers.GetDuration() - startDuration) }
+}
+
+// callAfterSilence calls onSilence in its own goroutine once measureSilence reaches timeout, unless stop is called first.
+func (c *connection) callAfterSilence(timeout time.Duration, onSilence func()) (stop func()) {
+	getSilence := c.measureSilence()
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(timeout, func() {
+		if waitForSilence(ctx, timeout, getSilence) {
+			onSilence()
+		}
+	})
+	return func() {
+		cancel()
+		timer.Stop()
+	}
+}
+
+// waitForSilence returns true once getSilence reaches timeout, and false if ctx ends first.
+func waitForSilence(ctx context.Context, timeout time.Duration, getSilence func() time.Duration) bool {
+	for ctx.Err() == nil && getSilence() < timeout {
+		clock.Sleep(ctx, timeout-getSilence())
+	}
+	return ctx.Err() == nil
 }
 
 func (c *connection) recordRead(size int) {
@@ -45,7 +78,8 @@ func (c *connection) recordRead(size int) {
 func (c *Client) newConnection(ctx context.Context, endpoint string) (*connection, error) {
 	opened := new(connection)
 	opened.progressTime.Store(new(time.Time))
-	channel, err := c.dialEndpoint(endpoint, opened.recordRead)
+	security := rpc.ObserveReads(rpc.NewCredentials(c.options.TLS), opened.recordRead)
+	channel, err := c.dialEndpoint(endpoint, opened.transfers.WrapCredentials(security))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
@@ -12,7 +13,6 @@ import (
 var dialer rpc.Dialer
 
 // dialEndpoint returns a connection that opens on first use. The node limits the size of a response.
-func (c *Client) dialEndpoint(endpoint string, onRead func(size int)) (*grpc.ClientConn, error) {
-	security := rpc.ObserveReads(rpc.NewCredentials(c.options.TLS), onRead)
+func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
 	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, grpc.WithTransportCredentials(security))
 }

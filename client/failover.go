@@ -14,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -187,7 +188,7 @@ type readFunc[Response any] func(context.Context, api.TidemarkClient, *api.ReadO
 func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadOption, read readFunc[Response]) (Response, error) {
 	return callWithRetry(ctx, c, func(s *session) (Response, error) {
 		readOptions := c.buildReadOptions(s, options...)
-		response, err := hedgeRead(ctx, func(ctx context.Context) (Response, error) { return read(ctx, s.useReadConnection(0), readOptions) })
+		response, err := hedgeRead(ctx, s.readConnections[0], func(ctx context.Context) (Response, error) { return read(ctx, s.useReadConnection(0), readOptions) })
 		s.recordIfUnavailable(err, func(ctx context.Context, probed *session) error {
 			_, err := read(ctx, probed.useReadConnection(0), readOptions)
 			return err
@@ -200,9 +201,9 @@ func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadO
 	})
 }
 
-// hedgeRead calls read again after readSilenceTimeout, and then at doubling intervals, until one call returns.
+// hedgeRead calls read again after readSilenceTimeout of silence on c, and then at doubling intervals, until one call returns.
 // An HTTP/2 load balancer can route a single call to a paused node. The earlier calls continue, because they may only be slow.
-func hedgeRead[Response any](ctx context.Context, read func(context.Context) (Response, error)) (Response, error) {
+func hedgeRead[Response any](ctx context.Context, c *connection, read func(context.Context) (Response, error)) (Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type readResult struct {
@@ -218,12 +219,13 @@ func hedgeRead[Response any](ctx context.Context, read func(context.Context) (Re
 			cancel()
 		}
 	}
-	defer time.AfterFunc(readSilenceTimeout, func() {
-		for delay := readSilenceTimeout; ctx.Err() == nil; delay *= 2 {
+	stop := c.callAfterSilence(readSilenceTimeout, func() {
+		for timeout := readSilenceTimeout; ctx.Err() == nil; timeout *= 2 {
 			go repeatRead()
-			clock.Sleep(ctx, delay)
+			waitForSilence(ctx, timeout, c.measureSilence())
 		}
-	}).Stop()
+	})
+	defer stop()
 	response, err := read(ctx)
 	if result := hedgedResult.Load(); err != nil && result != nil {
 		return result.response, result.err
@@ -252,7 +254,7 @@ func (c *Client) retryIfTrimmed(ctx context.Context, s *session, err error, minC
 
 // callEndpoint runs call on a connection of its own, within connectTimeout.
 func (c *Client) callEndpoint(ctx context.Context, endpoint string, call func(context.Context, api.TidemarkClient) error) error {
-	channel, err := c.dialEndpoint(endpoint, func(int) {})
+	channel, err := c.dialEndpoint(endpoint, rpc.NewCredentials(c.options.TLS))
 	if err != nil {
 		return err
 	}

@@ -194,15 +194,16 @@ func (g *getStream) takeUnanswered() []pendingGet {
 	return gets
 }
 
-// cancelAfterSilence calls cancel once a batch in flight has had no response for readSilenceTimeout.
+// cancelAfterSilence calls cancel once a batch in flight has had no response for readSilenceTimeout of silence.
 func (g *getStream) cancelAfterSilence(ctx context.Context, cancel context.CancelCauseFunc) {
-	const maxSilentCount = 8
+	const checkInterval = readSilenceTimeout / 8
+	c := g.session.readConnections[g.connectionIndex]
 	var previousSequence uint64
-	for silentCount := 0; clock.Sleep(ctx, readSilenceTimeout/maxSilentCount); {
+	for getSilence := c.measureSilence(); clock.Sleep(ctx, checkInterval); {
 		sequence := g.receiveSequence.Load()
 		if sequence != previousSequence || sequence%2 == 0 || g.getOldestBatch() == nil {
-			previousSequence, silentCount = sequence, 0
-		} else if silentCount++; silentCount == maxSilentCount {
+			previousSequence, getSilence = sequence, c.measureSilence()
+		} else if getSilence() >= readSilenceTimeout {
 			cancel(errUnhealthyStream)
 		}
 	}

@@ -4,13 +4,19 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"time"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
-// readAheadPageCount is the number of pages that List requests beyond the one that it yields.
-const readAheadPageCount = 4
+const (
+	// readAheadPageCount is the number of pages that List requests beyond the one that it yields.
+	readAheadPageCount = 4
+	// slowPageDuration is the time for one page from which the next is requested
+	// alone. Concurrent pages share a slow link, so each would take several times as long.
+	slowPageDuration = time.Second
+)
 
 // List yields the records under prefix in key order, in at least one page. All
 // pages show the same cursor, and every page after a stale one is stale too. An error ends the sequence; it is ErrTrimmed if the
@@ -29,7 +35,9 @@ func (c *Client) List(ctx context.Context, prefix string, options ...ReadOption)
 		}
 		// Read-ahead is an optimization. Where it stops, one page is requested alone, and only that error counts.
 		for {
+			startTime := time.Now()
 			page, err := l.readPage(ctx, startKey, false)
+			isSlow := time.Since(startTime) >= slowPageDuration
 			if err != nil {
 				yield(Page{}, err)
 				return
@@ -37,6 +45,9 @@ func (c *Client) List(ctx context.Context, prefix string, options ...ReadOption)
 			l.options = []ReadOption{WithExactCursor(page.Cursor)}
 			if !acceptPage(page) {
 				return
+			}
+			if isSlow {
+				continue
 			}
 			for page := range l.readAhead(ctx, startKey) {
 				if !bytes.Equal(page.startKey, startKey) { // Two nodes have ended a page at different keys.

@@ -134,16 +134,20 @@ type watcher struct {
 	extensionEndTime time.Time
 }
 
-// receiveResponse calls cancel, which must end stream, if that is silent. It then
-// doubles the timeout, so that a large response passes a slow link in a later stream.
-func (w *watcher) receiveResponse(stream api.Tidemark_WatchClient, cancel func()) (*api.WatchResponse, error) {
+// receiveResponse calls cancel, which must end stream, if that is silent on c. It then doubles the
+// timeout, so that a later stream passes a link whose delay or pauses exceed it.
+func (w *watcher) receiveResponse(c *connection, stream api.Tidemark_WatchClient, cancel func()) (*api.WatchResponse, error) {
 	timeout := readSilenceTimeout
 	if time.Now().Before(w.extensionEndTime) {
 		timeout = w.extendedTimeout
 	}
-	timer := time.AfterFunc(timeout, cancel)
+	var isSilent atomic.Bool
+	stop := c.callAfterSilence(timeout, func() {
+		isSilent.Store(true)
+		cancel()
+	})
 	response, err := stream.Recv()
-	if !timer.Stop() {
+	if stop(); isSilent.Load() {
 		const extensionFactor = 16
 		w.extendedTimeout, w.extensionEndTime = 2*timeout, time.Now().Add(extensionFactor*timeout)
 		return nil, errUnhealthyStream
@@ -209,7 +213,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 	var events []Event
 	var staleness streamStaleness
 	for {
-		response, err := w.receiveResponse(stream, cancel)
+		response, err := w.receiveResponse(s.readConnections[0], stream, cancel)
 		if errors.Is(err, io.EOF) {
 			return status.Error(codes.Unavailable, "the node ended the watch")
 		} else if err != nil {

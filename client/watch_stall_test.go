@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 var errWatchReopened = errors.New("the client has reopened the watch")
@@ -79,17 +80,20 @@ func TestWatchKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {
 	backend := cluster.startNode(t, fakeFaults{})
 	node := singleWatchNode{fakeNode: backend, serveWatch: backend.Watch}
 	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, startServer(t, &node))
-	knownbug.ExpectFailure(t, "K238", awaitFirstEvent(t, slowLink), errWatchReopened.Error())
+	require.NoError(t, awaitFirstEvent(t, slowLink))
 }
 
 type listCountingNode struct {
 	*fakeNode
-	listCount atomic.Int64
+	listCount, readAheadCount atomic.Int64
 }
 
 func (n *listCountingNode) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
 	if len(request.StartKey) == 0 {
 		n.listCount.Add(1)
+	}
+	if request.NextKeyOnly {
+		n.readAheadCount.Add(1)
 	}
 	return n.fakeNode.List(ctx, request)
 }
@@ -103,9 +107,48 @@ func TestListRequestsALargePageOnceOnASlowLink(t *testing.T) {
 	for _, err := range connectClient(t, slowLink).List(newContext(t, time.Minute), "") {
 		require.NoError(t, err)
 	}
-	var err error
-	if node.listCount.Load() > 1 {
-		err = errors.New("the first page was requested again")
+	require.EqualValues(t, 1, node.listCount.Load())
+}
+
+func TestListRequestsOnePageAtATimeOnASlowLink(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	cluster.putValue("a", strings.Repeat("v", 500<<10))
+	cluster.putValue("b", "")
+	node := listCountingNode{fakeNode: cluster.startNode(t, fakeFaults{})}
+	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, startServer(t, &node))
+	var keys []string
+	for page, err := range connectClient(t, slowLink).List(newContext(t, time.Minute), "") {
+		require.NoError(t, err)
+		keys = append(keys, page.Records[0].Key)
 	}
-	knownbug.ExpectFailure(t, "K240", err, "requested again")
+	require.Equal(t, []string{"a", "b"}, keys)
+	require.Zero(t, node.readAheadCount.Load())
+}
+
+func TestGetKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	cluster.putValue("key", strings.Repeat("v", 2<<20))
+	node := cluster.startNode(t, fakeFaults{interceptGet: func() error { return status.Error(codes.InvalidArgument, "the client has repeated the get") }})
+	slowLink := startProxy(t, func(backend net.Conn) net.Conn { return slowReader{backend} }, node)
+	_, err := connectClient(t, slowLink).Get(newContext(t, time.Minute), "key")
+	require.NoError(t, err)
+}
+
+func TestOtherTrafficDoesNotHideASilentWatchBehindAnHTTP2Proxy(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	cursor := cluster.putValue("key", strings.Repeat("v", 64<<10))
+	c := connectClient(t, startHTTP2Proxy(t, cluster.startNode(t, fakeFaults{}), cluster.startNode(t, fakeFaults{silent: true}), "Watch"))
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	reads.Go(func() {
+		for clock.Sleep(ctx, 100*time.Millisecond) {
+			_, _ = c.Get(ctx, "key", client.WithMinCursor(cursor)) // It shares the connection of the watch.
+		}
+	})
+	require.Equal(t, []uint64{cursor}, collectEventCursors(startWatch(t, c, 1), cursor))
 }

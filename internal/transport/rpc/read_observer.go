@@ -10,12 +10,13 @@ import (
 // ObserveReads returns client credentials whose connections call onRead with the size of each read that returns data.
 // A wrapper in the dialer would keep gRPC from setting the options of the socket.
 func ObserveReads(security credentials.TransportCredentials, onRead func(size int)) credentials.TransportCredentials {
-	return observingCredentials{security, onRead}
+	return observingCredentials{security, func() func([]byte) { return func(data []byte) { onRead(len(data)) } }}
 }
 
 type observingCredentials struct {
 	credentials.TransportCredentials
-	onRead func(size int)
+	// newObserver returns the onRead of one connection.
+	newObserver func() func(data []byte)
 }
 
 func (c observingCredentials) Clone() credentials.TransportCredentials { return c }
@@ -25,18 +26,18 @@ func (c observingCredentials) ClientHandshake(ctx context.Context, authority str
 	if err != nil {
 		return nil, nil, err
 	}
-	return observedConnection{secured, c.onRead}, info, nil
+	return observedConnection{secured, c.newObserver()}, info, nil
 }
 
 type observedConnection struct {
 	net.Conn
-	onRead func(size int)
+	onRead func(data []byte)
 }
 
 func (c observedConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
-		c.onRead(size)
+		c.onRead(buffer[:size])
 	}
 	return size, err
 }
