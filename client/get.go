@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/dosmark/tidemark/api"
@@ -12,9 +13,12 @@ import (
 const (
 	// maxConcurrentGetRetries bounds the unary calls that replace failed batches, until their first response.
 	maxConcurrentGetRetries = 256
-	// maxPendingGetRetries also covers the gets that a node has refused since, and bounds their memory.
+	// maxPendingGetRetries also covers the gets of GetAsync that a node has refused since, and bounds their memory.
 	maxPendingGetRetries = 1 << 16
 )
+
+// errCallerMustRetry is the result of a pendingGet with isBlocking that its stream could not answer.
+var errCallerMustRetry = errors.New("the get must be retried in a unary call")
 
 // GetResult is one record and the state in which it was read.
 type GetResult struct {
@@ -47,12 +51,15 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ge
 		return c.getUnary(ctx, key, options...)
 	}
 	waiter := getWaiters.Get().(*getWaiter)
-	c.GetAsync(ctx, key, waiter.callback)
+	c.submitGet(pendingGet{ctx: ctx, key: key, callback: waiter.callback, isBlocking: true})
 	select {
 	case <-waiter.done:
 		result, err := waiter.result, waiter.err
 		waiter.result = GetResult{}
 		getWaiters.Put(waiter)
+		if errors.Is(err, errCallerMustRetry) {
+			return c.retryBlockingGet(ctx, key)
+		}
 		return result, err
 	case <-ctx.Done():
 		// The callback is still due, so the waiter cannot be reused.
@@ -68,19 +75,23 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ge
 // The result's Value is valid only until callback returns. The callback delays
 // other results while it runs, and must not call methods of the Client that wait.
 func (c *Client) GetAsync(ctx context.Context, key string, callback func(GetResult, error)) {
-	if len(key) > kv.MaxKeySize { // It could make its batch exceed the size of a message.
-		callback(c.getUnary(ctx, key))
+	c.submitGet(pendingGet{ctx: ctx, key: key, callback: callback})
+}
+
+func (c *Client) submitGet(get pendingGet) {
+	if len(get.key) > kv.MaxKeySize { // It could make its batch exceed the size of a message.
+		get.callback(c.getUnary(get.ctx, get.key))
 		return
 	}
 	for {
-		s, err := c.awaitSession(ctx)
+		s, err := c.awaitSession(get.ctx)
 		if err != nil {
-			callback(GetResult{}, err)
+			get.callback(GetResult{}, err)
 			return
 		}
-		queued, err := s.enqueueGet(pendingGet{ctx: ctx, key: key, callback: callback})
+		queued, err := s.enqueueGet(get)
 		if err != nil {
-			callback(GetResult{}, err)
+			get.callback(GetResult{}, err)
 		}
 		if queued || err != nil {
 			return
@@ -104,10 +115,26 @@ func (c *Client) getWithAttemptHook(ctx context.Context, key string, afterAttemp
 	return GetResult{Header: c.acceptHeader(response.Header), Record: decodeRecord(response.Record)}, nil
 }
 
+// retryBlockingGet is retryGets in the goroutine that called Get, where a wait delays no stream and takes no further memory.
+func (c *Client) retryBlockingGet(ctx context.Context, key string) (GetResult, error) {
+	select {
+	case c.getRetrySlots <- struct{}{}:
+	case <-ctx.Done():
+		return GetResult{}, c.addConnectionError(context.Cause(ctx))
+	}
+	releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
+	defer releaseSlot()
+	return c.getWithAttemptHook(ctx, key, releaseSlot, nil)
+}
+
 // retryGets gives each get its own call, and so its own result or error. A node can refuse one key
 // for a whole outage, so a get releases its slot after the first attempt, and delays no other key.
 func (c *Client) retryGets(gets []pendingGet) {
 	for _, get := range gets {
+		if get.isBlocking {
+			get.callback(GetResult{}, errCallerMustRetry)
+			continue
+		}
 		c.getRetrySlots <- struct{}{}
 		releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
 		c.getRetries.Go(func() error {

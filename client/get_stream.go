@@ -32,6 +32,8 @@ type pendingGet struct {
 	ctx      context.Context
 	key      string
 	callback func(GetResult, error)
+	// isBlocking is true if a call of Get waits for the result.
+	isBlocking bool
 }
 
 // getStream coalesces concurrent gets into the batches of one StreamGets call,

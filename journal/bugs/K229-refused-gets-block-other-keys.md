@@ -10,6 +10,17 @@
 
 **Cost.** More refused gets poll the node at once, each about 20 times a second, as gets with options already did.
 
-**What remains.** To bound memory, the stream still waits once 65,536 gets are being retried. It also waits while the node leaves 256 first attempts unanswered.
-
 **Test.** `client.TestGetsOfAnUnavailableKeyDoNotBlockOtherKeys`.
+
+## Retries that get no answer
+
+The stream still waited while the node left 256 first attempts unanswered, as it can for a corrupt value, and once 65,536 gets were being retried.
+
+**Fix.** `Get` now retries in its caller's goroutine, which waits for a slot there. It never holds up the stream, and takes no further memory.
+`client.TestUnansweredRetriesOfGetDoNotBlockOtherKeys` shows it. In the real-process case none of 300 gets timed out.
+
+**What remains.** `GetAsync` has no goroutine of the caller's, so both limits still hold up its stream. With bounded memory, the alternative is to fail a get that is
+promised a retry until its context ends. That would also fail gets on a node that only lags, where waiting is right. `TestUnansweredRetriesOfGetAsyncDoNotBlockOtherKeys` is expected to fail.
+A get that follows a failed key in the same batch is retried too, and so needs one of the 256 slots.
+
+There is no mutation, since these rules decide only when a get is answered, and not its result.
