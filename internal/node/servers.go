@@ -41,6 +41,9 @@ const (
 	httpMaxHeaderSize = 64 << 10
 	// userTimeout closes a connection whose other end takes no data, which frees what is queued for it.
 	userTimeout = 10 * time.Second
+	// maxUnsentSize is what a socket may hold beyond the data in flight. By default that is up to 4 MiB, and a write resumes only once a third
+	// is free. On a slow link the node would then see no progress for longer than its timeouts, and its pings would wait as long.
+	maxUnsentSize = 64 << 10
 	// replicaStreamWindowSize bounds the unread requests of one stream. Only a
 	// voter's server receives bulk data from other regions, and needs a larger window.
 	replicaStreamWindowSize = 1 << 20
@@ -70,7 +73,7 @@ func (n *Node) openListeners() (err error) {
 
 func (n *Node) openListener(address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{Control: func(network, address string, socket syscall.RawConn) error {
-		return errors.Join(setUserTimeout(socket), transport.GrowReceiveBuffer(network, address, socket))
+		return errors.Join(setUserTimeout(socket), limitUnsentSize(socket), transport.GrowReceiveBuffer(network, address, socket))
 	}}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP, the default, supports only some TCP options.
 	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
@@ -96,6 +99,14 @@ func (l congestionListener) Accept() (net.Conn, error) {
 func setUserTimeout(socket syscall.RawConn) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
+}
+
+// limitUnsentSize sets TCP_NOTSENT_LOWAT, which accepted sockets inherit.
+func limitUnsentSize(socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 	})
 	return errors.Join(controlErr, err)
 }
