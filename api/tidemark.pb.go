@@ -2836,7 +2836,12 @@ type WatchResponse struct {
 	Header *Header `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// In cursor order. A transaction of more than about 2 MiB is split across
 	// responses, and header.cursor reaches its cursor only with the last part.
-	Events        []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// The time after which the node becomes stale unless it gets news of the writer.
+	// A node that is paused meanwhile cannot say so: treat the watch as stale if no
+	// response follows within this time plus 600 ms, or within 1.5 s if that is less.
+	// Absent on a stale node, in a replay from an archive, and through HTTP.
+	StaleAfterMs  *uint32 `protobuf:"varint,3,opt,name=stale_after_ms,json=staleAfterMs,proto3,oneof" json:"stale_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2883,6 +2888,13 @@ func (x *WatchResponse) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetStaleAfterMs() uint32 {
+	if x != nil && x.StaleAfterMs != nil {
+		return *x.StaleAfterMs
+	}
+	return 0
 }
 
 // Event is one change to one key.
@@ -3533,10 +3545,12 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12!\n" +
-	"\fwith_authors\x18\x04 \x01(\bR\vwithAuthors\"h\n" +
+	"\fwith_authors\x18\x04 \x01(\bR\vwithAuthors\"\xa6\x01\n" +
 	"\rWatchResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12*\n" +
-	"\x06events\x18\x02 \x03(\v2\x12.tidemark.v1.EventR\x06events\"\xb9\x01\n" +
+	"\x06events\x18\x02 \x03(\v2\x12.tidemark.v1.EventR\x06events\x12)\n" +
+	"\x0estale_after_ms\x18\x03 \x01(\rH\x00R\fstaleAfterMs\x88\x01\x01B\x11\n" +
+	"\x0f_stale_after_ms\"\xb9\x01\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -3775,6 +3789,7 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

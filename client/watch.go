@@ -23,6 +23,24 @@ import (
 // least every 500 ms.
 const watchSilenceTimeout = 1500 * time.Millisecond
 
+// staleNoticeTimeout is how long after the time at which a node would become stale the watch waits
+// for a response. It exceeds the interval of 500 ms, since the node may have got news and stayed live.
+const staleNoticeTimeout = 600 * time.Millisecond
+
+// timedUpdate is an Update with the silence after it that marks the watch stale.
+type timedUpdate struct {
+	Update
+	silenceTimeout time.Duration
+}
+
+// getSilenceTimeout is shorter if the node is about to become stale, since a paused node cannot send that notice.
+func getSilenceTimeout(response *api.WatchResponse) time.Duration {
+	if response.StaleAfterMs == nil {
+		return watchSilenceTimeout
+	}
+	return min(time.Duration(response.GetStaleAfterMs())*time.Millisecond+staleNoticeTimeout, watchSilenceTimeout)
+}
+
 // Event is one change to one key.
 type Event struct {
 	Key string
@@ -80,7 +98,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterCursor uin
 	return func(yield func(Update, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		updates := make(chan Update, 1)
+		updates := make(chan timedUpdate, 1)
 		var watchError error
 		w := watcher{client: c, prefix: prefix, withAuthors: withAuthors, updates: updates, knownCursor: c.GetCursor()}
 		w.startCursor.Store(afterCursor)
@@ -90,10 +108,11 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterCursor uin
 		}()
 
 		var last Header
+		lastTimeout := watchSilenceTimeout
 		silence := time.NewTimer(watchSilenceTimeout)
 		defer silence.Stop()
 		for {
-			var update Update
+			update := timedUpdate{silenceTimeout: watchSilenceTimeout}
 			var isOpen bool
 			select {
 			case update, isOpen = <-updates:
@@ -105,14 +124,14 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterCursor uin
 				update.Header = last
 				update.Cursor = max(last.Cursor, w.fixStartCursor(0))
 				if !last.Stale {
-					update.Stale, update.StaleReason = true, fmt.Sprintf("no response from a node for %v", watchSilenceTimeout)
+					update.Stale, update.StaleReason = true, fmt.Sprintf("no response from a node for %v", lastTimeout)
 				}
 			}
-			if update.Cursor != 0 && update.Header != last && !yield(update, nil) {
+			if update.Cursor != 0 && update.Header != last && !yield(update.Update, nil) {
 				return
 			}
-			last = update.Header
-			silence.Reset(watchSilenceTimeout)
+			last, lastTimeout = update.Header, update.silenceTimeout
+			silence.Reset(lastTimeout)
 		}
 	}
 }
@@ -122,7 +141,7 @@ type watcher struct {
 	client      *Client
 	prefix      string
 	withAuthors bool
-	updates     chan<- Update
+	updates     chan<- timedUpdate
 	// knownCursor is the Client's cursor when the watch began.
 	knownCursor uint64
 	// startCursor is the cursor after which changes are delivered, or 0 until the first update.
@@ -175,7 +194,7 @@ func (w *watcher) followSessions(ctx context.Context) error {
 			w.publishUpdate(ctx, Update{Header: Header{
 				ClusterID: s.clusterID, Cursor: w.cursor,
 				Stale: true, StaleReason: "the connection to " + s.endpoint + " was lost",
-			}})
+			}}, watchSilenceTimeout)
 		}
 		return struct{}{}, err
 	})
@@ -239,7 +258,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 		}
 		w.cursor = max(w.cursor, header.Cursor)
 		header.Cursor = w.cursor
-		w.publishUpdate(ctx, Update{Header: header, Events: kv.CutWholeTransactions(&events, w.cursor)})
+		w.publishUpdate(ctx, Update{Header: header, Events: kv.CutWholeTransactions(&events, w.cursor)}, getSilenceTimeout(response))
 		if hasAdvanced && w.cursor >= lastCursor {
 			return nil
 		}
@@ -251,12 +270,12 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 
 // publishUpdate blocks while the consumer is busy. An update is dropped only once ctx
 // has ended, and then so is every later one.
-func (w *watcher) publishUpdate(ctx context.Context, update Update) {
+func (w *watcher) publishUpdate(ctx context.Context, update Update, silenceTimeout time.Duration) {
 	if ctx.Err() != nil {
 		return
 	}
 	select {
-	case w.updates <- update:
+	case w.updates <- timedUpdate{update, silenceTimeout}:
 	case <-ctx.Done():
 	}
 }

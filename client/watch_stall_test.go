@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 var errWatchReopened = errors.New("the client has reopened the watch")
@@ -71,6 +73,38 @@ func TestWatchKeepsAStalledReplayUntilTheNodeEndsIt(t *testing.T) {
 		return status.Error(codes.OutOfRange, "trimmed")
 	}
 	require.ErrorIs(t, awaitFirstEvent(t, startServer(t, &node)), client.ErrTrimmed)
+}
+
+// awaitSilenceNotice returns the stale reason of a watch whose node is paused after one live response, and the time since that response.
+func awaitSilenceNotice(t *testing.T, staleAfter time.Duration) (reason string, delay time.Duration) {
+	node := singleWatchNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{})}
+	node.serveWatch = func(_ *api.WatchRequest, stream api.Tidemark_WatchServer) error {
+		err := stream.Send(&api.WatchResponse{Header: &api.Header{ClusterId: "a", Cursor: 1}, StaleAfterMs: new(uint32(staleAfter.Milliseconds()))})
+		<-stream.Context().Done()
+		return err
+	}
+	getUpdate := startWatch(t, connectClient(t, startServer(t, &node)), 1)
+	waitUntilLive(getUpdate)
+	liveTime := time.Now()
+	return getUpdate().StaleReason, time.Since(liveTime)
+}
+
+func TestWatchTimesOutSoonerIfItsNodeIsAboutToBecomeStale(t *testing.T) {
+	t.Parallel()
+	for staleAfter, expectedTimeout := range map[time.Duration]string{100 * time.Millisecond: "700ms", time.Second: "1.5s"} {
+		reason, _ := awaitSilenceNotice(t, staleAfter)
+		require.Equal(t, "no response from a node for "+expectedTimeout, reason)
+	}
+}
+
+func TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused(t *testing.T) {
+	t.Parallel()
+	const maxProofAge, proofAge = 1900 * time.Millisecond, 1800 * time.Millisecond
+	var err error
+	if _, delay := awaitSilenceNotice(t, maxProofAge-proofAge); proofAge+delay > 2*time.Second {
+		err = fmt.Errorf("the watch is stale only %v after the last proof", proofAge+delay)
+	}
+	knownbug.ExpectFailure(t, "K17", err, "the watch is stale only")
 }
 
 func TestWatchKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {

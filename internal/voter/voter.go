@@ -219,7 +219,9 @@ func (v *Voter) runCycle(input func(*Core)) (isRunning bool) {
 		}
 		v.core.Tick(v.options.Clock.GetElapsed())
 		input(v.core)
-		v.dispatchOutput(v.core.Flush())
+		output := v.core.Flush()
+		v.options.Liveness.ObserveProofLifetime(v.core.machine.GetProofLifetime())
+		v.dispatchOutput(output)
 		if deadline := v.core.GetDeadline(); v.timerDeadline == 0 || deadline < v.timerDeadline {
 			v.timerDeadline = deadline
 			v.timer.Reset(deadline - v.options.Clock.GetElapsed())
@@ -310,7 +312,7 @@ func (v *Voter) reportStaleReason(staleReason string) {
 	if staleReason == "" {
 		v.options.Liveness.ClearFault(faultSource)
 	} else {
-		v.options.Liveness.SetFault(faultSource, staleReason)
+		v.options.Liveness.SetFaultWithAge(faultSource, staleReason, v.core.machine.GetOutboundLossDuration())
 	}
 }
 

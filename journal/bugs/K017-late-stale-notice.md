@@ -20,4 +20,18 @@ These earlier runs had three cores, 50,000 keys and 2,000 writes/s, and do not s
 | 20 | 312 to 385 ms in six runs. Without the fix, 264 to 348 ms in three |
 | 50, beside a build | 6.6 s, and over 2 s even on the voter whose sync failed. In two more runs every watcher was already stale |
 
-**Open.** A process that gets no CPU cannot send its notice in time. No deterministic test shows that.
+## A node without CPU time
+
+Such a node cannot send its notice, so only a client's timer can keep the bound. That of the Go client and the CLI ran for 1.5 s from the last response, but a node says `live` for 1 s or more after its loss.
+A replica that was cut off, and paused 0.85 s later, was reported after 2.06 s in 3 of 3 trials. The worst case was about 2.5 s.
+
+**Fix.** Each live watch response has `stale_after_ms`, the time after which the node becomes stale without news. The client waits for that plus 600 ms, and at most 1.5 s.
+The same trials took 1.50 to 1.58 s. A shorter fixed timeout would have to be under 700 ms, and would report each short delay of a healthy node.
+
+**Cost.** One optional field, which older clients ignore. A watch on a node that is close to stale is marked stale after as little as 600 ms of silence.
+
+**Test.** `client.TestWatchTimesOutSoonerIfItsNodeIsAboutToBecomeStale`, `native.TestWatchResponseSaysWhenALiveNodeBecomesStale` and `liveness.TestLiveDurationEndsAtTheFirstTimeout`.
+
+**Open.** A replica that lags or is deep in a distant tree may be live until 1.9 s after its last proof. A client cannot time out in less than the 500 ms between two responses, so if that replica is paused the notice can take 2.5 s.
+`client.TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused` is expected to fail. More frequent responses from such replicas were not tried: they add load where CPU time is short.
+The time that a response spends in transit adds to the timer. etcd's clients have no such timer, and an HTTP watch does not get the field.

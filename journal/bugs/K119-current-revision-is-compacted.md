@@ -6,7 +6,7 @@
 
 **Fix.** The watch takes that one revision's keys from a voter's archive, in the background, and their metadata from the store. Deriving the events from the
 state alone would silently omit deletes. So, except as below, the revision is still compacted if no voter has archived it: before `admin upgrade`, just after a restore or a
-purge, or after 7 idle days. The same holds if the watch's events there exceed 240 KiB, or need `prev_kv` (K208). `etcd.TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows that
+purge, or after 7 idle days. The same holds if the watch's events there need `prev_kv` (K208). `etcd.TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows that
 remainder, as an expected failure.
 
 **Cost.** One round trip to a voter for such a watch.
@@ -24,5 +24,12 @@ Any answer but "compacted" is wrong in one of them. Two histories that differ on
 
 **Rejected.** Keeping the last revision's changes for ever. A purge must erase them, and no existing backup has them.
 
-**Not attempted.** With an archive, the limits of 240 KiB and `prev_kv` do not follow from this argument. The first bounds the memory of each watch, and lifting it needs events
-that are delivered in parts. The second needs the replaced record's create revision, put count and lease, which the archive's format lacks.
+## Large revisions
+
+A watch whose events at that revision exceeded 240 KiB was compacted, to bound the memory of each watch.
+
+**Fix.** The events are now kept in parts, at which a response can end a fragment. Each full part counts in a pool of 32 MiB for a client, until the watch sends it.
+`etcd.TestWatchCanStartAtALargeOldestRevision` shows it, with and without fragments.
+
+**What remains.** If concurrent watches fill that pool, the next is compacted as before. A wait could deadlock, since a watch does not know its size in advance.
+`prev_kv` needs the replaced record's create revision, put count and lease. No archive holds them, so that needs a new format, and cannot cover what is already archived.

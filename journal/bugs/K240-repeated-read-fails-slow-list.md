@@ -1,13 +1,14 @@
 # K240: repeated reads make a list time out on a slow link
 
-**Open.**
-
 **Found by** an independent model tester of the fix of K205, which caused it.
 
 **How it showed.** `tidemark list` of 6 MB at 270 KiB/s exceeded its timeout of 10 s for a page in 6 of 6 runs, and in none of 5 before that fix. It passes at 700 KiB/s. Release 0.2.0 fails with 2 MB.
 
-**Cause,** by reading. The client sends a read again after 4 s, although its response is arriving, and the copies take the bandwidth of the next page. Like K238, it needs the progress of one stream, which gRPC does not report.
+**Cause.** The client sent a read again after 4 s, although its response was arriving, and the copies took the bandwidth of the next page.
 
-**No fix was tried.** K205's fix stays, because a read that never returns is worse.
+**Fix.** That of K238: the time in which a message is arriving is no silence. The list then passed, but `export` still timed out, as it had before K205, because pages that were
+requested ahead shared the link. After a page that has taken 1 s, `List` now requests the next one alone.
 
-**Test.** `client.TestListRequestsALargePageOnceOnASlowLink` is expected to fail.
+**Cost.** No read-ahead while one page takes 1 s or more.
+
+**Test.** `client.TestListRequestsALargePageOnceOnASlowLink` and `TestListRequestsOnePageAtATimeOnASlowLink`. With real processes `list` and `export` each end after 23 s and 6.15 MB.

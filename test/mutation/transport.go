@@ -10,6 +10,16 @@ var transportMutations = []mutation{
 		"transport/rpc.TestLookupThatOutlastsItsDialServesTheNextDial",
 	},
 	{
+		"transport: date a voter's outage from its last batch although its reports are lost",
+		[]edit{{"replica/liveness/tracker.go", "min(t.silentAt-SilenceTimeout, faultTime)", "t.silentAt-SilenceTimeout"}},
+		"replica/liveness.TestOutageIsDatedFromTheStartOfItsFault",
+	},
+	{
+		"transport: take a failover for the loss of this voter's reports",
+		[]edit{{"voter/consensus/freshness.go", " || contact.watermarkTimestamp-contact.echoTimestamp < lostEchoTimeout", ""}},
+		"voter/consensus.TestOnlyLostReportsDateAnOutageBeforeTheLastBatch",
+	},
+	{
 		"transport: learn of a failover only from its batch",
 		[]edit{{"replica/liveness/monitor.go", ", Failover: m.latest.Failover}", "}"}},
 		"replica/liveness.TestReportedFailoverPrecedesTheBacklog",

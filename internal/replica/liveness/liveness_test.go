@@ -179,3 +179,26 @@ func TestOutageIsDatedFromTheLastEvidenceOfBeingCurrent(t *testing.T) {
 	require.False(t, paused.GetState().Live)
 	require.Equal(t, startTime, paused.GetState().LastLiveTime)
 }
+
+func TestOutageIsDatedFromTheStartOfItsFault(t *testing.T) {
+	voter := newTestReplica()
+	voter.applyHeartbeats(2*time.Second, nil)
+	faultTime := voter.clock.GetElapsed() - time.Second
+	voter.SetFaultWithAge("voter", "behind the writer", time.Second)
+	require.Equal(t, faultTime, voter.GetState().LastLiveTime)
+
+	voter.ClearFault("voter")
+	voter.applyHeartbeats(time.Second, nil)
+	voter.SetFault("voter", "no writer")
+	require.Equal(t, voter.clock.GetElapsed(), voter.GetState().LastLiveTime)
+}
+
+func TestLiveDurationEndsAtTheFirstTimeout(t *testing.T) {
+	r := newLiveReplica(t)
+	r.clock.Advance(300 * time.Millisecond)
+	require.Equal(t, SilenceTimeout-300*time.Millisecond, r.GetLiveDuration())
+	r.ObserveProofLifetime(200 * time.Millisecond)
+	require.Equal(t, 200*time.Millisecond, r.GetLiveDuration())
+	r.clock.Advance(time.Second)
+	require.Zero(t, r.GetLiveDuration())
+}

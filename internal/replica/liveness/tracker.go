@@ -4,6 +4,7 @@
 package liveness
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -42,7 +43,7 @@ type State struct {
 	StaleCount      uint64
 	LastStaleReason string
 	// LastLiveTime is the elapsed time of the last batch before the latest of those transitions,
-	// or of the last proof of being current if that had expired.
+	// or of the last proof of being current if that had expired, or of the start of a fault if that is earlier.
 	LastLiveTime time.Duration
 }
 
@@ -55,6 +56,8 @@ type Tracker struct {
 	state   atomic.Pointer[State]
 	// staleAt is the elapsed time at which a live node becomes stale without news. It is written under mutex.
 	staleAt atomic.Int64
+	// proofExpiryTime is the elapsed time at which a voter sets a fault without a new proof, or 0 on a replica.
+	proofExpiryTime atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[string]string
@@ -113,12 +116,27 @@ func (t *Tracker) ObserveLag(lag Lag) {
 	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
 }
 
+// ObserveProofLifetime records for how long a voter's proof of being current remains valid. Only GetLiveDuration uses it.
+func (t *Tracker) ObserveProofLifetime(lifetime time.Duration) {
+	t.proofExpiryTime.Store(int64(t.clock.GetElapsed() + lifetime))
+}
+
+// GetLiveDuration returns the time after which a live node becomes stale without news.
+func (t *Tracker) GetLiveDuration() time.Duration {
+	staleTime := min(t.staleAt.Load(), cmp.Or(t.proofExpiryTime.Load(), math.MaxInt64))
+	return max(time.Duration(staleTime)-t.clock.GetElapsed(), 0)
+}
+
 // SetFault makes the node stale for reason until ClearFault is called with the same source.
-func (t *Tracker) SetFault(source, reason string) {
+func (t *Tracker) SetFault(source, reason string) { t.SetFaultWithAge(source, reason, 0) }
+
+// SetFaultWithAge is SetFault for a fault that began age ago. If it makes the node stale, later batches do not shorten the outage.
+func (t *Tracker) SetFaultWithAge(source, reason string, age time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := t.clock.GetElapsed()
 	t.faults[source] = reason
-	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
+	t.publishStateSince(t.findStaleReason(now), now-age)
 }
 
 // ClearFault withdraws the fault of source, if there is one.
@@ -184,7 +202,10 @@ func (t *Tracker) findStaleReason(now time.Duration) string {
 	return ""
 }
 
-func (t *Tracker) publishState(reason string) {
+func (t *Tracker) publishState(reason string) { t.publishStateSince(reason, math.MaxInt64) }
+
+// publishStateSince dates a new outage no later than faultTime.
+func (t *Tracker) publishStateSince(reason string, faultTime time.Duration) {
 	t.staleAt.Store(int64(min(t.silentAt, t.lag.LiveUntil)))
 	previous := t.state.Load()
 	if reason == previous.Reason {
@@ -194,7 +215,7 @@ func (t *Tracker) publishState(reason string) {
 	next.Live, next.Reason = reason == "", reason
 	if previous.Live {
 		next.StaleCount++
-		next.LastStaleReason, next.LastLiveTime = reason, t.silentAt-SilenceTimeout
+		next.LastStaleReason, next.LastLiveTime = reason, min(t.silentAt-SilenceTimeout, faultTime)
 		if t.clock.GetElapsed() >= t.lag.LiveUntil { // Batches that arrive without a proof may be old.
 			next.LastLiveTime = min(next.LastLiveTime, t.lag.LiveUntil-MaxLag+checkInterval)
 		}

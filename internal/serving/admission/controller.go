@@ -38,6 +38,8 @@ type Controller struct {
 	RequestMemory *Pool
 	// PendingWrites counts the bytes of the writes that have no result yet, and of the calls that wait for them.
 	PendingWrites *Pool
+	// ArchivedEvents counts the bytes that etcd watches have read from an archive beyond one update each, until they send them.
+	ArchivedEvents *Pool
 	// The capacity of these two is set by their listeners, from DivideDescriptors.
 	GRPCConnections, HTTPConnections *Pool
 	Transit                          *TransitMemory
@@ -70,6 +72,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	c.RequestMemory = addScaledPool("bytes of requests", limits.RequestMemorySize, 128<<20)
 	c.responseMemory = addScaledPool("bytes of responses", limits.ResponseMemorySize, 128<<20)
 	c.PendingWrites = addScaledPool("bytes of pending writes", limits.PendingWriteSize, 128<<20)
+	c.ArchivedEvents = addScaledPool("bytes of archived events", 0, 32<<20)
 	c.scans = addScaledPool("large scans", 0, 512)
 	c.batchReads = addScaledPool("reads of get streams", 0, 64)
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
@@ -81,7 +84,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 		c.StreamingCalls.shareBudget(shared, streamingCallSize)
 		c.UnaryCalls.shareBudget(shared, unaryCallSize)
 		c.Watches.shareBudget(shared, watchSize)
-		for _, pool := range []*Pool{c.RequestMemory, c.responseMemory, c.PendingWrites} {
+		for _, pool := range []*Pool{c.RequestMemory, c.responseMemory, c.PendingWrites, c.ArchivedEvents} {
 			pool.shareBudget(shared, 1)
 		}
 	}

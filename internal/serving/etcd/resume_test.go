@@ -2,6 +2,7 @@ package etcd_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +66,41 @@ func TestWatchCanStartAtTheOldestReadableRevision(t *testing.T) {
 	require.Equal(t, clientv3.EventTypeDelete, first.Events[0].Type)
 	require.Equal(t, current.Kvs[0].String(), first.Events[1].Kv.String())
 	require.EqualValues(t, node.Put(t, "key/c", ""), (<-watch).Events[0].Kv.ModRevision)
+}
+
+func TestWatchCanStartAtALargeOldestRevision(t *testing.T) {
+	t.Parallel()
+	const putCount, valueSize = 25, 100_000
+	node := testnode.Start(t, testnode.Options{HasArchive: true, Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}})
+	client, ctx := testnode.ConnectEtcdClient(t, node.Address), testnode.NewContext(t)
+	var puts []*txn.Operation
+	for index := range putCount {
+		puts = append(puts, txn.NewPut([]byte("key/"+strconv.Itoa(index)), make([]byte, valueSize)))
+	}
+	revision := int64(node.Write(t, puts...))
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return int64(node.Store.GetHead().TrimCursor) == revision })
+	receiveFirstResponse := func() clientv3.WatchResponse {
+		return <-client.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(revision))
+	}
+	first := receiveFirstResponse()
+	require.NoError(t, first.Err())
+	require.Len(t, first.Events, len(puts))
+
+	stream := openWatchStream(t, node, &pb.WatchCreateRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), StartRevision: revision, Fragment: true})
+	eventCount := 0
+	for isFragment := true; isFragment; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Less(t, len(response.Events), len(puts))
+		eventCount, isFragment = eventCount+len(response.Events), response.Fragment
+	}
+	require.Equal(t, len(puts), eventCount)
+
+	pool := node.Admission.ArchivedEvents
+	testnode.WaitUntil(t, "the watches have released their memory", func() bool { return pool.GetUsedCount() == 0 })
+	pool.SetCapacity(10 * valueSize)
+	require.Equal(t, revision+1, receiveFirstResponse().CompactRevision)
+	testnode.WaitUntil(t, "the compacted watch has released its memory", func() bool { return pool.GetUsedCount() == 0 })
 }
 
 // startNodeWithEmptyArchive returns a node that trims every change at once, and whose voters have archived none.

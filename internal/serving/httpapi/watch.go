@@ -46,7 +46,9 @@ func (s *watchStream) runWatch(backend *native.Server) error {
 		return err
 	}
 	s.writer.Header().Set("Content-Type", "application/jsonl")
-	return backend.RunWatch(s.request.Context(), &request, jsonFormats, s.sendResponse)
+	return backend.RunWatch(s.request.Context(), &request, jsonFormats, func(header *api.Header, update service.Update) error {
+		return s.sendResponse(header, update.Encoded)
+	})
 }
 
 // sendResponse writes what jsonMarshaler would for an api.WatchResponse.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -234,6 +235,29 @@ func TestWriteStreamDeliversPendingResultsBeforeItStops(t *testing.T) {
 	results, err := receiveResults(t, stream)
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.Equal(t, api.Outcome_OUTCOME_SAVED, results[0].GetOutcome())
+}
+
+func TestWatchResponseSaysWhenALiveNodeBecomesStale(t *testing.T) {
+	const proofLifetime = 300 * time.Millisecond
+	node, client := startClient(t)
+	stream, err := client.Watch(testnode.NewContext(t), &api.WatchRequest{})
+	require.NoError(t, err)
+	receiveUntil := func(isAwaited func(*api.WatchResponse) bool) {
+		for {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			require.Equal(t, response.Header.Stale, response.StaleAfterMs == nil)
+			if isAwaited(response) {
+				return
+			}
+		}
+	}
+	node.Liveness.ObserveProofLifetime(proofLifetime)
+	receiveUntil(func(r *api.WatchResponse) bool {
+		return !r.Header.Stale && int64(r.GetStaleAfterMs()) <= proofLifetime.Milliseconds()
+	})
+	node.Liveness.SetFault("test", "upstream lost")
+	receiveUntil(func(r *api.WatchResponse) bool { return r.Header.Stale })
 }
 
 func TestWatchResumesAfterACursorUnlessItIsTrimmed(t *testing.T) {

@@ -8,9 +8,13 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
+
+// staleAfterField is api.WatchResponse.StaleAfterMs.
+const staleAfterField = 3
 
 // EventFormats is an encoding of events, without and with their authors.
 type EventFormats struct{ plain, withAuthors *service.EventFormat }
@@ -40,18 +44,19 @@ func convertEventWithAuthor(event *service.Event) *api.Event {
 
 // Watch implements api.TidemarkServer.
 func (s *Server) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServer) error {
-	return s.RunWatch(stream.Context(), request, protobufFormats, func(header *api.Header, encoded []service.EncodedEvents) error {
+	return s.RunWatch(stream.Context(), request, protobufFormats, func(header *api.Header, update service.Update) error {
 		var response server.Response
-		for _, events := range encoded {
+		for _, events := range update.Encoded {
 			response.AppendEvents(events)
 		}
 		response.Tail = appendMessage(response.Tail, headerField, header)
+		response.Tail = wire.AppendVarintField(response.Tail, staleAfterField, uint64(update.LiveDuration.Milliseconds()))
 		return stream.SendMsg(&response)
 	})
 }
 
 // RunWatch calls send with the parts of each response to request, and returns the status that ends the watch.
-func (s *Server) RunWatch(ctx context.Context, request *api.WatchRequest, formats EventFormats, send func(*api.Header, []service.EncodedEvents) error) error {
+func (s *Server) RunWatch(ctx context.Context, request *api.WatchRequest, formats EventFormats, send func(*api.Header, service.Update) error) error {
 	options := service.WatchOptions{Keys: kv.NewPrefixRange(request.Prefix), ClusterID: request.ClusterId, Format: formats.plain}
 	if request.WithAuthors {
 		options.Format = formats.withAuthors
@@ -60,6 +65,6 @@ func (s *Server) RunWatch(ctx context.Context, request *api.WatchRequest, format
 		options.FirstCursor = min(request.AfterCursor, math.MaxUint64-1) + 1
 	}
 	return server.ConvertReadError(s.service.RunWatch(ctx, options, func(update service.Update) error {
-		return send(convertHeader(update.Header), update.Encoded)
+		return send(convertHeader(update.Header), update)
 	}))
 }

@@ -82,7 +82,7 @@ var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // AppendEvents appends events without a copy for each watch.
 func (r *Response) AppendEvents(events service.EncodedEvents) {
 	switch size := len(events.Buffer.Data); {
-	case r.GetSize() >= maxHeldSize:
+	case r.GetSize() >= maxHeldSize && events.Source != service.EventSource{}:
 		r.appendBuffers(&segment{size: size, reload: events.Source.LoadBuffer})
 	case size > maxUntrackedSize:
 		r.appendBuffers(&segment{size: size, shared: events.Buffer})

@@ -33,7 +33,7 @@ type EventFormat struct {
 // EncodedEvents is consecutive events in the format of a watch.
 type EncodedEvents struct {
 	Buffer *admission.SharedBuffer
-	// Source lets the caller drop Buffer, and load it again later. Events from an archive have none, and are alone in their update.
+	// Source lets the caller drop Buffer, and load it again later. Events from an archive have the zero value.
 	Source EventSource
 }
 

@@ -1,6 +1,10 @@
 package service
 
-import "github.com/dosmark/tidemark/internal/serving/admission"
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/serving/admission"
+)
 
 const (
 	// An Update ends at its watch's share of totalUpdateSize, within these bounds. A
@@ -24,6 +28,8 @@ type Update struct {
 	Events  []Event
 	// IsPartial is true if the next update continues the transaction after Header.Cursor. It ends no later than that transaction.
 	IsPartial bool
+	// LiveDuration, unless it is 0, is the time after which the node becomes stale without news.
+	LiveDuration time.Duration
 }
 
 // readEvents advances the watch toward lastCursor by one update. It takes time in

@@ -148,7 +148,7 @@ func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady f
 	watch.grant = grant
 	s.dispatcher.addWatch(watch)
 	if startsAtTrimCursor {
-		watch.startFetch(func(ctx context.Context) (*admission.SharedBuffer, error) {
+		watch.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
 			return watch.fetchTrimmedEvents(ctx, options.FirstCursor)
 		})
 	}
@@ -195,6 +195,9 @@ func (w *Watch) PollThrough(targetCursor uint64) (Update, error) {
 		w.onReady()
 	}
 	update.Header, update.IsPartial = w.getHeader(), w.isPartial
+	if !update.IsStale() {
+		update.LiveDuration = max(w.service.options.Liveness.GetLiveDuration(), time.Millisecond)
+	}
 	return update, nil
 }
 

@@ -24,16 +24,16 @@ type watchFetch struct {
 	// done is closed after the other fields are set.
 	done chan struct{}
 	// encoded, if not nil, holds the events at the watch's next cursor.
-	encoded *admission.SharedBuffer
+	encoded []EncodedEvents
 	err     error
 }
 
-func (w *Watch) startFetch(run func(context.Context) (*admission.SharedBuffer, error)) {
+// startFetch passes run a context that ends when the result is collected or the watch closes.
+func (w *Watch) startFetch(run func(context.Context) ([]EncodedEvents, error)) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	fetch := &watchFetch{cancel: cancel, done: make(chan struct{})}
 	w.fetch = fetch
 	go func() {
-		defer cancel()
 		fetch.encoded, fetch.err = run(ctx)
 		close(fetch.done)
 		w.onReady()
@@ -52,11 +52,10 @@ func (w *Watch) collectFetch(update *Update) error {
 		return nil
 	}
 	w.fetch = nil
+	fetch.cancel()
 	if fetch.encoded != nil {
 		w.cursor++
-		if len(fetch.encoded.Data) > 0 {
-			update.Encoded = []EncodedEvents{{Buffer: fetch.encoded}}
-		}
+		update.Encoded = fetch.encoded
 	}
 	return fetch.err
 }
@@ -102,7 +101,7 @@ func (w *Watch) fetchPreviousValues(block *changeBlock) {
 	if len(references) == 0 {
 		return
 	}
-	w.startFetch(func(ctx context.Context) (*admission.SharedBuffer, error) {
+	w.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
 		for window := range slices.Chunk(w.includePendingBatches(references), fetchWindow) {
 			block.missingPrevious.fetchMutex.Lock()
 			err := w.service.fetchReplacedValues(ctx, window)
@@ -151,13 +150,13 @@ func (s *Service) fetchReplacedValues(ctx context.Context, values []replacedValu
 
 // fetchTrimmedEvents encodes the events at cursor, of which the store has the state but not the
 // changes. A voter's archive names their keys. It uses no field of w that changes.
-func (w *Watch) fetchTrimmedEvents(ctx context.Context, cursor uint64) (*admission.SharedBuffer, error) {
+func (w *Watch) fetchTrimmedEvents(ctx context.Context, cursor uint64) ([]EncodedEvents, error) {
 	grant, err := admission.GetCall(ctx).BeginArchiveRead(ctx, archive.PageMemorySize)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error()) // clientv3 resumes a watch only after that.
 	}
 	defer grant.Release()
-	encoded := new(admission.SharedBuffer)
+	encoded := []EncodedEvents{}
 	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(cursor - 1), End: archive.NewPositionAfter(cursor)}
 	for !query.IsFinished() {
 		page, err := w.service.options.ReadArchive(ctx, query)
@@ -168,23 +167,46 @@ func (w *Watch) fetchTrimmedEvents(ctx context.Context, cursor uint64) (*admissi
 		}
 		query.Advance(page)
 		for _, event := range convertChanges(page.Changes) {
-			// No other watch shares this memory (I10). The store has no previous records at cursor, and cannot tell whether a key had one.
-			if len(encoded.Data) > maxUpdateSize || w.format.WithPrevious {
+			// The store has no previous records at cursor, and cannot tell whether a key had one.
+			if w.format.WithPrevious {
 				return nil, &store.TrimmedError{TrimCursor: cursor}
 			}
 			event.Metadata, err = w.service.options.Store.GetMetadata(event.Key, cursor)
 			if err != nil {
 				return nil, err
 			}
-			encoded.Data = w.format.AppendEvent(encoded.Data, &event)
+			if encoded, err = w.appendArchivedEvent(ctx, encoded, &event); err != nil {
+				return nil, &store.TrimmedError{TrimCursor: cursor}
+			}
 		}
+	}
+	return encoded, nil
+}
+
+// appendArchivedEvent starts a new buffer after maxUpdateSize, so that a response can end a fragment there. No other
+// watch shares this memory (I10), so each full buffer counts in ArchivedEvents until ctx ends. It fails if that pool is full.
+func (w *Watch) appendArchivedEvent(ctx context.Context, encoded []EncodedEvents, event *Event) ([]EncodedEvents, error) {
+	if len(encoded) > 0 {
+		last := encoded[len(encoded)-1].Buffer
+		if len(last.Data) <= maxUpdateSize {
+			last.Data = w.format.AppendEvent(last.Data, event)
+			return encoded, nil
+		}
+		grant, err := w.service.options.Admission.ArchivedEvents.TryAcquire(admission.GetCall(ctx).GetClient(), int64(cap(last.Data)))
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, grant.Release)
+	}
+	if data := w.format.AppendEvent(nil, event); len(data) > 0 { // A format can omit an event.
+		encoded = append(encoded, EncodedEvents{Buffer: &admission.SharedBuffer{Data: data}})
 	}
 	return encoded, nil
 }
 
 // deriveTrimmedEvent is fetchTrimmedEvents without an archive. The state at cursor determines
 // the events only for a single key that exists there: any absent key may have been deleted at cursor.
-func (w *Watch) deriveTrimmedEvent(ctx context.Context, cursor uint64) (*admission.SharedBuffer, error) {
+func (w *Watch) deriveTrimmedEvent(ctx context.Context, cursor uint64) ([]EncodedEvents, error) {
 	saved, key := w.service.options.Store, w.keys.Key
 	metadata, err := saved.GetMetadata(key, cursor)
 	switch {
@@ -193,7 +215,7 @@ func (w *Watch) deriveTrimmedEvent(ctx context.Context, cursor uint64) (*admissi
 	case !w.keys.IsSingleKey() || !metadata.Exists() || metadata.Version == cursor && w.format.WithPrevious:
 		return nil, &store.TrimmedError{TrimCursor: cursor}
 	case metadata.Version < cursor:
-		return new(admission.SharedBuffer), nil
+		return []EncodedEvents{}, nil
 	}
 	view := View{ctx: ctx, service: w.service, cursor: cursor}
 	fetchErr := view.fetchMissingValues([][]byte{key})
@@ -201,5 +223,5 @@ func (w *Watch) deriveTrimmedEvent(ctx context.Context, cursor uint64) (*admissi
 	if err != nil {
 		return nil, view.convertMissingValue(err, fetchErr)
 	}
-	return &admission.SharedBuffer{Data: w.format.AppendEvent(nil, &Event{Record: record, Cursor: cursor})}, nil
+	return w.appendArchivedEvent(ctx, []EncodedEvents{}, &Event{Record: record, Cursor: cursor})
 }

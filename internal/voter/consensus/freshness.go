@@ -9,6 +9,9 @@ import (
 // maxPendingProofs bounds freshness.pending while the store stalls. It covers at least 25 s.
 const maxPendingProofs = 1024
 
+// lostEchoTimeout is how long a writer must save batches without a new echo to show that only this voter's reports are lost.
+const lostEchoTimeout = 3 * ReportInterval
+
 // freshness tracks when this voter's store was last known to hold every saved
 // batch (I9). That batches arrive proves nothing: they may be a backlog, or have
 // waited in a socket during a pause. A proof is a saved index with a time at
@@ -22,6 +25,23 @@ type freshness struct {
 	// oldest first. With only one, the measured lag would reach twice the real one.
 	pending []freshnessProof
 	epoch   uint64
+	contact writerContact
+}
+
+// writerContact holds the latest echo and watermark of the writer of epoch, each with the timestamp of its first report.
+type writerContact struct {
+	epoch                             uint64
+	echo                              Echo
+	watermarkIndex                    uint64
+	echoTimestamp, watermarkTimestamp time.Duration
+}
+
+func (c *writerContact) observeReport(report *Report) {
+	if c.epoch != report.Epoch || c.echo != report.Echo {
+		*c = writerContact{report.Epoch, report.Echo, report.Watermark.Index, report.Timestamp, report.Timestamp}
+	} else if c.watermarkIndex != report.Watermark.Index {
+		c.watermarkIndex, c.watermarkTimestamp = report.Watermark.Index, report.Timestamp
+	}
 }
 
 type freshnessProof struct {
@@ -54,10 +74,28 @@ func (f *freshness) isFresh(now time.Duration) bool {
 	return f.provenTime != 0 && now-f.provenTime < maxLag
 }
 
+// GetProofLifetime returns the time until the latest freshness proof expires, or 0 if it has.
+func (m *StateMachine) GetProofLifetime() time.Duration {
+	return max(m.freshness.provenTime+maxLag-m.lastTick, 0)
+}
+
+// GetOutboundLossDuration returns 0 unless the writer's own timestamps show that it has saved batches for lostEchoTimeout without
+// a report of this voter. The result then counts from lostEchoTimeout after the last report that arrived there.
+// It is 0 in a failover, however long the round trip, since the watermark of a failed writer stops with its echoes.
+func (m *StateMachine) GetOutboundLossDuration() time.Duration {
+	contact := &m.freshness.contact
+	sendTime, found := m.reporter.getSendTime(contact.echo)
+	if !found || contact.epoch != m.state.Epoch || contact.watermarkTimestamp-contact.echoTimestamp < lostEchoTimeout {
+		return 0
+	}
+	return max(m.lastTick-sendTime-lostEchoTimeout, 0)
+}
+
 func (m *StateMachine) updateFreshness() {
 	// The echo dates the writer's report on this voter's clock. The writer may itself lag, or be deposed.
 	if writer := m.findWriter(); writer != nil && writer != m.self {
 		report := &writer.report
+		m.freshness.contact.observeReport(report)
 		if sendTime, found := m.reporter.getSendTime(report.Echo); found && report.Watermark.Epoch == m.state.Epoch {
 			m.freshness.offerProof(m.state.Epoch, freshnessProof{index: report.Watermark.Index, headTime: sendTime - report.Lag})
 		}

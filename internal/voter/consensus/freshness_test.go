@@ -123,3 +123,23 @@ func TestStalledStoreHoldsBoundedProofs(t *testing.T) {
 	}
 	require.Len(t, f.pending, maxPendingProofs)
 }
+
+func TestOnlyLostReportsDateAnOutageBeforeTheLastBatch(t *testing.T) {
+	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 260 * time.Millisecond} {
+		for blockedLinks, isFailover := range map[string]bool{"CA CB": false, "AB AC BA CA": true, "AB AC": true, "BA CA": true} {
+			c := newCluster(t, 3)
+			c.getDelay = func(packet) time.Duration { return roundTrip / 2 }
+			c.advanceTime(2 * time.Second)
+			follower := c.getMachine("C")
+			require.Empty(t, follower.GetStaleReason())
+			c.blockLinks(blockedLinks)
+			faultTime := follower.lastTick
+			c.waitUntil("C is stale", func() bool { return follower.GetStaleReason() != "" })
+			if isFailover {
+				require.Zero(t, follower.GetOutboundLossDuration(), blockedLinks)
+			} else {
+				require.GreaterOrEqual(t, follower.GetOutboundLossDuration(), follower.lastTick-faultTime-lostEchoTimeout)
+			}
+		}
+	}
+}
