@@ -21,14 +21,18 @@ import (
 // startForcedCluster returns a cluster whose quorum was forced without its third voter, which is stopped.
 func startForcedCluster(t *testing.T) *testCluster {
 	c := startCluster(t, consensus.DefaultLimits)
+	c.forceQuorumWithoutThirdVoter()
+	return c
+}
+
+func (c *testCluster) forceQuorumWithoutThirdVoter() {
 	c.nodes[2].crashNode()
 	c.nodes[1].crashNode()
 	c.nodes[1].startNode()
-	testnode.WaitUntil(t, "force-quorum succeeds", func() bool {
+	testnode.WaitUntil(c.t, "force-quorum succeeds", func() bool {
 		_, err := callAdmin(c.nodes[0], peerpb.AdminClient.ForceQuorum, &peerpb.ForceQuorumRequest{})
 		return err == nil
 	})
-	return c
 }
 
 func TestReadmittedVoterCountsInAColdStart(t *testing.T) {
@@ -89,4 +93,25 @@ func TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs(t *testing.T) {
 		n.startNode()
 	}
 	c.waitForAdmission(c.nodes...)
+}
+
+func TestForceQuorumReturnsOnceItCanBeRepeatedAfterAPowerLoss(t *testing.T) {
+	c := startCluster(t, consensus.DefaultLimits)
+	keys := c.nodes[0].saveKeys("before", 10)
+	for _, n := range c.nodes {
+		_, err := n.store.Sync()
+		require.NoError(t, err)
+		n.fs.SetDelay(20 * time.Millisecond) // Otherwise the epoch's second batch is saved before any response arrives.
+	}
+	c.forceQuorumWithoutThirdVoter()
+	disks := []*faultfs.Memory{c.nodes[0].fs.Clone(0), faultfs.NewMemory(0)}
+	require.NoError(t, disks[0].CutPower(faultfs.OutcomeVanish))
+	for index, n := range c.nodes[:2] {
+		n.crashNode()
+		n.fs = disks[index]
+	}
+	c.nodes[0].startNode()
+	c.forceQuorumWithoutThirdVoter()
+	c.waitForAdmission(c.nodes[:2]...)
+	c.waitForKeys(keys, c.nodes[:2]...)
 }

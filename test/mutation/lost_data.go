@@ -91,17 +91,40 @@ var lostDataMutations = []mutation{
 	},
 	{
 		"lost data: ignore the admission proof in recovery",
-		[]edit{{"voter/consensus/machine.go", "m.log.advanceWatermark(proof.Index)", ""}},
+		[]edit{{"voter/consensus/log.go", "savedIndex = max(savedIndex, admissionProof.Index)", ""}},
 		"voter/consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted",
 	},
 	{
 		"lost data: compare only the index of the admission proof",
-		[]edit{{"voter/consensus/machine.go", "m.log.containsPosition(proof)", "proof.Index <= m.log.getLastIndex()"}},
+		[]edit{{"voter/consensus/log.go", "l.containsPosition(admissionProof)", "admissionProof.Index <= l.getLastIndex()"}},
 		"voter/consensus.TestAdmissionProofSavesNoOtherBatchAtItsIndex",
 	},
 	{
 		"lost data: give a blank, full disk no disk ID",
 		[]edit{{"voter/wal/recovery.go", "l.loss = lossBlank\n\t\treturn l.describeRecovery(nil), nil", "return Recovered{}, err"}},
 		"voter.TestFullDiskWithoutALogBlocksNoColdStart",
+	},
+	{
+		"lost data: ignore an epoch's second batch in recovery",
+		[]edit{{"voter/consensus/log.go", "savedIndex = max(savedIndex, record.index)", ""}},
+		"voter/consensus.TestQuorumCanBeForcedAgainAfterAPowerLoss",
+	},
+	{
+		"lost data: take a later epoch's batch as proof in recovery",
+		[]edit{{"voter/consensus/log.go", "next.Epoch == l.getBatch", "next.Epoch >= l.getBatch"}},
+		"voter/consensus.TestRecoveryTakesOnlyAnEpochsSecondBatchAsProofOfItsFirst",
+	},
+	{
+		"lost data: take any record with a later batch as saved in recovery",
+		[]edit{{"voter/consensus/log.go", "found && record.EpochCause != nil", "found"}},
+		"voter/consensus.TestRecoveryTakesOnlyAnEpochsSecondBatchAsProofOfItsFirst",
+	},
+	{
+		"lost data: exclude in a cold start every slot that any record excludes",
+		[]edit{
+			{"voter/consensus/coldstart.go", "checkExcludedSlots() error {", "checkExcludedSlots() error {\nvar excludedNames []string"},
+			{"voter/consensus/coldstart.go", "excludedNames := listNames(record.Voters, isExcludedSlot)", "excludedNames = append(excludedNames, listNames(record.Voters, isExcludedSlot)...)"},
+		},
+		"voter/consensus.TestIntactVotersNeedNoOperatorAfterForcedQuorumsThatLeftOutDifferentOnes",
 	},
 }

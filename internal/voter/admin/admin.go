@@ -120,6 +120,11 @@ func (s *Server) ForceQuorum(ctx context.Context, _ *peerpb.ForceQuorumRequest) 
 	if err != nil {
 		return nil, err
 	}
+	// After a power loss, only the next batch proves to a single voter that the forced record is saved.
+	index := s.Store.GetHead().Index
+	if _, err := s.waitForHead(ctx, func(head *store.Head) bool { return head.Index > index }); err != nil {
+		return nil, err
+	}
 	change.AbsentVoters = absentNames
 	return change, nil
 }

@@ -57,6 +57,62 @@ func TestAdmissionProofSavesNoOtherBatchAtItsIndex(t *testing.T) {
 	require.Less(t, v.machine.log.watermark.Index, unsaved.GetIndex())
 }
 
+func TestQuorumCanBeForcedAgainAfterAPowerLoss(t *testing.T) {
+	for survivorName, wipedName := range map[string]string{"A": "B", "B": "A"} {
+		c := newCluster(t, 3)
+		c.continueWithoutC()
+		saved := c.journal[len(c.journal)-1]
+		c.wipeDisks(wipedName)
+		c.rebootWithUnsyncedStores("AB")
+		require.NoError(t, c.requestForcedQuorum(survivorName))
+		c.waitForWriter("AB")
+		c.waitForPublication("AB", saved)
+	}
+}
+
+func TestRecoveryTakesOnlyAnEpochsSecondBatchAsProofOfItsFirst(t *testing.T) {
+	for name, appendUnsavedRecord := range map[string]func(*testCluster){
+		"first batches of two epochs": func(c *testCluster) {
+			c.dropUnless(func(p packet) bool { return p.isWithin("AB") && !p.isAppend() })
+			for epochCount := 2; epochCount <= 3; epochCount++ {
+				c.restartProcesses("A")
+				c.waitUntil("A wins another epoch", func() bool { return len(c.writers) == epochCount })
+				c.advanceTime(heartbeatInterval)
+			}
+		},
+		"replacement and a later batch": func(c *testCluster) {
+			replacement := &testVoter{Slot: newSlot("D", "europe")}
+			c.voters = append(c.voters, replacement)
+			require.NoError(c.t, c.getMachine("A").ReplaceVoter("C", replacement.Slot))
+			c.saveBatch("A")
+			c.partitionNetwork()
+			require.NotNil(c.t, c.proposeBatch("A").GetMembership())
+			c.proposeBatch("A")
+			c.advanceTime(heartbeatInterval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newQuietCluster(t, 3)
+			appendUnsavedRecord(c)
+			c.startVoters("A")
+			log := &c.getMachine("A").log
+			require.Equal(t, uint64(len(c.journal)), log.watermark.Index)
+			require.Equal(t, log.watermark.Index+2, log.getLastIndex())
+		})
+	}
+}
+
+func TestExcludedVoterThatAColdStartAdmitsCountsOnceAWriteIsSaved(t *testing.T) {
+	c := newCluster(t, 3)
+	c.continueWithoutC()
+	c.startVoters("ABC")
+	saved := c.saveBatch(c.waitForWriter("ABC").Name)
+	c.wipeDisks("B")
+	c.rebootWithUnsyncedStores("ABC")
+	c.waitForAdmission("ABC")
+	c.waitForPublication("ABC", saved)
+}
+
 // A cold start needs the voter's acknowledgement to save its record, so that voter is admitted before any proof exists.
 func TestExcludedVoterThatAColdStartAdmitsCountsInTheNextOne(t *testing.T) {
 	c := newCluster(t, 3)

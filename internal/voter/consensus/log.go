@@ -184,6 +184,23 @@ func (l *memoryLog) advanceWatermark(index uint64) {
 	}
 }
 
+// recoverWatermark raises the watermark, which a reboot takes back to the store's last sync, over the membership records that the
+// disk proves saved. One proof is admissionProof. The other is an epoch's second batch, which a writer seals only once the first is saved.
+func (l *memoryLog) recoverWatermark(admissionProof batch.Position) {
+	savedIndex := l.watermark.Index
+	if l.containsPosition(admissionProof) {
+		savedIndex = max(savedIndex, admissionProof.Index)
+	}
+	for _, record := range l.records[1:] {
+		if next, found := l.getPosition(record.index + 1); found && record.EpochCause != nil && next.Epoch == l.getBatch(record.index).GetEpoch() {
+			savedIndex = max(savedIndex, record.index)
+		}
+	}
+	if savedIndex > l.watermark.Index {
+		l.advanceWatermark(savedIndex)
+	}
+}
+
 // adoptHead raises the watermark to the store's head. It keeps the batches
 // only if they continue that head, and reports whether they did.
 func (l *memoryLog) adoptHead(head Head) (kept bool) {

@@ -197,7 +197,8 @@ func TestIntactVotersNeedNoOperatorAfterForcedQuorumsThatLeftOutDifferentOnes(t 
 	require.NoError(t, c.requestForcedQuorum("A"))
 	c.waitForWriter("AC")
 	for _, v := range c.voters {
-		v.disk.store = nil // A power loss takes the knowledge that either record is saved.
+		// A power loss takes the knowledge that C's admission is saved, if C ran a release that records no proof.
+		v.disk.store, v.disk.State.AdmissionProof = nil, batch.Position{}
 	}
 	c.startVoters("ABC")
 	c.inFlight = nil

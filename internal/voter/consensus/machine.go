@@ -77,9 +77,7 @@ func New(options Options) *StateMachine {
 	} else {
 		m.state.Incarnation = options.Incarnation
 	}
-	if proof := m.state.AdmissionProof; proof.Index > m.log.watermark.Index && m.log.containsPosition(proof) {
-		m.log.advanceWatermark(proof.Index)
-	}
+	m.log.recoverWatermark(m.state.AdmissionProof)
 	m.peers.updateMembers()
 	m.updateOwnReport()
 	return m
