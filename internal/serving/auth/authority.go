@@ -37,6 +37,9 @@ func OpenAuthority(directory string) (*Authority, error) {
 	authority := &Authority{directory: directory}
 	files := authority.getFiles(authorityName)
 	if _, err := os.Stat(files.CertificateFile); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(files.KeyFile); err == nil {
+			return nil, fmt.Errorf("%s is missing; put it back, or remove %s to create a new CA", files.CertificateFile, files.KeyFile)
+		}
 		template := &x509.Certificate{
 			Subject:   pkix.Name{CommonName: "Tidemark CA"},
 			NotBefore: time.Now().Add(-backdating),
@@ -75,6 +78,11 @@ func (a *Authority) IssueCertificate(identity Identity, hosts []string, lifetime
 	previous, err := LoadCertificate(files.CertificateFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return config.TLS{}, fmt.Errorf("read the previous certificate: %w", err)
+	}
+	// The key file of NAME has the path of the certificate of NAME-key.
+	if other, err := LoadCertificate(files.KeyFile); err == nil && other.Subject.CommonName != identity.Name {
+		return config.TLS{}, fmt.Errorf("the key of %q would replace %s, the certificate of %q; use another name or directory",
+			identity.Name, files.KeyFile, other.Subject.CommonName)
 	}
 	if identity.Role == RoleVoter || identity.Role == RoleReplica {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -113,6 +113,9 @@ func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
 	var chains [][]*x509.Certificate
 	presented, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
 	if err == nil {
+		err = checkKeySizes(presented)
+	}
+	if err == nil {
 		chains, err = material.verifyChain(presented, x509.ExtKeyUsageClientAuth)
 	}
 	if err == nil && isNode(material.client) {
@@ -138,6 +141,17 @@ func checkSigningKey(certificate *tls.Certificate) error {
 	}
 	if err != nil {
 		return fmt.Errorf("TLS 1.3 cannot use the key: %w", err)
+	}
+	return nil
+}
+
+// checkKeySizes returns an error if crypto/tls refuses a peer that presents chain.
+func checkKeySizes(chain []*x509.Certificate) error {
+	const maxRSAKeyBits = 8192
+	for _, certificate := range chain {
+		if key, isRSA := certificate.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() > maxRSAKeyBits {
+			return fmt.Errorf("the RSA key of %q has %d bits, and peers accept at most %d", certificate.Subject.CommonName, key.N.BitLen(), maxRSAKeyBits)
+		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
+	"math/big"
 	"os"
 	"testing"
 
@@ -51,4 +52,23 @@ func TestKeyThatCannotSignAHandshakeIsRefused(t *testing.T) {
 			require.Same(t, previous, credentials.current.Load(), name)
 		}
 	}
+}
+
+func TestChainWithAnOversizedRSAKeyIsRefused(t *testing.T) {
+	authority, err := OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	credentials := issueCredentials(t, authority, RoleVoter)
+	reloadWithKeySize := func(bitCount int) error {
+		material := credentials.current.Load()
+		key := &rsa.PublicKey{N: new(big.Int).SetBit(big.NewInt(1), bitCount-1, 1), E: 65537}
+		certificateDER, err := x509.CreateCertificate(rand.Reader, material.certificate.Leaf, authority.pair.Leaf, key, authority.pair.PrivateKey)
+		require.NoError(t, err)
+		chain := material.filesPEM[0] + string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}))
+		require.NoError(t, os.WriteFile(credentials.files.CertificateFile, []byte(chain), 0o600))
+		return credentials.Reload(acceptIdentity)
+	}
+	require.NoError(t, reloadWithKeySize(8192))
+	previous := credentials.current.Load()
+	require.ErrorContains(t, reloadWithKeySize(8193), "has 8193 bits")
+	require.Same(t, previous, credentials.current.Load())
 }
