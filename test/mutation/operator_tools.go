@@ -25,6 +25,11 @@ var operatorToolMutations = []mutation{
 		"cli.TestBackupThatCannotBeRestoredKeepsThePreviousFile",
 	},
 	{
+		"backup: take request IDs from a partitioned voter",
+		[]edit{{"cli/backup/request_ids.go", `!s.OmitsProof`, `false`}},
+		"cli/backup.TestBackupTakesNoRequestIDsFromAPartitionedVoter",
+	},
+	{
 		"backup: ignore data after the last section",
 		[]edit{{"cli/backup/read.go", `frames.checkEndOfFile()`, `nil`}},
 		"cli/backup.TestChangedFormatVersionIsDetected",

@@ -17,7 +17,8 @@ import (
 // writeRequestIDs writes the IDs of the writes up to header.Cursor. Only voters keep them. If the
 // source is a replica that outlived them, the section is empty, since the records matter more.
 func (s Source) writeRequestIDs(ctx context.Context, frames *frameWriter, header *api.Header) (hasRequestIDs bool, err error) {
-	request := &api.ExportRequestIDsRequest{Options: s.newReadOptions(header.ClusterId, false)}
+	// A write that changes no key has no cursor, so MinCursor does not keep this read from a voter that lacks its ID.
+	request := &api.ExportRequestIDsRequest{Options: s.newReadOptions(header.ClusterId, !s.OmitsProof)}
 	request.Options.MinCursor = header.Cursor
 	responses, err := s.fetchRequestIDs(ctx, s.Node, request)
 	if err != nil {
