@@ -106,6 +106,11 @@ var ttlMutations = []mutation{
 		ttlSimulation,
 	},
 	{
+		"ttl: leave no trace of an outage in which no key has a TTL",
+		[]edit{{"model/lease/fixed.go", "d.FillGap(uncountedOutage)", "d.FillGap(0)"}},
+		"voter/sequencer.TestSampleFromBeforeAnUncountedOutageIsUnusable",
+	},
+	{
 		"ttl: close a gap while keys have a TTL",
 		[]edit{{downtimeFile, "s.downtime.HasGap && !s.state.saved.HasKeyWithTTL()", "s.downtime.HasGap"}},
 		ttlSimulation,

@@ -67,6 +67,13 @@ func (d Downtime) FillGap(outage time.Duration) Downtime {
 	return Downtime{Total: d.Total + RoundUp(outage), Epoch: d.Epoch}
 }
 
+// uncountedOutage exceeds the growth of the downtime up to which ttlclock.Estimator trusts a sample of any age.
+const uncountedOutage = 31 * time.Second
+
+// DiscardGap returns d after an outage of unknown length. No key may have a TTL, so the clock can advance by any amount.
+// That makes other nodes distrust a sample from before a long outage, whose age would shorten the TTLs of later keys.
+func (d Downtime) DiscardGap() Downtime { return d.FillGap(uncountedOutage) }
+
 // ReadClock returns the TTL clock at uptime.
 func (d Downtime) ReadClock(uptime time.Duration) Reading {
 	return Reading{Time: RoundDown(uptime) + d.Total, IsLowerBound: d.HasGap}
