@@ -254,4 +254,9 @@ var accessMutations = []mutation{
 		[]edit{{"replica/roster/registration.go", "a.removalNeeded.Notify()", ""}},
 		"node.TestReplicaWhoseCertificateIsRenamedKeepsOneEntry",
 	},
+	{
+		"access: confirm a compaction by its cursor",
+		[]edit{{"serving/etcd/fleet.go", "*options, Cursor: cursor}", "*options, Cursor: cursor, IsCursorOnly: true}"}},
+		"node.TestWriteWithoutANewCursorIsNotConfirmedBesideAStoppedNode",
+	},
 }

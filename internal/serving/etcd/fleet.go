@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
@@ -61,7 +62,20 @@ func (a *adapter) confirmWrite(ctx context.Context, cursor uint64, options *serv
 	if options == nil {
 		return nil
 	}
-	result := a.service.ConfirmWrite(ctx, cursor, *options)
+	return reportConfirmation(ctx, cursor, a.service.ConfirmWrite(ctx, cursor, *options))
+}
+
+// confirmStateChange is confirmWrite for a write that can take effect without a new cursor, which every node may have reported already.
+func (a *adapter) confirmStateChange(ctx context.Context, cursor uint64, options *service.FleetOptions) error {
+	if options == nil {
+		return nil
+	}
+	result, err := a.service.WaitFleet(ctx, service.FleetRequest{FleetOptions: *options, Cursor: cursor})
+	result.Err = cmp.Or(err, result.Err)
+	return reportConfirmation(ctx, cursor, result)
+}
+
+func reportConfirmation(ctx context.Context, cursor uint64, result roster.Result) error {
 	if result.Err != nil {
 		return newAmbiguousError("the write was saved at revision %d, but %v", cursor, result.Err)
 	}

@@ -140,7 +140,7 @@ func (a *adapter) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.CompactionResponse{Header: a.convertHeader(a.getHeaderAt(result.Cursor))}, a.confirmWrite(ctx, result.Cursor, waitFleet)
+	return &pb.CompactionResponse{Header: a.convertHeader(a.getHeaderAt(result.Cursor))}, a.confirmStateChange(ctx, result.Cursor, waitFleet)
 }
 
 // saveRequest returns a gRPC status unless one of the request's branches was saved.

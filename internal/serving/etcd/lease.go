@@ -52,13 +52,13 @@ func (a *adapter) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeReques
 	header := a.service.GetHeader()
 	switch {
 	case errors.Is(result.Err, forward.ErrLeaseNotFound):
-		return nil, cmp.Or(a.confirmWrite(ctx, header.Cursor, waitFleet), err)
+		return nil, cmp.Or(a.confirmStateChange(ctx, header.Cursor, waitFleet), err)
 	case status.Code(err) == codes.Aborted:
 		return nil, convertRepeatableError(result.Err)
 	case err != nil:
 		return nil, err
 	}
-	return &pb.LeaseRevokeResponse{Header: a.convertHeader(header)}, a.confirmWrite(ctx, header.Cursor, waitFleet)
+	return &pb.LeaseRevokeResponse{Header: a.convertHeader(header)}, a.confirmStateChange(ctx, header.Cursor, waitFleet)
 }
 
 // LeaseTimeToLive asks the writer, since only it knows when the lease was last renewed.
