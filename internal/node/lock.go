@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -31,6 +33,13 @@ func LockDataDirectory(path string) (io.Closer, error) {
 type directoryLock struct{ directory *os.File }
 
 func (l directoryLock) Close() error { return vfs.CloseLockedFile(l.directory) }
+
+// resolveDataDirectory makes the path absolute. A relative one keeps leading to a working directory that
+// a mount has hidden, and leads elsewhere once the program that embeds a replica changes that directory.
+func resolveDataDirectory(settings *config.Common) (err error) {
+	settings.DataDirectory, err = filepath.Abs(settings.DataDirectory)
+	return err
+}
 
 // guardDataDirectory returns environment with an FS that refuses to work in a directory
 // which replaces the data directory later. The lock does not cover such a directory.

@@ -38,6 +38,11 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	if err := settings.Validate(); err != nil {
 		return nil, err
 	}
+	spelledDirectory := settings.DataDirectory
+	settings = new(*settings)
+	if err := resolveDataDirectory(&settings.Common); err != nil {
+		return nil, err
+	}
 	slot := settings.Voters[settings.GetSlotIndex()]
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
 	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, GetVoterProofTime: n.getProofTime})
@@ -59,7 +64,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			CatchUp:     n.replica.CatchUp,
 			Logger:      n.logger,
 			Limits:      limits,
-			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
+			ResumeFile:  n.openResumeFile(environment.ResumeDirectory, spelledDirectory),
 
 			ObserveProcess: n.roster.RecordVoterProcess,
 		})
@@ -93,9 +98,12 @@ func (n *Node) listArchiveWarnings() []string {
 }
 
 // openResumeFile returns nil if there can be none, which costs only availability.
-func (n *Node) openResumeFile(directory string) *voter.ResumeFile {
+func (n *Node) openResumeFile(directory, spelledDataDirectory string) *voter.ResumeFile {
 	if directory == "" {
 		return nil
+	}
+	if err := voter.MoveResumeFile(directory, n.settings.Name, spelledDataDirectory); err != nil {
+		n.logger.Warn("cannot take over the resume file of an earlier release", "error", err)
 	}
 	file, err := voter.OpenResumeFile(voter.GetResumePath(directory, n.settings.Name, n.settings.DataDirectory))
 	if err != nil {
@@ -116,6 +124,9 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 	}
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
 	n.maxConnectionAge = settings.MaxConnectionAge
+	if err := resolveDataDirectory(&n.settings); err != nil {
+		return nil, err
+	}
 	if err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}

@@ -38,10 +38,33 @@ type ResumeFile struct {
 	buffer     [resumeDiskOffset + 8]byte
 }
 
-// GetResumePath returns the path of the resume file for the named voter's data directory.
+// GetResumePath returns the path of the resume file for the named voter's data directory, however dataDirectory is spelled.
 // Safety does not depend on it: a record matches only the disk that its incarnation used last.
 func GetResumePath(directory, name, dataDirectory string) string {
+	for _, resolvePath := range []func(string) (string, error){filepath.Abs, filepath.EvalSymlinks} {
+		if resolved, err := resolvePath(dataDirectory); err == nil {
+			dataDirectory = resolved
+		}
+	}
+	return formatResumePath(directory, name, dataDirectory)
+}
+
+func formatResumePath(directory, name, dataDirectory string) string {
 	return filepath.Join(directory, fmt.Sprintf("tidemark-voter-%016x", xxh3.HashString(name+"\x00"+filepath.Clean(dataDirectory))))
+}
+
+// MoveResumeFile moves a file that is named after the spelling of dataDirectory, as earlier releases name it, to GetResumePath.
+// A copy would leave an outdated record of the same incarnation. It does nothing if there is no such file.
+func MoveResumeFile(directory, name, dataDirectory string) error {
+	spelledPath, path := formatResumePath(directory, name, dataDirectory), GetResumePath(directory, name, dataDirectory)
+	if _, err := os.Lstat(spelledPath); err != nil || spelledPath == path {
+		return nil
+	}
+	file, err := OpenResumeFile(spelledPath) // A voter of another cluster may hold it, in another working directory.
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(spelledPath, path), file.Close())
 }
 
 // OpenResumeFile creates the file if needed, and locks it: two processes must never be one incarnation.

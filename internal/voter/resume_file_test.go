@@ -102,3 +102,29 @@ func TestSnapshotOfTheMachineEndsTheIncarnation(t *testing.T) {
 		require.NoError(t, errors.Join(file.Close(), device.Close()))
 	}
 }
+
+func TestResumeFileIsFoundUnderEverySpellingOfTheDataDirectory(t *testing.T) {
+	parent := t.TempDir()
+	t.Chdir(parent)
+	require.NoError(t, errors.Join(os.Mkdir("data", 0o700), os.Symlink("data", "link")))
+	directory, err := os.MkdirTemp(DefaultResumeDirectory, "tidemark-test-")
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	path := GetResumePath(directory, "a", filepath.Join(parent, "data"))
+
+	for index, spelling := range []string{"data", "link", filepath.Join(parent, "link")} {
+		require.Equal(t, path, GetResumePath(directory, "a", spelling))
+
+		spelledPath, record := formatResumePath(directory, "a", spelling), consensus.ResumeRecord{Epoch: uint64(index + 1)}
+		file, err := OpenResumeFile(spelledPath) // An earlier release has written it.
+		require.NoError(t, err)
+		require.NoError(t, file.writeRecord(&record))
+		require.ErrorContains(t, MoveResumeFile(directory, "a", spelling), "lock")
+		require.NoError(t, errors.Join(file.Close(), MoveResumeFile(directory, "a", spelling)))
+		require.NoFileExists(t, spelledPath)
+		file, err = OpenResumeFile(path)
+		require.NoError(t, err)
+		require.Equal(t, record, file.readRecord())
+		require.NoError(t, file.Close())
+	}
+}

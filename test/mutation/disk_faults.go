@@ -19,4 +19,9 @@ var diskFaultMutations = []mutation{
 		[]edit{{"node/node.go", "errors.Is(err, consensus.ErrRetired)", "errors.Is(nil, consensus.ErrRetired)"}},
 		"node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart",
 	},
+	{
+		"disk faults: sync an open file that was moved",
+		[]edit{{"platform/vfs/directory_guard.go", "if f.info == nil {", "if true {"}},
+		"platform/vfs.TestGuardRefusesToSyncAnOpenFileThatWasMoved",
+	},
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // ErrDirectoryReplaced reports that a path leads to another directory than at its first use, as after a late mount.
@@ -106,17 +107,21 @@ func (g *DirectoryGuard) OpenFile(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &guardedFile{File: file, directories: directories}, nil
+	info, _ := os.Stat(path) // It is nil if inner keeps its files in memory.
+	return &guardedFile{File: file, path: path, info: info, directories: directories}, nil
 }
 
 // guardedFile is a file of a DirectoryGuard.
 type guardedFile struct {
 	File
+	path string
+	// info identifies the file at path when it was opened. It may be nil.
+	info os.FileInfo
 	// directories has the identity of each directory on the file's path when it was opened.
 	directories map[string]os.FileInfo
 }
 
-// Sync fails if the file's path no longer leads to its directory, because the next process could not read the data.
+// Sync fails if the file's path no longer leads to it or to its directory, because the next process could not read the data.
 // The check follows the sync, so that it also detects a mount during a slow sync.
 func (f *guardedFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
@@ -130,7 +135,14 @@ func (f *guardedFile) Sync() error {
 			return fmt.Errorf("%s: %w", path, ErrDirectoryReplaced)
 		}
 	}
-	return nil
+	if f.info == nil {
+		return nil
+	}
+	info, err := os.Stat(f.path)
+	if err == nil && !os.SameFile(f.info, info) {
+		return fmt.Errorf("another file has replaced the open file %s: %w", f.path, syscall.ENOENT)
+	}
+	return err
 }
 
 // Rename implements FS.

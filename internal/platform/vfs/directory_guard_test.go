@@ -83,3 +83,17 @@ func TestGuardRefusesToSyncAnOpenFileInAReplacedDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestGuardRefusesToSyncAnOpenFileThatWasMoved(t *testing.T) {
+	guard, root, storeDirectory := newGuardedStore(t)
+	path := filepath.Join(storeDirectory, "segment")
+	file, err := guard.OpenFile(path, vfs.ModeCreate)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Sync())
+
+	require.NoError(t, os.Rename(path, filepath.Join(root, "moved")))
+	require.ErrorIs(t, file.Sync(), os.ErrNotExist)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.ErrorIs(t, file.Sync(), os.ErrNotExist, "the path leads to another file")
+}
