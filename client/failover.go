@@ -27,6 +27,8 @@ const (
 	staleTimeout = 2 * time.Second
 	// foreignClusterTimeout is how long calls wait for an unreachable endpoint while the others belong to another cluster.
 	foreignClusterTimeout = 5 * time.Second
+	// maxRefusalInterval is the longest time between two refusals by another cluster that count toward one foreignClusterTimeout.
+	maxRefusalInterval = 2 * time.Second
 )
 
 // maintainSession keeps one session open until the Client's lifetime ends.
@@ -272,7 +274,7 @@ func callWithRetry[Response any](
 	ctx context.Context, c *Client, call func(*session) (Response, error),
 ) (Response, error) {
 	var none Response
-	var firstRefusalTime time.Time
+	var firstRefusalTime, lastRefusalTime time.Time
 	for {
 		s, err := c.awaitSession(ctx)
 		if err != nil {
@@ -286,11 +288,12 @@ func callWithRetry[Response any](
 			return none, context.Cause(ctx)
 		case status.Code(err) == codes.FailedPrecondition && s.ctx.Err() == nil:
 			// s has reached the Client's cluster, so a load balancer may have routed only this call to another one.
-			if firstRefusalTime.IsZero() {
+			if time.Since(lastRefusalTime) > maxRefusalInterval { // A watch is one call for its whole life.
 				firstRefusalTime = time.Now()
 			} else if time.Since(firstRefusalTime) >= foreignClusterTimeout {
 				return none, convertStatus(err)
 			}
+			lastRefusalTime = time.Now()
 		case !isTransient(s, err):
 			return none, convertStatus(err)
 		}

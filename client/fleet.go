@@ -72,8 +72,12 @@ func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transacti
 
 func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (Confirmation, error) {
 	response, err := callWithRetry(ctx, c, func(s *session) (*api.FleetConfirmation, error) {
-		request.ClusterId = s.clusterID
-		response, err := s.writeConnection.stub.WaitFleet(ctx, request) // Behind a load balancer, only it reaches the node that took the write.
+		// Behind a TCP load balancer, only writeConnection reaches the node that took the write.
+		response, err := hedgeRead(ctx, s.writeConnection, func(ctx context.Context) (*api.FleetConfirmation, error) {
+			return s.writeConnection.stub.WaitFleet(ctx, &api.WaitFleetRequest{
+				Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
+			})
+		})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err
 	})

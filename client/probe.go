@@ -61,12 +61,13 @@ func (s *session) confirmRecovery(probe probeFunc) bool {
 	return probe != nil && !s.isStale() && !s.client.writes.isStalled() && s.runProbe(s.ctx, probe) == nil
 }
 
-// streamStaleness detects a stream whose node is stale while the probes of its session reach live ones.
+// streamStaleness detects a stream whose node is stale, or fails every batch of gets, while the probes of its session reach live ones.
 type streamStaleness struct{ startTime time.Time }
 
-// observeHeader reports whether that has lasted for staleTimeout.
+// observeHeader reports whether that has lasted for staleTimeout. header is nil for
+// a failed batch, which is all that a stale node sends once it is behind the Client's cursor.
 func (d *streamStaleness) observeHeader(s *session, header *api.Header) (mustReopen bool) {
-	if !header.GetStale() || s.isStale() {
+	if header != nil && !header.Stale || s.isStale() {
 		d.startTime = time.Time{}
 		return false
 	}

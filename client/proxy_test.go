@@ -15,7 +15,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 )
 
@@ -102,4 +105,91 @@ func TestUnaryReadLeavesAPausedNodeBehindAnHTTP2Proxy(t *testing.T) {
 	_, err := c.Get(ctx, "key", client.WithMinCursor(cursor))
 	require.NoError(t, err)
 	waitUntilReadIsLive(t, c)
+}
+
+// intermittentWatchNode refuses the first watch as a node of another cluster does. It refuses the second
+// after it has run for longer than the client accepts such refusals, and serves every later one.
+type intermittentWatchNode struct {
+	*fakeNode
+	watchCount atomic.Int32
+}
+
+func (n *intermittentWatchNode) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServer) error {
+	const foreignClusterTimeout = 5 * time.Second
+	switch n.watchCount.Add(1) {
+	case 1:
+	case 2:
+		for endTime := time.Now().Add(foreignClusterTimeout); time.Now().Before(endTime); time.Sleep(heartbeatInterval) {
+			if err := stream.Send(&api.WatchResponse{Header: &api.Header{ClusterId: "a", Cursor: 1}}); err != nil {
+				return err
+			}
+		}
+	default:
+		return n.fakeNode.Watch(request, stream)
+	}
+	return status.Error(codes.FailedPrecondition, "the node serves cluster b instead of a")
+}
+
+func TestWatchOutlastsSeparateRefusalsByAnotherCluster(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	cluster.putValue("key", "")
+	require.NoError(t, awaitFirstEvent(t, startServer(t, &intermittentWatchNode{fakeNode: cluster.startNode(t, fakeFaults{})})))
+}
+
+// laggingGetNode fails every batch of gets, as a node does that is behind the client's cursor.
+type laggingGetNode struct{ *fakeNode }
+
+func (laggingGetNode) StreamGets(stream api.Tidemark_StreamGetsServer) (err error) {
+	for err == nil {
+		if _, err = stream.Recv(); err == nil {
+			err = stream.Send(&api.GetResultBatch{Failed: true})
+		}
+	}
+	return err
+}
+
+func TestGetStreamLeavesANodeThatFailsEveryBatchBehindAnHTTP2Proxy(t *testing.T) {
+	t.Parallel()
+	healthy := newFakeCluster("a").startNode(t, fakeFaults{interceptGet: func() error { return status.Error(codes.InvalidArgument, "the get is unary") }})
+	c := connectClient(t, startHTTP2Proxy(t, healthy, startServer(t, laggingGetNode{healthy}), "StreamGets"))
+	require.Eventually(t, func() bool {
+		_, err := c.Get(t.Context(), "key")
+		return err == nil
+	}, testTimeout, heartbeatInterval)
+}
+
+// fleetNode confirms every cursor and plans an empty revert, unless isPaused.
+type fleetNode struct {
+	*fakeNode
+	isPaused bool
+}
+
+func (n fleetNode) WaitFleet(ctx context.Context, _ *api.WaitFleetRequest) (*api.FleetConfirmation, error) {
+	if n.isPaused {
+		<-ctx.Done()
+	}
+	return &api.FleetConfirmation{Confirmed: true}, ctx.Err()
+}
+
+func (n fleetNode) PlanRevert(ctx context.Context, _ *api.PlanRevertRequest) (*api.PlanRevertResponse, error) {
+	if n.isPaused {
+		<-ctx.Done()
+	}
+	return &api.PlanRevertResponse{}, ctx.Err()
+}
+
+func TestWaitFleetAndPlanRevertLeaveAPausedNodeBehindAnHTTP2Proxy(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"WaitFleet", "PlanRevert"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			backend := newFakeCluster("a").startNode(t, fakeFaults{})
+			c := connectClient(t, startHTTP2Proxy(t, startServer(t, fleetNode{backend, false}), startServer(t, fleetNode{backend, true}), method))
+			_, err := c.WaitFleet(newContext(t, testTimeout), 1)
+			require.NoError(t, err)
+			_, err = c.PlanRevert(newContext(t, testTimeout), "", 1)
+			require.NoError(t, err)
+		})
+	}
 }
