@@ -28,4 +28,11 @@ A retired voter now also removes `confirmed-index`, without which it answers not
 which a full disk refuses, so it now falls back to the unlink alone. This also covers a node whose cluster was replaced. The same read is now refused.
 `node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart` shows it, with a mutation.
 
-A disk that refuses the unlink too, such as a read-only one, records nothing. Its next start is that of a voter that never got the notice.
+## Open: a read-only disk
+A disk that refuses the unlink too, such as a read-only one, records nothing. Its next start is that of a voter that never got the notice: with `serve_stale` and no contact with the cluster, it answers reads, marked stale.
+The same holds for a revoked replica. This breaks the promise of release 0.2.0 that a retired voter exits "at every later start", so it counts as a bug, although each answer is a saved state with its cursor.
+
+No fix is possible across a reboot. The disk is then identical to that of a node that was cut off before the notice, which `serve_stale` must let start. Refusing a stale start on a disk that is still read-only
+would miss a disk that was repaired, and stop healthy members. A mark in shared memory would cover only a restart without a reboot, and a read-only file system usually gets one.
+
+`roster.TestMemberRetiredOnAReadOnlyDiskServesNoStaleStart` is expected to fail.

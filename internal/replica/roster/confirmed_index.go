@@ -52,3 +52,12 @@ func (f confirmedIndexFile) removeFile() error {
 	}
 	return f.fs.Remove(f.getPath())
 }
+
+// forceRemoveFile is removeFile that also works on a full disk, which cannot replace the file but can unlink it.
+func (f confirmedIndexFile) forceRemoveFile() error {
+	err := f.removeFile()
+	if err != nil && f.fs.Remove(f.getPath()) == nil {
+		return f.fs.SyncDirectory(f.directory)
+	}
+	return err
+}

@@ -273,7 +273,7 @@ func (m *Member) SyncStore() error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	if m.options.IsRevoked != nil && m.options.IsRevoked() {
-		return m.confirmedIndexFile.removeFile() // The store lacks the revocation, so a later process would not know of it.
+		return m.confirmedIndexFile.forceRemoveFile() // The store lacks the revocation, so a later process would not know of it.
 	}
 	head := m.options.Store.GetHead()
 	isListed := head.FormatVersion >= batch.FormatVersion2 && m.IsListed(head)
@@ -297,12 +297,7 @@ func (m *Member) ForbidStaleStart() error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	m.isReplaced = true
-	file := m.confirmedIndexFile
-	err := file.removeFile()
-	if err != nil && file.fs.Remove(file.getPath()) == nil { // A full disk cannot replace the file, but can remove it.
-		return file.fs.SyncDirectory(file.directory)
-	}
-	return err
+	return m.confirmedIndexFile.forceRemoveFile()
 }
 
 // GetConfirmedPosition returns the position below which no process at this location answers a read again.
