@@ -29,3 +29,10 @@ A read still fails if other reads cache 32 MiB between its fetch and its lookup.
 **Tests.** `snapshot.TestMissingValuesAreReadableIfTheDiskFillsAfterTheInstall` and `store.TestValueCacheKeepsTwoGenerationsAndVerifiesHashes`.
 
 **Real processes.** A replica's disk filled just after it installed the index of 400 values of 1 MB. Before the fix 103 of 400 reads failed, and now none. It became complete once it had space.
+
+## A `prev_kv` watch on that disk is no bug
+
+An etcd watch that needs a previous value which the node cannot store ends with `Unavailable`, before it delivers that event. `clientv3` resumes it at the same revision, on its next endpoint or once the disk has space.
+So it skips no event and omits no `prev_kv`, which is what a watch promises; a full disk may cost time. The node has also stopped applying batches by then, since the same write buffers are full, so its watches could not advance anyway.
+
+`service.TestWatchOmitsNoPreviousValueThatAFullDiskCannotStore` checks the error and the resumed watch. This was not run on real processes.

@@ -178,6 +178,28 @@ func TestWatchFetchesPreviousValuesTogetherAndInTheBackground(t *testing.T) {
 	}
 }
 
+func TestWatchOmitsNoPreviousValueThatAFullDiskCannotStore(t *testing.T) {
+	j := newJoiner(t)
+	options := service.WatchOptions{Keys: allKeys, FirstCursor: j.journal.GetCursor() + 1, Format: previousValueFormat}
+	lastCursor := j.deleteAllKeys(t)
+	j.onFetch = func() error { return store.ErrBacklogFull }
+	watch := openWatch(t, j.Instance, options)
+	update, err := watch.waitAndPoll()
+	for ; err == nil; update, err = watch.waitAndPoll() {
+		require.Empty(t, update.Encoded)
+	}
+	require.ErrorIs(t, err, service.ErrUnavailable)
+
+	j.onFetch = func() error { return nil }
+	valueCount := 0
+	for _, update := range openWatch(t, j.Instance, options).collectThrough(t, lastCursor) {
+		for _, events := range update.Encoded {
+			valueCount += bytes.Count(events.Buffer.Data, []byte("value"))
+		}
+	}
+	require.Equal(t, joinerKeyCount, valueCount)
+}
+
 func TestWatchFetchesPreviousValuesOfPendingBatchesTogether(t *testing.T) {
 	j := newJoiner(t)
 	firstCursor := j.journal.GetCursor() + 1
