@@ -42,7 +42,7 @@ Two model testers who did not write these changes read them. They found the othe
 | Change | Verdict |
 |---|---|
 | The simulator's leases must last for their TTL plus each outage, and no batch may leave one overdue | Stricter, except that a deadline is confirmed up to 200 ms later |
-| The simulator lets the lease clock stall after a gap unless every voter worked | Looser than the fix needed, and now restored. One absent voter excused a stall although a quorum worked, and so did a slow sync on the writer. The check now compares with a majority, and a follower that has every shipped batch counts as working. The system passed unchanged, and each gap has a mutation. Seed 4192 showed that the majority must be that of the writer's latest membership, saved or not |
+| The simulator lets the lease clock stall after a gap unless every voter worked | Looser than the fix needed, and now restored. One absent voter excused a stall although a quorum worked, and so did a slow sync on the writer. The check now compares with a majority, and a follower that has every shipped batch counts as working. The system passed unchanged, and each gap has a mutation. Seed 4192 showed that the majority must be that of the writer's latest membership, saved or not. Seed 4294975952 showed that a voter must not count once another process has reported under its name, and a direct comparison with the writer's classification showed the same for a voter that is catching up |
 | The simulator accepts a repeated close of a request ID | Kept. Only the process that sent the ID may repeat it |
 | K119's test has an archive that answers "expired" | The assertions are stricter, but no test runs the original fixture |
 | The mutation that ignores a migration's conflict log names K217's test | Narrower. The history lookup may now hide that branch for absent keys |

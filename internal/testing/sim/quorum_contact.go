@@ -13,6 +13,8 @@ type contactHistory struct {
 	// runningTime omits the process's pauses, in which the silence of the others shows nothing. It was updated at stepTime.
 	runningTime, stepTime time.Duration
 	senders               map[batch.Incarnation]*senderContact
+	// lastSenders maps each name to the incarnation that reported last under it.
+	lastSenders map[string]batch.Incarnation
 	// lastShipped is the last batch that the core has sent to any follower as the writer.
 	lastShipped batch.ID
 	// loggedVoters are those of the last membership in the core's disk tasks. A writer needs their majority even before that record is saved.
@@ -29,8 +31,9 @@ type senderContact struct {
 
 func (h *contactHistory) recordReport(report *consensus.Report) {
 	if h.senders == nil {
-		h.senders = map[batch.Incarnation]*senderContact{}
+		h.senders, h.lastSenders = map[batch.Incarnation]*senderContact{}, map[string]batch.Incarnation{}
 	}
+	h.lastSenders[report.Name] = report.Incarnation
 	sender := h.senders[report.Incarnation]
 	if sender == nil {
 		sender = &senderContact{report: report, echoTime: -time.Hour, progressTime: -time.Hour}
@@ -77,16 +80,16 @@ func (p *process) classifySaveGap() {
 	}
 	for _, voter := range h.loggedVoters {
 		sender := h.senders[voter.Incarnation]
-		if sender == nil {
-			continue
+		if sender == nil || h.lastSenders[voter.Name] != voter.Incarnation {
+			continue // A report from another process shows that this one may have ended.
 		}
-		if r := sender.report; r.Last.GetID() == h.lastShipped && r.Last.Epoch == own.Epoch && !r.CatchingUp {
+		if r := sender.report; r.Last.GetID() == h.lastShipped && !r.CatchingUp {
 			sender.progressTime = h.runningTime
 		}
 		if h.runningTime > min(sender.echoTime+maxSaveGap, sender.progressTime+2*maxSaveGap) {
 			continue
 		}
-		if r := sender.report; r.Admitted && !r.Failed && r.Epoch == own.Epoch && r.Echo.Incarnation == own.Incarnation {
+		if r := sender.report; r.Admitted && !r.Failed && !r.CatchingUp && r.Epoch == own.Epoch && r.Last.Epoch == own.Epoch && r.Echo.Incarnation == own.Incarnation {
 			workingCount++
 		}
 	}
