@@ -1,7 +1,9 @@
 package voter_test
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +58,41 @@ func TestReplaceVoterMovesTheWritersSlot(t *testing.T) {
 	c.nodes = []*testNode{followers[0], followers[1], replacement}
 	c.restartAllAfterPowerLoss()
 	c.waitForKeys(slices.Concat(keys, replacement.saveKeys("after", 10)), c.nodes...)
+}
+
+func TestReplacementWaitsForTheQuorumWhileItsCallLasts(t *testing.T) {
+	c := startCluster(t, consensus.DefaultLimits)
+	writer, followers := c.splitRoles()
+	old, stalled, slot := followers[0], followers[1], c.addNode("d").getSlot()
+	old.expectsRetirement.Store(true)
+	request := &peerpb.ReplaceVoterRequest{OldName: old.config.Name, Replacement: &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address}}
+	lacksQuorum := func(err error) bool { return err != nil && strings.Contains(err.Error(), "no quorum without") }
+
+	// A call that arrives after the writer has noticed the stall is refused, and repeated with a new stall.
+	for isRefused := true; isRefused; {
+		diskBlock, unblockDisk := context.WithCancel(t.Context())
+		stalled.fs.SetHook(func(_ faultfs.Operation, path string) error {
+			if strings.HasPrefix(path, "/data/wal/") {
+				<-diskBlock.Done()
+			}
+			return nil
+		})
+		results := make(chan error, 1)
+		go func() {
+			_, err := callAdmin(writer, peerpb.AdminClient.ReplaceVoter, request)
+			results <- err
+		}()
+		testnode.WaitUntil(t, "the writer has no quorum without the old voter", func() bool {
+			return stalled.voter.GetStatus().Stalled && lacksQuorum(writer.voter.ReplaceVoter(old.config.Name, slot))
+		})
+		unblockDisk()
+		testnode.WaitUntil(t, "the call has ended", func() bool { return len(results) > 0 })
+		err := <-results
+		if isRefused = lacksQuorum(err); !isRefused {
+			require.NoError(t, err)
+		}
+	}
+	require.True(t, writer.store.GetHead().Membership.HasVoter(slot.Name))
 }
 
 func TestForceQuorumResumesWritesWithBareMajority(t *testing.T) {

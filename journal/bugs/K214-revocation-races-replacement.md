@@ -23,8 +23,7 @@ Two rules in the writer, one for each order.
 - While a change of that setting is unapplied, the writer changes no membership. Afterwards the other slots must acknowledge a later batch, which a revoked voter cannot.
 
 ## Cost
-One row in the batch of a replacement. A replacement that loses the race times out, and takes effect if the revoked voter returns under the same writer.
-Replacing the revoked voter cancels it ([K244](K244-pending-replacement-blocks-another.md)).
+One row in the batch of a replacement. A replacement that loses the race times out. At first it stayed pending ([K244](K244-pending-replacement-blocks-another.md)).
 A writer of an earlier version has neither rule.
 
 ## Test

@@ -1,19 +1,19 @@
-# K244: a pending replacement without a quorum blocks the replacement that would restore it
+# K244: a replacement without a quorum stays pending, and blocks the one that would restore the quorum
 
-**Found by** an independent model tester of the fix of [K214](K214-revocation-races-replacement.md), in three of three runs.
+**Found by** an independent model tester of the fix of [K214](K214-revocation-races-replacement.md), and again by one of a record of requests, each in three of three runs.
 
-**How it showed.** `replace-voter` of v2 lost the race against the revocation of v3, and timed out. `replace-voter` of v3 was then refused with `the replacement of v2 is still in progress`.
-The cluster stayed at two of three voters until its writer changed. No revocation is needed: v3 may simply fail just before the first command.
+**How it showed.** v3 was revoked or went silent just before `replace-voter` of v2, which timed out. Its repeat, and `replace-voter` of v3, were refused with `the replacement of v2 is still in progress`.
+`admin voters` showed nothing pending. When v3 returned, the healthy v2 was replaced.
 
-**Cause.** The writer keeps one pending replacement, which waits for a quorum of the other slots without a time limit.
+**Cause.** The writer kept the pending replacement without a time limit, while it waited for a quorum of the other slots.
 
-**Fix.** A valid replacement of another voter supersedes a pending one that has no quorum. The pending one is only in the writer's memory, so no rule of membership changes.
-A call now succeeds only once the old name has left the membership too, since the superseding command may use the same new name.
+**Fix.** The writer drops a replacement that it has not ordered as soon as it would refuse it for lack of that quorum. The call asks again with each saved batch until it ends, so a brief stall of a follower does not fail it.
+A repeat with the same arguments joins the pending one. A call succeeds only once the old name has left the membership too. No rule of membership changes.
 
-**Rejected.** Dropping the replacement as soon as its quorum is lost. A brief stall of a follower would then make an ordinary replacement time out.
+**First attempt.** Letting another voter's replacement supersede the pending one. That allowed the repair, but the repeat was still refused, and the first command could still take effect hours later.
 
-**Cost.** A superseded command ends with its timeout, and must be given again.
+**Cost.** None.
 
-**Test.** `consensus.TestPendingReplacementIsSupersededOnlyIfItHasNoQuorum`.
+**Tests.** `consensus.TestPendingReplacementEndsWithItsQuorum` and `voter.TestReplacementWaitsForTheQuorumWhileItsCallLasts`.
 
-**Real processes.** After the same race, v3 is replaced.
+**Real processes.** With either trigger, v3 is then replaced.

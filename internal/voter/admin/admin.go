@@ -87,8 +87,12 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 		}
 	}
 	_, err := s.waitForHead(ctx, func(head *store.Head) bool {
-		// A request that supersedes this one may give slot.Name to another slot.
-		return head.Membership.HasVoter(slot.Name) && !head.Membership.HasVoter(request.OldName)
+		// A concurrent request may give slot.Name to another slot.
+		if head.Membership.HasVoter(request.OldName) {
+			_ = s.Voter.ReplaceVoter(request.OldName, slot) // The writer drops it while the other slots have no quorum. A refusal may pass.
+			return false
+		}
+		return head.Membership.HasVoter(slot.Name)
 	})
 	return &peerpb.ReplaceVoterResponse{}, err
 }

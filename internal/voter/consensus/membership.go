@@ -115,13 +115,13 @@ func (w *Writer) replaceVoter(oldName string, replacement config.Slot) error {
 			slots[i] = replacement
 		}
 	}
+	next := batch.Voter{Name: replacement.Name, Region: replacement.Region, Address: replacement.Address, PreviousName: oldName}
 	switch {
 	case findSlotIndex(voters, oldName) < 0:
 		return fmt.Errorf("%q is not a voter", oldName)
 	case oldName == replacement.Name:
 		return fmt.Errorf("the replacement of %s needs another name", oldName)
-	// A pending replacement without a quorum is superseded by that of another voter, which can restore the quorum.
-	case findSlotIndex(voters, w.replacedName) >= 0 && (oldName == w.replacedName || w.hasQuorumWithout(w.replacedName, 0)):
+	case findSlotIndex(voters, w.replacedName) >= 0 && next != w.replacement:
 		return fmt.Errorf("the replacement of %s is still in progress", w.replacedName)
 	case !w.hasQuorumWithout(oldName, 0):
 		return fmt.Errorf("the voters that are running have no quorum without %s", oldName)
@@ -133,7 +133,6 @@ func (w *Writer) replaceVoter(oldName string, replacement config.Slot) error {
 		_, _, err := w.handOverTo("")
 		return cmp.Or(err, ErrNotWriter)
 	}
-	w.replacedName = oldName
-	w.replacement = batch.Voter{Name: replacement.Name, Region: replacement.Region, Address: replacement.Address, PreviousName: oldName}
+	w.replacedName, w.replacement = oldName, next
 	return nil
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,20 +214,27 @@ func TestReplaceVoterRejectsBadInputAndChangesNothing(t *testing.T) {
 	require.Nil(t, c.getMachine("A").GetWriter().GetMembershipChange())
 }
 
-func TestPendingReplacementIsSupersededOnlyIfItHasNoQuorum(t *testing.T) {
-	c := newCluster(t, 3)
-	writer := c.getMachine("A")
-	c.stopVoters("C")
-	require.NoError(t, writer.ReplaceVoter("B", newSlot("D", "west")), "C still counts as responsive")
-	require.ErrorContains(t, writer.ReplaceVoter("C", newSlot("E", "europe")), "the replacement of B is still in progress")
-	c.advanceTime(time.Second)
-	require.ErrorContains(t, writer.ReplaceVoter("B", newSlot("D", "west")), "the replacement of B is still in progress")
+func TestPendingReplacementEndsWithItsQuorum(t *testing.T) {
+	for expectedNames, restoreThirdSlot := range map[string]func(*testCluster){
+		"ABC": func(c *testCluster) { c.restartProcesses("C") },
+		"ABE": func(c *testCluster) { c.replaceVoter("C", "E") },
+	} {
+		c := newCluster(t, 3)
+		writer, replacement := c.getMachine("A"), newSlot("D", "west")
+		c.voters = append(c.voters, &testVoter{Slot: replacement})
+		c.stopVoters("C")
+		require.NoError(t, writer.ReplaceVoter("B", replacement), "C still counts as responsive")
+		require.NoError(t, writer.ReplaceVoter("B", replacement), "a repeat must not be refused while the first request can take effect")
+		require.ErrorContains(t, writer.ReplaceVoter("C", newSlot("E", "europe")), "the replacement of B is still in progress")
+		c.advanceTime(time.Second)
+		require.ErrorContains(t, writer.ReplaceVoter("B", replacement), "no quorum without B")
 
-	c.replaceVoter("C", "E")
-	c.advanceTime(time.Second)
-	require.Len(t, c.writers, 1)
-	require.Equal(t, []string{"A", "B", "E"}, listNames(writer.peers.getVoters(), func(batch.Voter) bool { return true }))
-	c.waitForPublication("ABE", c.saveBatch("A"))
+		restoreThirdSlot(c)
+		c.advanceTime(time.Second)
+		require.Len(t, c.writers, 1)
+		require.Equal(t, strings.Split(expectedNames, ""), listNames(writer.peers.getVoters(), func(batch.Voter) bool { return true }))
+		c.waitForPublication(expectedNames, c.saveBatch("A"))
+	}
 }
 
 func TestReplacedVoterStopsCountingAndHalts(t *testing.T) {

@@ -63,6 +63,9 @@ func (w *Writer) runStep() bool {
 	if w.disk.getOutstandingLatency(w.now) >= hungDiskTimeout {
 		return false
 	}
+	if w.replacedName != "" && !w.hasQuorumWithout(w.replacedName, 0) {
+		w.replacedName = "" // It would block other replacements, and could take effect long after its request has ended.
+	}
 	w.updateChangeIndexes()
 	w.updateSuccessors()
 	return w.stepHandover()
