@@ -54,3 +54,4 @@ A voter that restarts before it has any file older than the gap cannot tell that
 
 **Real processes.** One voter's log file was truncated while its archive was failing, and 35 s later the other two lost their archives. Before the fix `history` ended at the gap and `revert` failed as trimmed.
 Both now succeed, as they do in the control without the truncation. One run each.
+In another run a voter installed a snapshot, copied 104 MB of history with a kill in between, and was restarted on the previous build. Alone it then gave the same `history` and `revert` output as the cluster before.
