@@ -33,9 +33,10 @@ type HistoryPage struct {
 }
 
 // ListHistory yields the changes that query selects, newest first, in at least one page. options
-// select the state at which the history ends. An error ends the sequence.
+// select the state at which the history ends, and every page has the header of that state. An error ends the sequence.
 func (c *Client) ListHistory(ctx context.Context, query HistoryQuery, options ...ReadOption) iter.Seq2[HistoryPage, error] {
 	return func(yield func(HistoryPage, error) bool) {
+		var firstHeader Header
 		for options, pageToken := options, ""; ; options = nil {
 			response, err := readWithRetry(ctx, c, options, query.newPageRead(pageToken))
 			if err != nil {
@@ -43,6 +44,10 @@ func (c *Client) ListHistory(ctx context.Context, query HistoryQuery, options ..
 				return
 			}
 			page := HistoryPage{Header: c.acceptHeader(response.Header), Events: make([]Event, len(response.Events)), TrimCursor: response.TrimCursor}
+			if pageToken == "" {
+				firstHeader = page.Header
+			}
+			page.Header = firstHeader // The node may have advanced, or become live, since.
 			for i, event := range response.Events {
 				page.Events[i] = decodeEvent(event)
 			}

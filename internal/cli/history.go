@@ -69,9 +69,14 @@ func printHistory(command *cobra.Command, flags *readFlags, c *client.Client, qu
 	pages := limitEachPage(command.Context(), flags, c, func(ctx context.Context) iter.Seq2[client.HistoryPage, error] {
 		return c.ListHistory(ctx, query, flags.getReadOptions()...)
 	})
+	hasStaleNotice := false
 	for page, err := range pages {
 		if err != nil {
 			return err
+		}
+		if page.Stale && !hasStaleNotice {
+			hasStaleNotice = true
+			command.PrintErrf("the history lacks any change after %s\n", describeHeader(page.Header))
 		}
 		events := page.Events[:min(len(page.Events), remainingCount)]
 		for _, event := range events {

@@ -33,3 +33,5 @@ A watch whose events at that revision exceeded 240 KiB was compacted, to bound t
 
 **What remains.** If concurrent watches fill that pool, the next is compacted as before. A wait could deadlock, since a watch does not know its size in advance.
 `prev_kv` needs the replaced record's create revision, put count and lease. No archive holds them, so that needs a new format, and cannot cover what is already archived.
+
+With real processes, a new replica compacted a watch of 3,000 events of 1 KB at its oldest revision, and now delivers them all.
