@@ -121,6 +121,7 @@ func TestEachKeyDecidesOnlyItsOwnPartOfAConfirmation(t *testing.T) {
 	remover := authority.GetFiles(auth.RoleRemover, "autoscaler")
 	runAs(remover, exitRefused, "put", "a", "allow")
 	runAs(remover, exitFailure, "admin", "set", "member-timeout", "1m")
+	runAs(remover, exitFailure, "fleet")
 	runAs(authority.GetFiles(auth.RoleReplica, "other"), exitFailure, "fleet", "remove", remoteReplica)
 	require.Equal(t, []string{remoteReplica}, runAs(remover, exitSuccess, "fleet", "remove", "--silent-for", "3s").Removed)
 	require.Empty(t, runAs(remover, exitSuccess, "fleet", "remove", remoteReplica).Removed)

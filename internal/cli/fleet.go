@@ -12,6 +12,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/node/statuspage"
@@ -86,6 +88,9 @@ func printRegionSummaries(output io.Writer, state string, rows []statuspage.Row)
 func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool, []replica.FleetNode) error) error {
 	return f.runWithEndpoints(ctx, func(pool *transport.Pool, start *peerpb.NodeStatus, endpoints []replica.FleetNode) error {
 		fleet := replica.WalkFleet(ctx, pool, start)
+		if err := getFleetDenial(fleet); err != nil {
+			return err
+		}
 		probed, _ := replica.SplitExpired(fleet)
 		for _, endpoint := range endpoints {
 			if !slices.ContainsFunc(probed, func(node replica.FleetNode) bool { return node.Peer.Address == endpoint.Peer.Address }) {
@@ -94,6 +99,19 @@ func (f *clientFlags) runWithFleet(ctx context.Context, run func(*transport.Pool
 		}
 		return run(pool, fleet)
 	})
+}
+
+// getFleetDenial returns an error if no node of fleet has answered, and one has denied the caller.
+func getFleetDenial(fleet []replica.FleetNode) (denial error) {
+	for _, node := range fleet {
+		if node.Err == nil {
+			return nil
+		}
+		if status.Code(node.Err) == codes.PermissionDenied {
+			denial = fmt.Errorf("node %s: %s", node.Peer.Address, rpc.DescribeError(node.Err))
+		}
+	}
+	return denial
 }
 
 // runWithEndpoints probes every endpoint. start is the most advanced one in the cluster of the first that answers.
