@@ -141,12 +141,14 @@ func selectSeed(answers []*peerpb.NodeStatus, clusterName string) (selected *pee
 	if selected == nil {
 		return nil, err
 	}
+	isLive := slices.ContainsFunc(candidates, func(status *peerpb.NodeStatus) bool { return len(status.ClusterId) > 0 && status.IsLive() })
 	for _, other := range candidates {
 		isAgreed := bytes.Equal(other.ClusterId, selected.ClusterId)
 		if len(other.ClusterId) == 0 {
 			// A voter without data belongs to a new cluster, unless it is one of this cluster's voters.
+			// While a cluster of its name is live, it is a replaced voter or a future one.
 			isMember := slices.ContainsFunc(selected.Voters, func(voter *peerpb.Peer) bool { return voter.Name == other.Peer.GetName() })
-			isAgreed = !other.IsVoter || isMember && !areDifferentNames(other.ClusterName, selected.ClusterName)
+			isAgreed = !other.IsVoter || (isMember || isLive) && !areDifferentNames(other.ClusterName, selected.ClusterName)
 		}
 		if !isAgreed {
 			return nil, fmt.Errorf("the seeds disagree: %s, but %s; correct --join, or name the cluster with --cluster",

@@ -119,3 +119,19 @@ func TestVoterOfNewClusterContradictsOtherSeeds(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, running, selected)
 }
+
+func TestBlankVoterWithoutASlotDoesNotContradictALiveClusterOfItsName(t *testing.T) {
+	blank := &peerpb.NodeStatus{Peer: &peerpb.Peer{Name: "replaced"}, IsVoter: true, ClusterName: "policy", StaleReason: "no data"}
+	live := &peerpb.NodeStatus{ClusterId: []byte{1}, ClusterName: "policy"}
+	stale := &peerpb.NodeStatus{ClusterId: []byte{1}, ClusterName: "policy", StaleReason: "no writer"}
+	for _, clusterName := range []string{"", "policy"} {
+		selected, err := selectSeed([]*peerpb.NodeStatus{blank, live, stale}, clusterName)
+		require.NoError(t, err)
+		require.Equal(t, live.ClusterId, selected.GetClusterId())
+		_, err = selectSeed([]*peerpb.NodeStatus{blank, stale}, clusterName)
+		require.ErrorContains(t, err, "the seeds disagree", "a new cluster may be replacing the stale one")
+	}
+	blank.ClusterName = "other"
+	_, err := selectSeed([]*peerpb.NodeStatus{blank, live}, "")
+	require.ErrorContains(t, err, "the seeds disagree")
+}
