@@ -78,10 +78,10 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 				return saveBackup(writeBackup)
 			})
 		}
-		err := flags.callFreshestEndpoint(command.Context(), rankByLiveness, copyFromEndpoint)
+		err := flags.callFreshestEndpoint(command.Context(), rankByLiveness, false, copyFromEndpoint)
 		if isUnavailable(err) && *allowsStale {
 			omitsProof = true
-			err = flags.callFreshestEndpoint(command.Context(), (*api.NodeStatus).GetCursor, copyFromEndpoint)
+			err = flags.callFreshestEndpoint(command.Context(), (*api.NodeStatus).GetCursor, true, copyFromEndpoint)
 		}
 		progress.eraseText()
 		switch {
@@ -111,22 +111,23 @@ func rankByLiveness(nodeStatus *api.NodeStatus) uint64 {
 }
 
 // callFreshestEndpoint calls call with each endpoint, by rank and then in the given order, until one is available.
-func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc, call func(*transport.Pool, *grpc.ClientConn) error) error {
+// If keepsGreatestCursor, it fails rather than continue with an endpoint whose cursor is below that of an unavailable one.
+func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(*transport.Pool, *grpc.ClientConn) error) error {
 	return f.runWithPool(func(pool *transport.Pool, endpoints []string) (err error) {
-		for _, endpoint := range sortByFreshness(ctx, pool, endpoints, getRank) {
+		statuses := fetchStatuses(ctx, pool, endpoints)
+		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
+		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return cmp.Compare(getRank(getStatus(b)), getRank(getStatus(a))) })
+		for index, endpoint := range ranked {
+			if keepsGreatestCursor && getStatus(endpoint).GetCursor() < getStatus(ranked[0]).GetCursor() {
+				return fmt.Errorf("%s has the greatest cursor, %d, and supplied no backup; omit it from --endpoint to accept an older one: %s",
+					ranked[index-1], getStatus(ranked[0]).GetCursor(), rpc.DescribeError(err))
+			}
 			err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error { return call(pool, connection) })
 			if !isUnavailable(err) {
 				break
 			}
 		}
 		return err
-	})
-}
-
-func sortByFreshness(ctx context.Context, pool *transport.Pool, endpoints []string, getRank rankFunc) []string {
-	statuses := fetchStatuses(ctx, pool, endpoints)
-	return slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int {
-		return cmp.Compare(getRank(statuses[slices.Index(endpoints, b)]), getRank(statuses[slices.Index(endpoints, a)]))
 	})
 }
 

@@ -156,3 +156,22 @@ func TestBackupToStandardOutputContinuesAfterItsCursorIsTrimmed(t *testing.T) {
 	require.Equal(t, 1, strings.Count(output, "tidemark backup 1\n"))
 	require.Contains(t, output, `"records":1,`)
 }
+
+// fencedSource reports its cursor, and refuses every read.
+type fencedSource struct{ fakeBackupSource }
+
+func (fencedSource) List(context.Context, *api.ListRequest) (*api.ListResponse, error) {
+	return nil, status.Error(codes.Unavailable, "the node is fenced")
+}
+
+func TestStaleBackupSkipsNoEndpointWithAGreaterCursor(t *testing.T) {
+	path, fenced := filepath.Join(t.TempDir(), "backup"), serveFakeNode(t, fencedSource{fakeBackupSource{cursor: 6}})
+	endpoints := serveFakeNode(t, fakeBackupSource{cursor: 5, isPartitioned: true}) + "," + fenced
+	output := runWithoutTLS(t, exitFailure, "backup", path, "--allow-stale", "--endpoint", endpoints)
+	require.Contains(t, output, fenced+" has the greatest cursor, 6,")
+	require.Contains(t, output, "the node is fenced")
+	require.NoFileExists(t, path)
+
+	endpoints += "," + serveFakeNode(t, fakeBackupSource{cursor: 6, isPartitioned: true})
+	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "-o", "json", "--endpoint", endpoints), `"cursor":6,`)
+}
