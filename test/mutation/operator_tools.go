@@ -40,6 +40,16 @@ var operatorToolMutations = []mutation{
 		"cli.TestStaleBackupIsTheLastResortAndSaysSo",
 	},
 	{
+		"backup: skip the endpoint with the greatest cursor",
+		[]edit{{"cli/backup.go", `if keepsGreatestCursor &&`, `if false &&`}},
+		"cli.TestStaleBackupSkipsNoEndpointWithAGreaterCursor",
+	},
+	{
+		"migration: trust the progress notifications of an old etcd",
+		[]edit{{"cli/migration/source_version.go", `return hasReliableProgress(response.Version), nil`, `return response != nil, nil`}},
+		"cli/migration.TestOldEtcdIsFollowedWithoutProgressRequests",
+	},
+	{
 		"restore: start at any voter's cursor",
 		[]edit{{"voter/consensus/coldstart.go", `!v.hasMedianCursor(plan.participants)`, `false`}},
 		"voter/consensus.TestRestoredClusterStartsAtTheMedianCursor",

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -60,6 +61,9 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 			if !isOpen {
 				return watch.err
 			}
+			if m.hasChunkLogs && len(revision.events) == 0 {
+				continue // The partly saved revision is still to come.
+			}
 			err = m.addRevision(ctx, pending, revision)
 			if err == nil && (len(watch.revisions) == 0 || m.hasChunkLogs) {
 				err = m.saveChangeSet(ctx, pending)
@@ -73,6 +77,9 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 
 // addRevision keeps revision in one transaction, unless it exceeds the limits by itself.
 func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revision sourceRevision) error {
+	if len(revision.events) > 0 && revision.number <= m.state.Revision {
+		return fmt.Errorf("etcd sent revision %d after it had reported revision %d as delivered, so the copy is incomplete; %s", revision.number, m.state.Revision, overwriteAdvice)
+	}
 	if !pending.hasRoomFor(revision.events) {
 		if err := m.saveChangeSet(ctx, pending); err != nil {
 			return err

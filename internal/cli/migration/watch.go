@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -28,6 +30,9 @@ type sourceRevision struct {
 // sourceWatch is a watch that ends with its stream. clientv3's would resume, even on an etcd that was restored meanwhile.
 type sourceWatch struct {
 	stream pb.Watch_WatchClient
+	prefix string
+	// hasProgress is false if etcd's progress notifications are unreliable. The stream then covers every key, so each revision has an event.
+	hasProgress bool
 	// revisions is closed after err is set.
 	revisions chan sourceRevision
 	err       error
@@ -35,20 +40,30 @@ type sourceWatch struct {
 
 // startWatch delivers the revisions from firstRevision on, until ctx ends.
 func startWatch(ctx context.Context, source *clientv3.Client, prefix string, firstRevision int64) (*sourceWatch, error) {
+	hasProgress, err := checkProgressSupport(ctx, source)
+	if err != nil {
+		return nil, err
+	}
 	stream, err := pb.NewWatchClient(source.ActiveConnection()).Watch(clientv3.WithRequireLeader(ctx), grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return nil, convertStreamError(err)
 	}
-	w := &sourceWatch{stream: stream, revisions: make(chan sourceRevision, maxQueuedRevisionCount)}
+	w := &sourceWatch{stream: stream, prefix: prefix, hasProgress: hasProgress, revisions: make(chan sourceRevision, maxQueuedRevisionCount)}
 	go func() {
 		w.err = w.receiveRevisions(ctx)
 		close(w.revisions)
 	}()
+	if !hasProgress {
+		prefix = ""
+	}
 	create := &pb.WatchCreateRequest{Key: []byte(cmp.Or(prefix, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: firstRevision}
 	return w, w.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 }
 
 func (w *sourceWatch) requestProgress() error {
+	if !w.hasProgress {
+		return nil
+	}
 	return w.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 }
 
@@ -68,12 +83,15 @@ func (w *sourceWatch) receiveRevisions(ctx context.Context) error {
 			return convertStreamError(err)
 		case response.CompactRevision != 0:
 			return fmt.Errorf("%w: etcd has compacted the revisions before %d", errInterrupted, response.CompactRevision)
+		case response.Canceled && !w.hasProgress:
+			return fmt.Errorf("etcd ended the watch, which must cover every key before etcd 3.4.31 and 3.5.13: %s", response.CancelReason)
 		case response.Canceled:
 			return fmt.Errorf("etcd ended the watch: %s", response.CancelReason)
 		case response.Created:
 			continue
 		}
 		for _, revision := range splitRevisions(response) {
+			revision.events = slices.DeleteFunc(revision.events, func(event *mvccpb.Event) bool { return !strings.HasPrefix(string(event.Kv.Key), w.prefix) })
 			select {
 			case w.revisions <- revision:
 			case <-ctx.Done():
