@@ -73,6 +73,9 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 			break
 		}
 		if err != nil {
+			if _, isStatus := status.FromError(err); isStatus {
+				err = errors.New(rpc.DescribeError(err)) // gRPC would return a wrapped status to the reader, as that of its own call.
+			}
 			failures = append(failures, fmt.Errorf("%s: %w", peer.Name, err))
 		}
 	}
