@@ -24,8 +24,8 @@ Three leads nearby:
 - Changes of permissions within 500 ms counted once. The metric now counts batches, so it misses a change that a node gets only in a
   snapshot.
 - A key rotation briefly gave 403. By the code, a node forwards over connections with its old certificate for up to 10 s, so a revocation
-  within that time refuses writes until they close, for about half a second. Those writes are truly refused. This was not reproduced, and
-  the runbooks now mention it.
+  within that time refuses writes until they close, for about half a second. It was later reproduced and fixed as
+  [K243](K243-key-rotation-denies-valid-writes.md).
 
 ## Cost
 None.
@@ -37,4 +37,4 @@ None.
 
 ## Real processes
 Three of the five cases failed before the fix; that of the empty transaction sees only a shared request ID, which was already fixed. All
-five and their controls pass after it. The leads were not run on real processes.
+five and their controls pass after it. The leads were [run later](../security-leads.md).
