@@ -246,3 +246,23 @@ func TestDivergedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
 	replica, _ = c.startOpenedNode(node.OpenReplica(settings, c.environment))
 	require.ErrorIs(t, replica.GetService().CheckServing(), service.ErrUnavailable)
 }
+
+func TestFencedReplicaIsNotCopiedWithAVoterKey(t *testing.T) {
+	c := startRestartableCluster(t, 3)
+	settings := c.newStaleReplicaSettings()
+	replica := c.runNode(node.OpenReplica(settings, c.environment))
+	waitUntilServing(t, replica)
+	fleet := peerpb.NewFleetAdminClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen))
+	testnode.WaitUntil(t, "the replica has the bound", func() bool {
+		response, err := fleet.SetMaxStaleness(testnode.NewContext(t), &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(time.Second)})
+		return err == nil && len(response.PendingNames) == 0
+	})
+	require.NoError(t, errors.Join(c.stops[0](), c.stops[1](), c.stops[2]()))
+	connection := c.connectWith(c.voters[1].TLS, settings.Listen)
+	testnode.WaitUntil(t, "the replica refuses a snapshot", func() bool {
+		ctx, cancel := context.WithCancel(testnode.NewContext(t))
+		defer cancel()
+		err := callMethod(ctx, connection, peerpb.Replication_OpenSnapshot_FullMethodName)
+		return err != nil && strings.Contains(err.Error(), node.RecoveryFileName)
+	})
+}

@@ -16,7 +16,14 @@ import (
 )
 
 // outboundPartition fails every TCP write and drops every datagram that a node sends to blockedAddress, a string.
-type outboundPartition struct{ blockedAddress atomic.Value }
+type outboundPartition struct {
+	blockedAddress atomic.Value
+	blocksAll      atomic.Bool
+}
+
+func (p *outboundPartition) blocksAddress(address string) bool {
+	return p.blocksAll.Load() || p.blockedAddress.Load() == address
+}
 
 func (p *outboundPartition) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -32,7 +39,7 @@ type partitionedConnection struct {
 }
 
 func (c partitionedConnection) Write(data []byte) (int, error) {
-	if c.partition.blockedAddress.Load() == c.RemoteAddr().String() {
+	if c.partition.blocksAddress(c.RemoteAddr().String()) {
 		c.Close()
 	}
 	return c.Conn.Write(data)
@@ -44,7 +51,7 @@ type partitionedSocket struct {
 }
 
 func (s partitionedSocket) WriteTo(datagram []byte, target net.Addr) (int, error) {
-	if s.partition.blockedAddress.Load() == target.String() {
+	if s.partition.blocksAddress(target.String()) {
 		return len(datagram), nil
 	}
 	return s.PacketConn.WriteTo(datagram, target)

@@ -119,6 +119,9 @@ func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (r
 		defer stopForwarder()
 	}
 	result := forwarder.Write(ctx, forward.Request{StateUpdate: request.StateUpdate, ReportRecipient: string(request.ReportRecipient), Client: request.Client})
+	if errors.Is(result.Err, forward.ErrUnavailable) {
+		result.Err = fmt.Errorf("%w: %w", roster.ErrUnreachable, result.Err)
+	}
 	if result.Outcome == forward.Refused {
 		return 0, fmt.Errorf("%w: %w", roster.ErrRefused, result.Err)
 	}

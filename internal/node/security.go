@@ -31,16 +31,17 @@ var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
 
 // rolesByMethodPrefix says who may call each gRPC service. The longest prefix counts, and a method that matches none is denied.
 var rolesByMethodPrefix = map[string][]auth.Role{
-	consensusPrefix:                          {auth.RoleVoter},
-	"/tidemark.peer.v1.Forwarding/":          nodeRoles,
-	replicationPrefix:                        nodeRoles,
-	"/tidemark.peer.v1.History/":             nodeRoles,
-	"/tidemark.peer.v1.Inspection/":          {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
-	"/tidemark.peer.v1.Admin/":               {auth.RoleAdministrator},
-	"/tidemark.peer.v1.FleetAdmin/":          {auth.RoleAdministrator},
-	peerpb.Fleet_SendReports_FullMethodName:  nodeRoles,
-	peerpb.Fleet_AnnounceNode_FullMethodName: nodeRoles,
-	peerpb.Fleet_ListMembers_FullMethodName:  {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
+	consensusPrefix:                                 {auth.RoleVoter},
+	"/tidemark.peer.v1.Forwarding/":                 nodeRoles,
+	replicationPrefix:                               nodeRoles,
+	"/tidemark.peer.v1.History/":                    nodeRoles,
+	"/tidemark.peer.v1.Inspection/":                 {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
+	"/tidemark.peer.v1.Admin/":                      {auth.RoleAdministrator},
+	"/tidemark.peer.v1.FleetAdmin/":                 {auth.RoleAdministrator},
+	peerpb.Fleet_SendReports_FullMethodName:         nodeRoles,
+	peerpb.Fleet_AnnounceNode_FullMethodName:        nodeRoles,
+	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
+	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// A remover probes to find a voter.
 	peerpb.Inspection_Probe_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
 	peerpb.FleetAdmin_RemoveMembers_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},

@@ -26,9 +26,9 @@ var copyMethods = []string{
 }
 
 // checkFence returns an error if method would give caller the data of a fenced node.
-// Voters are exempt, because they must catch up to regain the quorum that ends the fence.
+// A voter exempts the other voters, which must catch up to regain the quorum that ends the fence. They never copy from a replica.
 func (n *Node) checkFence(caller identity.Client, method string) error {
-	if caller.Role == identity.RoleVoter || !slices.Contains(copyMethods, method) || !n.roster.IsFenced(n.store.GetHead()) {
+	if n.identity.IsVoter && caller.Role == identity.RoleVoter || !slices.Contains(copyMethods, method) || !n.roster.IsFenced(n.store.GetHead()) {
 		return nil
 	}
 	return n.checkRecoveryAccess(caller)

@@ -13,19 +13,28 @@ A fenced node exempts administrators by the revocations that it last received, b
 With TLS, a fenced node exempts only the administrators whose key is in `recovery.pem` in its data directory. Whoever can write that file
 has the data anyway, so a restore after the loss of the voters stays possible.
 
-It stays open for a voter's key. Fenced voters must copy from each other to regain a quorum, and cannot know of a revocation that they
-missed. The revocation of a voter or an administrator exits with status 6 while a fenced node is in the roster.
+A fenced replica also exempted every voter's key, although voters catch up only from voters. It now needs that file for a voter's key too.
+
+It stays open for a voter's key on a fenced voter. Fenced voters must copy from each other to regain a quorum, and cannot know of a revocation that they
+missed. Such a voter sees the same messages in two cases: a valid voter needs its data to form a quorum, or a thief sends them with that voter's revoked key.
+Refusing both would keep a cluster with a bound from recovering without an operator. The revocation of a voter or an administrator exits with status 6 while a fenced node is in the roster.
 
 ## Rejected and failed attempts
 The first fix was only status 6. A fenced node leaves the roster some seconds later, and the command then cannot know of it.
+
+A fenced voter could dial the caller's slot, and require the same key there. That was not built: it does not stop a compromised voter machine, and it would block
+the catch-up of voters that have moved to other addresses.
 
 ## Cost
 The backup of a fenced node needs access to its disk. `admin revoke` can exit with status 6 where it succeeded before.
 
 ## Test
 `TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator` in `internal/cli`, which fails under its mutation.
-`TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile` in `internal/node` ends with the voter's key, as an expected failure.
+`TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile` in `internal/node` ends with the voter's key on a voter, as an expected failure.
+`TestFencedReplicaIsNotCopiedWithAVoterKey` has a mutation.
 
 ## Real processes
 The tester's case and its control pass. The script was changed to accept status 6 from `admin revoke`, and to check that another
 administrator, listed in the file, gets a backup.
+
+A voter's key opened a snapshot of a fenced replica before the second fix, and is refused after it.

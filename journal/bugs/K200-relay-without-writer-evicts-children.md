@@ -27,4 +27,15 @@ For the relay: `node.TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWr
 `TestFollowerDoesNotDelayTheExpiryOfASilentMember`, with a mutation. With real processes and a blackhole route, it answered 40 of 40 reads of a key with a bound, and 5 before the fix.
 Once killed, it expired within 9 s.
 
-A relay that has already expired still needs the writer to register again. An independent model tester saw one stay fenced after it could reach the other voters again.
+## A relay that has already expired
+An independent model tester saw one stay fenced after it could reach the other voters again, because only the writer took a registration.
+
+If no writer answers, a replica that was registered before now sends its registration to one random other voter, which submits it. The writer trusts a voter with every entry,
+so that voter applies the writer's rule for replicas itself, and makes the update depend on the rows that it has read. A check on the writer alone would be missing in a rolling upgrade.
+Restoring the entry from the relay's reports was rejected: a fenced member has no row left, and only the member can adopt a changed bound.
+
+It costs one new call between nodes, which earlier voters do not implement. A node that starts still needs the writer, for its first barrier.
+
+The tests are `node.TestExpiredRelayRegistersAgainWithoutAPathToTheWriter` and `TestVoterForwardsOnlyTheCallersOwnRegistration`, each with a mutation.
+With real processes, a relay was cut off from all voters for 18 s, and then only from the writer. It answered a key with a bound after 7 s, with a bound for a prefix or for all keys.
+Before the fix it still refused the prefix after 45 s.

@@ -259,4 +259,19 @@ var accessMutations = []mutation{
 		[]edit{{"serving/etcd/fleet.go", "*options, Cursor: cursor}", "*options, Cursor: cursor, IsCursorOnly: true}"}},
 		"node.TestWriteWithoutANewCursorIsNotConfirmedBesideAStoppedNode",
 	},
+	{
+		"access: let a voter's key copy a fenced replica",
+		[]edit{{"node/security_fence.go", "n.identity.IsVoter && ", ""}},
+		"node.TestFencedReplicaIsNotCopiedWithAVoterKey",
+	},
+	{
+		"access: forward the registration of another name",
+		[]edit{{"replica/roster/indirect_registration.go", "peerpb.AuthorizeRosterUpdate(head.Cluster, caller, submitted)", "error(nil)"}},
+		"node.TestVoterForwardsOnlyTheCallersOwnRegistration",
+	},
+	{
+		"access: register only through the writer",
+		[]edit{{"replica/roster/registration.go", "a.hasRegistered()", "false"}},
+		"node.TestExpiredRelayRegistersAgainWithoutAPathToTheWriter",
+	},
 }

@@ -39,6 +39,8 @@ type Request struct {
 var (
 	// ErrRefused is wrapped by the error of a Request that will never be saved.
 	ErrRefused = errors.New("the change was refused")
+	// ErrUnreachable is wrapped by the error of a Request that no writer has answered.
+	ErrUnreachable = errors.New("no writer has answered")
 	// ErrInactive is the error of a cluster that has no roster yet.
 	ErrInactive = errors.New("the roster needs format version 2; run tidemark admin upgrade")
 )

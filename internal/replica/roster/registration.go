@@ -114,6 +114,9 @@ func (a *Agent) submitRegistration(ctx context.Context) error {
 	if a.unresolvedRegistration = nil; err != nil && !errors.Is(err, ErrRefused) {
 		a.unresolvedRegistration = update
 	}
+	if errors.Is(err, ErrUnreachable) && ctx.Err() == nil && a.hasRegistered() {
+		return a.registerThroughFollower(extended)
+	}
 	return err
 }
 

@@ -1206,11 +1206,99 @@ func (x *KnownNodes) GetNodes() []*Peer {
 	return nil
 }
 
+type ForwardRegistrationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Update        *StateUpdate           `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
+	ClusterId     []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRegistrationRequest) Reset() {
+	*x = ForwardRegistrationRequest{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRegistrationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRegistrationRequest) ProtoMessage() {}
+
+func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *ForwardRegistrationRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+type ForwardRegistrationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRegistrationResponse) Reset() {
+	*x = ForwardRegistrationResponse{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRegistrationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRegistrationResponse) ProtoMessage() {}
+
+func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
+func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
+}
+
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a+internal/transport/peerpb/replication.proto\"\xec\x03\n" +
+	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/forward.proto\x1a+internal/transport/peerpb/replication.proto\"\xec\x03\n" +
 	"\vRosterEntry\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1291,11 +1379,17 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x14AnnounceNodeResponse\":\n" +
 	"\n" +
 	"KnownNodes\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.tidemark.peer.v1.PeerR\x05nodes2\x99\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.tidemark.peer.v1.PeerR\x05nodes\"r\n" +
+	"\x1aForwardRegistrationRequest\x125\n" +
+	"\x06update\x18\x01 \x01(\v2\x1d.tidemark.peer.v1.StateUpdateR\x06update\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\"\x1d\n" +
+	"\x1bForwardRegistrationResponse2\x8d\x03\n" +
 	"\x05Fleet\x12U\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
 	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12]\n" +
-	"\fAnnounceNode\x12%.tidemark.peer.v1.AnnounceNodeRequest\x1a&.tidemark.peer.v1.AnnounceNodeResponse2\xda\x04\n" +
+	"\fAnnounceNode\x12%.tidemark.peer.v1.AnnounceNodeRequest\x1a&.tidemark.peer.v1.AnnounceNodeResponse\x12r\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xda\x04\n" +
 	"\n" +
 	"FleetAdmin\x12`\n" +
 	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12f\n" +
@@ -1317,30 +1411,33 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
-	(*RosterEntry)(nil),              // 0: tidemark.peer.v1.RosterEntry
-	(*PrefixBound)(nil),              // 1: tidemark.peer.v1.PrefixBound
-	(*PrefixBounds)(nil),             // 2: tidemark.peer.v1.PrefixBounds
-	(*FleetReport)(nil),              // 3: tidemark.peer.v1.FleetReport
-	(*ConfirmedPosition)(nil),        // 4: tidemark.peer.v1.ConfirmedPosition
-	(*SendReportsResponse)(nil),      // 5: tidemark.peer.v1.SendReportsResponse
-	(*ListMembersRequest)(nil),       // 6: tidemark.peer.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),      // 7: tidemark.peer.v1.ListMembersResponse
-	(*FleetMember)(nil),              // 8: tidemark.peer.v1.FleetMember
-	(*RemoveMembersRequest)(nil),     // 9: tidemark.peer.v1.RemoveMembersRequest
-	(*RemoveMembersResponse)(nil),    // 10: tidemark.peer.v1.RemoveMembersResponse
-	(*SetMaxStalenessRequest)(nil),   // 11: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetMaxStalenessResponse)(nil),  // 12: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),  // 13: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil), // 14: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),       // 15: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),      // 16: tidemark.peer.v1.AllowRejoinResponse
-	(*RecordKnownNodesRequest)(nil),  // 17: tidemark.peer.v1.RecordKnownNodesRequest
-	(*AnnounceNodeRequest)(nil),      // 18: tidemark.peer.v1.AnnounceNodeRequest
-	(*AnnounceNodeResponse)(nil),     // 19: tidemark.peer.v1.AnnounceNodeResponse
-	(*KnownNodes)(nil),               // 20: tidemark.peer.v1.KnownNodes
-	(*Peer)(nil),                     // 21: tidemark.peer.v1.Peer
+	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
+	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
+	(*PrefixBounds)(nil),                // 2: tidemark.peer.v1.PrefixBounds
+	(*FleetReport)(nil),                 // 3: tidemark.peer.v1.FleetReport
+	(*ConfirmedPosition)(nil),           // 4: tidemark.peer.v1.ConfirmedPosition
+	(*SendReportsResponse)(nil),         // 5: tidemark.peer.v1.SendReportsResponse
+	(*ListMembersRequest)(nil),          // 6: tidemark.peer.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 7: tidemark.peer.v1.ListMembersResponse
+	(*FleetMember)(nil),                 // 8: tidemark.peer.v1.FleetMember
+	(*RemoveMembersRequest)(nil),        // 9: tidemark.peer.v1.RemoveMembersRequest
+	(*RemoveMembersResponse)(nil),       // 10: tidemark.peer.v1.RemoveMembersResponse
+	(*SetMaxStalenessRequest)(nil),      // 11: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 12: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 13: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 14: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 15: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 16: tidemark.peer.v1.AllowRejoinResponse
+	(*RecordKnownNodesRequest)(nil),     // 17: tidemark.peer.v1.RecordKnownNodesRequest
+	(*AnnounceNodeRequest)(nil),         // 18: tidemark.peer.v1.AnnounceNodeRequest
+	(*AnnounceNodeResponse)(nil),        // 19: tidemark.peer.v1.AnnounceNodeResponse
+	(*KnownNodes)(nil),                  // 20: tidemark.peer.v1.KnownNodes
+	(*ForwardRegistrationRequest)(nil),  // 21: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 22: tidemark.peer.v1.ForwardRegistrationResponse
+	(*Peer)(nil),                        // 23: tidemark.peer.v1.Peer
+	(*StateUpdate)(nil),                 // 24: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -1349,32 +1446,35 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	8,  // 3: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
 	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	21, // 6: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
-	21, // 7: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
-	21, // 8: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
-	3,  // 9: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	6,  // 10: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	18, // 11: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
-	9,  // 12: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	11, // 13: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	1,  // 14: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.PrefixBound
-	13, // 15: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	15, // 16: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	17, // 17: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
-	5,  // 18: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 19: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	19, // 20: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
-	10, // 21: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	12, // 22: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	12, // 23: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	14, // 24: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	16, // 25: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	20, // 26: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	23, // 6: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
+	23, // 7: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
+	23, // 8: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
+	24, // 9: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 10: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	6,  // 11: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	18, // 12: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
+	21, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	9,  // 14: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	11, // 15: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	1,  // 16: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.PrefixBound
+	13, // 17: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	15, // 18: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	17, // 19: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
+	5,  // 20: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	7,  // 21: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	19, // 22: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
+	22, // 23: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	10, // 24: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	12, // 25: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	12, // 26: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	14, // 27: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	16, // 28: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	20, // 29: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
+	20, // [20:30] is the sub-list for method output_type
+	10, // [10:20] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1382,6 +1482,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 	if File_internal_transport_peerpb_fleet_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_forward_proto_init()
 	file_internal_transport_peerpb_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1389,7 +1490,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

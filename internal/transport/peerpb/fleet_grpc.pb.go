@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Fleet_SendReports_FullMethodName  = "/tidemark.peer.v1.Fleet/SendReports"
-	Fleet_ListMembers_FullMethodName  = "/tidemark.peer.v1.Fleet/ListMembers"
-	Fleet_AnnounceNode_FullMethodName = "/tidemark.peer.v1.Fleet/AnnounceNode"
+	Fleet_SendReports_FullMethodName         = "/tidemark.peer.v1.Fleet/SendReports"
+	Fleet_ListMembers_FullMethodName         = "/tidemark.peer.v1.Fleet/ListMembers"
+	Fleet_AnnounceNode_FullMethodName        = "/tidemark.peer.v1.Fleet/AnnounceNode"
+	Fleet_ForwardRegistration_FullMethodName = "/tidemark.peer.v1.Fleet/ForwardRegistration"
 )
 
 // FleetClient is the client API for Fleet service.
@@ -37,6 +38,8 @@ type FleetClient interface {
 	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
 	// AnnounceNode adds the caller to the list of FleetAdmin.RecordKnownNodes, or removes it.
 	AnnounceNode(ctx context.Context, in *AnnounceNodeRequest, opts ...grpc.CallOption) (*AnnounceNodeResponse, error)
+	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
+	ForwardRegistration(ctx context.Context, in *ForwardRegistrationRequest, opts ...grpc.CallOption) (*ForwardRegistrationResponse, error)
 }
 
 type fleetClient struct {
@@ -80,6 +83,16 @@ func (c *fleetClient) AnnounceNode(ctx context.Context, in *AnnounceNodeRequest,
 	return out, nil
 }
 
+func (c *fleetClient) ForwardRegistration(ctx context.Context, in *ForwardRegistrationRequest, opts ...grpc.CallOption) (*ForwardRegistrationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForwardRegistrationResponse)
+	err := c.cc.Invoke(ctx, Fleet_ForwardRegistration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FleetServer is the server API for Fleet service.
 // All implementations must embed UnimplementedFleetServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type FleetServer interface {
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
 	// AnnounceNode adds the caller to the list of FleetAdmin.RecordKnownNodes, or removes it.
 	AnnounceNode(context.Context, *AnnounceNodeRequest) (*AnnounceNodeResponse, error)
+	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
+	ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error)
 	mustEmbedUnimplementedFleetServer()
 }
 
@@ -111,6 +126,9 @@ func (UnimplementedFleetServer) ListMembers(context.Context, *ListMembersRequest
 }
 func (UnimplementedFleetServer) AnnounceNode(context.Context, *AnnounceNodeRequest) (*AnnounceNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AnnounceNode not implemented")
+}
+func (UnimplementedFleetServer) ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForwardRegistration not implemented")
 }
 func (UnimplementedFleetServer) mustEmbedUnimplementedFleetServer() {}
 func (UnimplementedFleetServer) testEmbeddedByValue()               {}
@@ -176,6 +194,24 @@ func _Fleet_AnnounceNode_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Fleet_ForwardRegistration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardRegistrationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServer).ForwardRegistration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fleet_ForwardRegistration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServer).ForwardRegistration(ctx, req.(*ForwardRegistrationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Fleet_ServiceDesc is the grpc.ServiceDesc for Fleet service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -190,6 +226,10 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AnnounceNode",
 			Handler:    _Fleet_AnnounceNode_Handler,
+		},
+		{
+			MethodName: "ForwardRegistration",
+			Handler:    _Fleet_ForwardRegistration_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

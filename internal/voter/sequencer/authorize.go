@@ -61,7 +61,7 @@ func (s *Sequencer) authorizeWrite(entry *batch.Entry, write *peerpb.ForwardedWr
 	s.authorizer.selectRights(s.builder.GetCluster().State, sender, client)
 	err := s.authorizer.checkWrite(write)
 	if err == nil {
-		err = cmp.Or(s.authorizeLeases(write, scans), authorizeRosterUpdate(s.builder.GetCluster(), sender.Identity, write.GetStateUpdate()))
+		err = cmp.Or(s.authorizeLeases(write, scans), peerpb.AuthorizeRosterUpdate(s.builder.GetCluster(), sender.Identity, write.GetStateUpdate()))
 	}
 	if err == nil {
 		return true

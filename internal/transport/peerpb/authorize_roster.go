@@ -1,4 +1,4 @@
-package sequencer
+package peerpb
 
 import (
 	"fmt"
@@ -7,24 +7,23 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
-	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// authorizeRosterUpdate returns an error if sender is a replica, and update changes an
+// AuthorizeRosterUpdate returns an error if sender is a replica, and update changes an
 // entry that a certificate of another name has registered, or registers one for another name (I13).
-func authorizeRosterUpdate(cluster batch.Cluster, sender identity.Client, update *peerpb.StateUpdate) error {
+func AuthorizeRosterUpdate(cluster batch.Cluster, sender identity.Client, update *StateUpdate) error {
 	if update == nil || sender.Role == identity.RoleVoter {
 		return nil
 	}
-	owner := peerpb.FormatOwner(sender)
-	for _, change := range peerpb.DecodeStateRows(update.Changes) {
+	owner := FormatOwner(sender)
+	for _, change := range DecodeStateRows(update.Changes) {
 		// An expired member keeps its location, or the next member to expire there would replace its row.
 		for _, table := range clusterstate.MemberTables {
-			if !peerpb.DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)).IsWritableBy(owner) {
+			if !DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)).IsWritableBy(owner) {
 				return fmt.Errorf("%w: %v may not change a roster entry that it has not registered", access.ErrDenied, sender)
 			}
 		}
-		entry := peerpb.DecodeRosterEntry(change.Value)
+		entry := DecodeRosterEntry(change.Value)
 		if entry == nil {
 			continue
 		}
