@@ -16,12 +16,23 @@ import (
 )
 
 const (
-	// chunkSize ends a chunk. With maxConcurrentChunks it keeps about
+	// chunkSize ends a chunk. With maxConcurrentChunks it keeps up to
 	// 48 MiB in flight, which is 240 MB/s at a commit latency of 200 ms.
 	chunkSize           = 512 << 10
 	maxConcurrentChunks = 96
 	retryDelay          = 100 * time.Millisecond
+	// targetLatencyDivisor, into the timeout, gives the latency above which fewer chunks are started.
+	// The window doubles in each round trip, so the latency reaches about twice that.
+	targetLatencyDivisor = 4
+	// operationOverhead estimates the encoded size of an operation without its key and value.
+	operationOverhead = 32
 )
+
+// chunkResult describes a saved chunk.
+type chunkResult struct {
+	size    int
+	latency time.Duration
+}
 
 // Writer saves a transaction. *client.Client implements it.
 type Writer interface {
@@ -30,15 +41,39 @@ type Writer interface {
 
 // SaveChunks calls save concurrently with chunks of at most maxCount operations. The chunks are saved in any order,
 // so no key may appear twice. The first error stops new chunks; those in flight still end with a known outcome.
-func SaveChunks(operations iter.Seq2[client.Operation, error], maxCount int, save func([]client.Operation) error) error {
+//
+// timeout is that of one call of save, and includes its wait behind the other chunks. So the bytes in flight follow their latency.
+func SaveChunks(operations iter.Seq2[client.Operation, error], maxCount int, timeout time.Duration, save func([]client.Operation) error) error {
 	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(maxConcurrentChunks)
+	results := make(chan chunkResult, maxConcurrentChunks)
+	windowSize, runningSize, runningCount := chunkSize, 0, 0
 	var chunk []client.Operation
 	size := 0
 	startChunk := func() {
-		fullChunk := chunk
+		fullChunk, fullSize := chunk, size+len(chunk)*operationOverhead
 		chunk, size = nil, 0
-		group.Go(func() error { return save(fullChunk) })
+		for runningSize >= windowSize || runningCount == maxConcurrentChunks || len(results) > 0 {
+			select {
+			case result := <-results:
+				runningSize, runningCount = runningSize-result.size, runningCount-1
+				if result.latency < timeout/targetLatencyDivisor {
+					windowSize = min(windowSize+result.size, maxConcurrentChunks*chunkSize)
+				} else {
+					windowSize = max(windowSize-result.size, chunkSize)
+				}
+			case <-failed.Done():
+				return
+			}
+		}
+		runningSize, runningCount = runningSize+fullSize, runningCount+1
+		group.Go(func() error {
+			startTime := time.Now()
+			err := save(fullChunk)
+			if err == nil {
+				results <- chunkResult{size: fullSize, latency: time.Since(startTime)}
+			}
+			return err
+		})
 	}
 	for operation, err := range operations {
 		if err != nil || failed.Err() != nil {

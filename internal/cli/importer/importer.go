@@ -72,7 +72,7 @@ func (p Plan) Write(
 	}
 	var mutex sync.Mutex
 	var result Result
-	err := bulk.SaveChunks(p.readPuts(input), kv.MaxOperationCount, func(operations []client.Operation) error {
+	err := bulk.SaveChunks(p.readPuts(input), kv.MaxOperationCount, timeout, func(operations []client.Operation) error {
 		cursor, err := bulk.SaveWithRetry(ctx, writer, client.Transaction{Operations: operations}, timeout)
 		if err != nil {
 			return err

@@ -123,7 +123,7 @@ func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operati
 
 // saveInChunks saves changes, which bring the copy to revision, in concurrent transactions.
 func (m *Migration) saveInChunks(ctx context.Context, changes iter.Seq2[client.Operation, error], revision int64) error {
-	err := bulk.SaveChunks(changes, maxChangeCount, func(chunk []client.Operation) error {
+	err := bulk.SaveChunks(changes, maxChangeCount, Timeout, func(chunk []client.Operation) error {
 		_, err := m.saveChanges(ctx, chunk, client.NewPut(m.getChunkLogPrefix()+rand.Text(), encodeChunkLog(chunk)))
 		return err
 	})
