@@ -187,7 +187,7 @@ var mutations = []mutation{
 	{
 		"resume without the watermark",
 		[]edit{{"voter/consensus/resume.go", "m.log.advanceWatermark(record.Watermark.Index)", ""}},
-		"voter/consensus.TestRestartsAndSyncErrorsWithRegionDownNeedNoOperator",
+		"voter/consensus.TestResumedVoterKnowsAnAdmissionThatItsStoreHasLost",
 	},
 	{
 		"resume with timestamps that restart",

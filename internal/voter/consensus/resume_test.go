@@ -29,6 +29,16 @@ func TestRestartsAndSyncErrorsWithRegionDownNeedNoOperator(t *testing.T) {
 	}
 }
 
+// The log proves only an epoch's first batch saved, so a later admission needs the watermark of the resume record.
+func TestResumedVoterKnowsAnAdmissionThatItsStoreHasLost(t *testing.T) {
+	c := newCluster(t, 3)
+	c.startVoters("B")
+	c.waitForAdmission("ABC")
+	c.getVoter("B").disk.store = nil
+	c.restartProcesses("B")
+	require.True(t, c.getMachine("B").GetStatus().Admitted)
+}
+
 func TestResumedWriterNeverWritesInItsOldEpoch(t *testing.T) {
 	c := newQuietCluster(t, 3)
 	// B wins with the votes of A and C while its own disk still has the previous epoch.
