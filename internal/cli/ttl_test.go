@@ -29,6 +29,7 @@ func TestEditsKeepATTLThatReadsShow(t *testing.T) {
 		{"txn -", `{"operations":[{"type":"put","key":"a","value":"","ttl":null}]}`, exitFailure, `"operations/0/ttl": it is null`},
 		{"txn -", `{"operations":[{"type":"put","key":"a","value":"","keep_ttl":null}]}`, exitFailure, `"operations/0/keep_ttl": it is null`},
 		{"txn -", `{"operations":[{"type":"increment","key":"a","by":null}]}`, exitFailure, `"operations/0/by": it is null`},
+		{"txn -", `{"conditions":null,"operations":[{"type":"delete","key":"a"}]}`, exitFailure, `"conditions": it is null`},
 		{"txn -", `{"operations":[{"type":"put","key":"a","value":"","keep_ttl":"yes"}]}`, exitFailure, "must be true or false"},
 		{"txn -", `{"operations":[{"type":"increment","key":"a","by":"2"}]}`, exitFailure, "must be a number"},
 		{"txn -", `{"operations":[{"type":"put","key":"a","value":"","keep_ttl":true,"ttl":"1h"}]}`, exitFailure, "both"},

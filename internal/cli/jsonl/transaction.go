@@ -19,11 +19,13 @@ import (
 const maxTransactionFileSize = 7 * kv.MaxTransactionSize
 
 type transactionFile struct {
-	Conditions []struct {
-		Key
-		Version *uint64 `json:"version"`
-	} `json:"conditions"`
-	Operations []operation `json:"operations"`
+	Conditions optional[[]condition] `json:"conditions"`
+	Operations []operation           `json:"operations"`
+}
+
+type condition struct {
+	Key
+	Version *uint64 `json:"version"`
 }
 
 type operation struct {
@@ -66,7 +68,7 @@ func ReadTransaction(input io.Reader) (transaction client.Transaction, err error
 	if len(file.Operations) == 0 {
 		return transaction, errors.New(`"operations" is missing or empty`)
 	}
-	for i, condition := range file.Conditions {
+	for i, condition := range file.Conditions.value {
 		key, err := condition.DecodeKey()
 		if err == nil && condition.Version == nil {
 			err = errors.New(`"version" is missing`)
