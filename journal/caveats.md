@@ -20,7 +20,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X13 | A starting node needs a quorum | Kept. P4 allows the refusal, and the alternative lowers a cursor |
 | X14 | A partitioned node serves old data without a limit | Expired keys are fixed (K14). Other reads are marked stale, as P4 allows |
 | X15 | An etcd watcher is not told of a stale node | Fixed (K16) |
-| X16 | Retention ends transfers and exports | Fixed for joins (K92), backups to a file (K21) and watches (the archive). An export that outlasts it fails with its cause |
+| X16 | Retention ends transfers and exports | Fixed for joins (K92), backups (K21) and watches (the archive). An export that outlasts it fails with its cause |
 | X17 | A joiner's read needs a peer | Kept. It never gets a wrong value, and an unreachable peer is no longer called trimmed (K58) |
 | X18, X19 | Sizes and checks that had not been run | See the [latest results](../docs/testing.md#latest-results) |
 | X20 | The container files have never been run | Still true, and stated. Reading them found K170 and K179 |
@@ -29,8 +29,8 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X23 | A new bound does not fence a partitioned node | Kept. No message reaches that node, and it counts as unconfirmed |
 | X24 | Imports and very large leases are not atomic | Kept, since a transaction is bounded. A lease is not reported gone before its last key (K60) |
 | X25 | No rollback after `admin upgrade` | Kept. None was promised |
-| X26 | A node or client lacks the latest revocations | Fixed for nodes that had enforced one (K79, K181, K211). Fenced nodes are K161. Clients still rely on expiry |
-| X27 | The stale notice takes over 2 s | Fixed with 50 joiners (K17) |
+| X26 | A node or client lacks the latest revocations | Fixed for nodes that had enforced one (K79, K181, K211). Fenced voters are K161. Clients still rely on expiry |
+| X27 | The stale notice takes over 2 s | Fixed with 50 joiners. A paused replica is what remains of K17 |
 | X28 | One client delays another | Elections and stalls are K37 and K53. A write still waits for a large transaction before it, because there is one order. I12 now says so |
 | X29 | A failed voter delays healthy replicas above 15 MB/s | Not changed. It costs one round trip and no correctness. I11 now says so |
 | X30 | `request_id_expired` stays unknown | The invariant was overstated; see X3 |
@@ -38,7 +38,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X32 | etcd clients work unchanged | 97% of the upstream tests pass, and the README links to the differences. K119 is in the known issues |
 | X33 | Admission after a restart | The comment and the alert were wrong, and are corrected |
 | X34 | `force-quorum` needs a voter with data | Fixed (K165) |
-| X35 | Compose restarts a replaced voter | K170 |
+| X35 | Compose restarts a replaced voter | Fixed (K170) |
 | X36 | Probes and `status` need no grant | The introduction was wrong, and is corrected. None of them shows a key |
 | X37 | A restore's first cursor comes from a clock | K20 |
 | X38 | Maximum staleness covers acknowledged or saved writes | The system keeps the stronger one: saved |

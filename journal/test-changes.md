@@ -48,4 +48,4 @@ Two model testers who did not write these changes read them. They found the othe
 | The mutation that ignores a migration's conflict log names K217's test | Narrower. The history lookup may now hide that branch for absent keys |
 
 `TestEveryRestoreKeepsVersionsAndRefusesOldCursors` failed once on an overloaded machine. Its expected export included the source's correct notice on standard error that it had had no batch for 1 s.
-The comparison now omits that one line, and still covers every record. No second reader has checked this change.
+The comparison now omits that one line, and still covers every record. A model tester who did not write it found it as strict about the records.

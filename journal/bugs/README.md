@@ -241,3 +241,29 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K239](K239-migration-keeps-resume-cursor.md): a migration that has caught up keeps its old resume cursor
 - [K240](K240-repeated-read-fails-slow-list.md): repeated reads make a list time out on a slow link
 - [K241](K241-http-on-the-grpc-port.md): with `http_listen` off, the gRPC port serves the HTTP API, metrics and the status page
+- [K242](K242-migration-undoes-rewritten-key.md): a migration overwrites a key that was changed back to its copied value
+- [K243](K243-key-rotation-denies-valid-writes.md): the rotation of a node's key refuses valid writes with `permission_denied`
+- [K244](K244-pending-replacement-blocks-another.md): a replacement without a quorum stays pending, and blocks the one that would restore the quorum
+- [K245](K245-blank-full-disk-blocks-cold-start.md): a blank disk that cannot be written blocks a cold start
+- [K246](K246-node-drops-slow-readers.md): a node drops clients that read at 50 KB/s
+- [K247](K247-ttl-clock-written-to-late-mount.md): a node overwrites the `ttl-clock` of a directory that replaces its own
+- [K248](K248-compaction-confirmed-early.md): a compaction with `wait-fleet` is confirmed while a replica serves the compacted revisions
+- [K249](K249-relative-data-directory.md): a relative data directory hides a late mount, and can make a restart count as a reboot
+- [K250](K250-second-force-quorum-refused.md): after a power loss, a forced quorum cannot be forced again
+- [K251](K251-uncounted-outage-shortens-later-ttls.md): an outage that the downtime omits is taken from later TTLs
+- [K252](K252-backup-takes-request-ids-from-stale-voter.md): a backup takes its request IDs from a partitioned voter
+- [K253](K253-backup-during-suspension-hides-outage.md): a backup that is taken while TTLs are suspended hides that outage
+- [K254](K254-revoked-replica-on-a-full-disk.md): a replica that is revoked on a full disk serves again after a restart
+- [K255](K255-watch-ends-at-a-second-foreign-refusal.md): behind an HTTP/2 load balancer, a Go watch ends at its second refusal by another cluster
+- [K256](K256-get-stream-stays-on-a-stale-backend.md): behind an HTTP/2 load balancer, a stream of gets stays on a partitioned node
+- [K257](K257-wait-fleet-hangs-on-a-paused-backend.md): behind an HTTP/2 load balancer, `WaitFleet` and `PlanRevert` hang on a paused node
+- [K258](K258-certs-overwrites-other-files.md): `certs` overwrites another name's certificate, or the CA's key
+- [K259](K259-renewed-oversized-rsa-key.md): a renewed certificate with an RSA key above 8,192 bits stops writes
+- [K260](K260-history-drops-stale-mark.md): `history --allow-stale` and later pages of `ListHistory` drop the stale mark
+- [K261](K261-migration-drops-changes-of-old-etcd.md): a migration drops the changes of an old etcd, and reports a lag of 0
+- [K262](K262-stale-backup-skips-fenced-node.md): `backup --allow-stale` skips the most advanced endpoint if it is fenced
+- [K263](K263-fleet-hides-denial.md): with a remover's certificate, `fleet` succeeds and lists healthy voters as unreachable
+- [K264](K264-blank-seed-blocks-joins.md): a replaced voter on an empty directory blocks empty replicas
+- [K265](K265-peer-status-reaches-client.md): a node that lacks a value gives its client a peer's gRPC code
+- [K266](K266-import-on-a-slow-link.md): `import` never completes on a link below about 5 MB/s
+- [K268](K268-null-conditions.md): `txn` takes `"conditions": null` for no condition
