@@ -72,6 +72,7 @@ type Client struct {
 	getRetries errgroup.Group
 	// getRetrySlots is a semaphore for the first attempts of getRetries.
 	getRetrySlots chan struct{}
+	readRetries   retryLimiter
 }
 
 // New returns a Client, which connects in the background. Calls wait for a

@@ -188,7 +188,7 @@ type readFunc[Response any] func(context.Context, api.TidemarkClient, *api.ReadO
 // readWithRetry is callWithRetry for a unary read. Each node trims its history by itself, and a
 // new replica has none, so a read of a trimmed state is also offered to the other endpoints.
 func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadOption, read readFunc[Response]) (Response, error) {
-	return callWithRetry(ctx, c, func(s *session) (Response, error) {
+	return callWithLimitedRetry(ctx, c, &c.readRetries, func(s *session) (Response, error) {
 		readOptions := c.buildReadOptions(s, options...)
 		response, err := hedgeRead(ctx, s.readConnections[0], func(ctx context.Context) (Response, error) { return read(ctx, s.useReadConnection(0), readOptions) })
 		s.recordIfUnavailable(err, func(ctx context.Context, probed *session) error {
@@ -273,9 +273,16 @@ func (c *Client) callEndpoint(ctx context.Context, endpoint string, call func(co
 func callWithRetry[Response any](
 	ctx context.Context, c *Client, call func(*session) (Response, error),
 ) (Response, error) {
+	return callWithLimitedRetry(ctx, c, new(retryLimiter), call)
+}
+
+// callWithLimitedRetry is callWithRetry with a limiter that calls share, and that delays each retry but the first.
+func callWithLimitedRetry[Response any](
+	ctx context.Context, c *Client, limiter *retryLimiter, call func(*session) (Response, error),
+) (Response, error) {
 	var none Response
 	var firstRefusalTime, lastRefusalTime time.Time
-	for {
+	for isRetry := false; ; isRetry = true {
 		s, err := c.awaitSession(ctx)
 		if err != nil {
 			return none, err
@@ -283,6 +290,9 @@ func callWithRetry[Response any](
 		response, err := call(s)
 		switch {
 		case err == nil:
+			if isRetry {
+				limiter.recovered.Broadcast()
+			}
 			return response, nil
 		case hasContextEnded(ctx):
 			return none, context.Cause(ctx)
@@ -297,7 +307,13 @@ func callWithRetry[Response any](
 		case !isTransient(s, err):
 			return none, convertStatus(err)
 		}
-		if contextError := sleepWithJitter(ctx, retryDelay); contextError != nil {
+		var contextError error
+		if isRetry {
+			contextError = limiter.waitForRetry(ctx, s)
+		} else {
+			contextError = sleepWithJitter(ctx, retryDelay)
+		}
+		if contextError != nil {
 			return none, fmt.Errorf("%w: %w", contextError, convertStatus(err))
 		}
 	}

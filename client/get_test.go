@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
@@ -29,6 +30,29 @@ func TestGetsOfAnUnavailableKeyDoNotBlockOtherKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, version, result.Version)
 	}
+}
+
+func TestRefusedReadsAreRetriedAtALimitedRate(t *testing.T) {
+	t.Parallel()
+	// Two attempts of each read are not limited. The other 8,000 take 4 s at 2,000 a second.
+	const readCount, attemptCount, minDuration = 1000, 10_000, 2500 * time.Millisecond
+	var refusalCount atomic.Int64
+	c := connectClient(t, newFakeCluster("cluster").startNode(t, fakeFaults{interceptGet: func() error {
+		if refusalCount.Add(1) <= attemptCount {
+			return errUnavailable
+		}
+		return nil
+	}}))
+	ctx, startTime := newContext(t, time.Minute), time.Now()
+	var reads errgroup.Group
+	for range readCount {
+		reads.Go(func() error {
+			_, err := c.Get(ctx, "key", client.WithMinCursor(1))
+			return err
+		})
+	}
+	require.NoError(t, reads.Wait())
+	require.Greater(t, time.Since(startTime), minDuration)
 }
 
 // blockingGetNode fails each batch with unavailableKey, and leaves every unary get unanswered.

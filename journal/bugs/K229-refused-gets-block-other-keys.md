@@ -8,7 +8,7 @@
 
 **Fix.** A get releases its slot after its first attempt.
 
-**Cost.** More refused gets poll the node at once, each about 20 times a second, as gets with options already did.
+**Cost.** More refused gets polled the node at once, each about 20 times a second, which caused K267.
 
 **Test.** `client.TestGetsOfAnUnavailableKeyDoNotBlockOtherKeys`.
 
