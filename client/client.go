@@ -53,6 +53,8 @@ type Client struct {
 	terminate context.CancelCauseFunc
 	workers   sync.WaitGroup
 
+	// clusterID is Options.ClusterID, or else that of the first session, and nil until then.
+	clusterID atomic.Pointer[string]
 	// cursor is the greatest cursor that any response has carried. It is raised
 	// before the response reaches the caller.
 	cursor atomic.Uint64
@@ -91,6 +93,9 @@ func New(options Options) (*Client, error) {
 		options.GetConnections = min(max(runtime.GOMAXPROCS(0)/4, 1), 8)
 	}
 	c := &Client{options: options, sessionOpened: make(chan struct{})}
+	if options.ClusterID != "" {
+		c.clusterID.Store(&options.ClusterID)
+	}
 	c.lifetime, c.terminate = context.WithCancelCause(context.Background())
 	dialer.StartLookups(c.lifetime, options.Endpoints) // Otherwise a slow name server would delay each endpoint in turn.
 	c.writes = newWriteQueue(c)
@@ -137,6 +142,14 @@ func (c *Client) observeCursor(cursor uint64) {
 			return
 		}
 	}
+}
+
+// checkClusterID returns ErrClusterChanged if the Client has a cluster, and id is that of another.
+func (c *Client) checkClusterID(id string) error {
+	if expected := c.clusterID.Load(); expected != nil && id != *expected {
+		return fmt.Errorf("%w from %s to %s", ErrClusterChanged, *expected, id)
+	}
+	return nil
 }
 
 // awaitSession returns the session in use, waiting for one if necessary.

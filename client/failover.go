@@ -35,8 +35,8 @@ const (
 func (c *Client) maintainSession() {
 	s := c.connectAny(0)
 	for s != nil {
-		if c.options.ClusterID == "" {
-			c.options.ClusterID = s.clusterID
+		if s.clusterID != "" {
+			c.clusterID.Store(new(s.clusterID)) // openSession has compared it with any earlier value.
 		}
 		c.observeCursor(s.openingCursor)
 		c.publishSession(s, nil)
@@ -108,15 +108,21 @@ func (c *Client) connectAny(firstIndex int) *session {
 	}
 }
 
-// connectEndpoint dials again after a node of another cluster, which may be only one backend of a load balancer.
-// It starts at most maxDialCount dials, within the endpoint's share of connectTimeout.
 func (c *Client) connectEndpoint(endpointIndex int) (*session, error) {
+	return dialOwnCluster(c, func() (*session, error) {
+		const mustBeLive = false
+		return c.openSession(c.lifetime, endpointIndex, c.GetCursor(), mustBeLive)
+	})
+}
+
+// dialOwnCluster calls dial again after a node of another cluster, which may be only one backend of a load balancer.
+// It starts at most maxDialCount dials, within one endpoint's share of connectTimeout.
+func dialOwnCluster[Result any](c *Client, dial func() (Result, error)) (Result, error) {
 	deadline := time.Now().Add(connectTimeout / time.Duration(len(c.options.Endpoints)))
 	for dialCount := 1; ; dialCount++ {
-		const mustBeLive = false
-		s, err := c.openSession(c.lifetime, endpointIndex, c.GetCursor(), mustBeLive)
+		result, err := dial()
 		if !errors.Is(err, ErrClusterChanged) || dialCount == maxDialCount || time.Now().After(deadline) {
-			return s, err
+			return result, err
 		}
 	}
 }
@@ -254,19 +260,26 @@ func (c *Client) retryIfTrimmed(ctx context.Context, s *session, err error, minC
 	return err
 }
 
-// callEndpoint runs call on a connection of its own, within connectTimeout.
-func (c *Client) callEndpoint(ctx context.Context, endpoint string, call func(context.Context, api.TidemarkClient) error) error {
+// getEndpointStatus calls GetStatus on a connection of its own, within connectTimeout.
+// It accepts a node of the Client's cluster, and one that has not joined a cluster yet.
+func (c *Client) getEndpointStatus(ctx context.Context, endpoint string) (*api.NodeStatus, error) {
 	channel, err := c.dialEndpoint(endpoint, rpc.NewCredentials(c.options.TLS))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer channel.Close()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if err := call(ctx, api.NewTidemarkClient(channel)); err != nil {
-		return fmt.Errorf("endpoint %s: %w", endpoint, convertStatus(err))
+	nodeStatus, err := api.NewTidemarkClient(channel).GetStatus(ctx, &api.GetStatusRequest{})
+	if err != nil {
+		err = convertStatus(err)
+	} else if nodeStatus.ClusterId != "" {
+		err = c.checkClusterID(nodeStatus.ClusterId)
 	}
-	return nil
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %s: %w", endpoint, err)
+	}
+	return nodeStatus, nil
 }
 
 // callWithRetry repeats a read until it succeeds, fails permanently or ctx ends.

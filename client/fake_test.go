@@ -198,6 +198,11 @@ func (n *fakeNode) Get(ctx context.Context, request *api.GetRequest) (*api.GetRe
 var errUnavailable = status.Error(codes.Unavailable, "node is unavailable")
 
 // MultiGet serves only as a barrier.
+func (n *fakeNode) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.NodeStatus, error) {
+	header, _, _ := n.awaitState(ctx)
+	return &api.NodeStatus{ClusterId: header.ClusterId}, nil
+}
+
 func (n *fakeNode) MultiGet(ctx context.Context, request *api.MultiGetRequest) (*api.MultiGetResponse, error) {
 	header, _, faults := n.awaitState(ctx)
 	n.barrierCount.Add(1)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dosmark/tidemark/api"
@@ -84,7 +85,8 @@ func (c *Client) MultiGet(ctx context.Context, keys []string, options ...ReadOpt
 
 // GetStatus describes the node in use or, between sessions, the first endpoint
 // that answers. Unlike other calls it also reaches a node that is not serving
-// yet, and it fails without waiting if no endpoint accepts a connection.
+// yet, and it fails without waiting if no endpoint accepts a connection. It skips
+// the nodes of another cluster, and returns ErrClusterChanged if every endpoint has one.
 func (c *Client) GetStatus(ctx context.Context) (nodeStatus *api.NodeStatus, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,10 +96,11 @@ func (c *Client) GetStatus(ctx context.Context) (nodeStatus *api.NodeStatus, err
 		endpoints = append([]string{s.endpoint}, endpoints...)
 	}
 	for endpoint := range dialer.OrderByLookup(ctx, endpoints, connectTimeout) {
-		err = c.callEndpoint(ctx, endpoint, func(ctx context.Context, stub api.TidemarkClient) (err error) {
-			nodeStatus, err = stub.GetStatus(ctx, &api.GetStatusRequest{})
-			return err
-		})
+		var endpointError error
+		nodeStatus, endpointError = dialOwnCluster(c, func() (*api.NodeStatus, error) { return c.getEndpointStatus(ctx, endpoint) })
+		if err == nil || !errors.Is(endpointError, ErrClusterChanged) {
+			err = endpointError
+		}
 		if err == nil {
 			break
 		}

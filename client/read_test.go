@@ -158,3 +158,42 @@ func TestNewRejectsInvalidEndpoints(t *testing.T) {
 	_, err = client.New(client.Options{Endpoints: []string{"localhost"}})
 	require.ErrorContains(t, err, `"localhost" is not host:port`)
 }
+
+func TestGetStatusSkipsTheNodesOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	own, foreign := newFakeCluster("a").startNode(t, fakeFaults{}), newFakeCluster("b").startNode(t, fakeFaults{})
+	unreachable := newFakeCluster("a").startNode(t, fakeFaults{})
+	unreachable.server.Stop()
+	getStatus := func(endpoints ...string) (string, error) {
+		c, err := client.New(client.Options{Endpoints: endpoints, ClusterID: "a"})
+		require.NoError(t, err)
+		defer c.Close()
+		nodeStatus, err := c.GetStatus(newContext(t, testTimeout))
+		return nodeStatus.GetClusterId(), err
+	}
+	clusterID, err := getStatus(foreign.address, own.address)
+	require.NoError(t, err)
+	require.Equal(t, "a", clusterID)
+
+	_, err = getStatus(foreign.address)
+	require.ErrorIs(t, err, client.ErrClusterChanged)
+
+	for _, endpoints := range [][]string{{unreachable.address, foreign.address}, {foreign.address, unreachable.address}} {
+		_, err = getStatus(endpoints...)
+		require.ErrorContains(t, err, unreachable.address)
+		require.NotErrorIs(t, err, client.ErrClusterChanged)
+	}
+}
+
+func TestGetStatusKeepsTheAdoptedClusterBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	own, foreign := newFakeCluster("a").startNode(t, fakeFaults{}), newFakeCluster("b").startNode(t, fakeFaults{})
+	backends := []*fakeNode{own, own, own, foreign}
+	c := connectClient(t, startLoadBalancer(t, backends...))
+	putValue(t, c, "key", "value")
+	for range 2 * len(backends) {
+		nodeStatus, err := c.GetStatus(newContext(t, testTimeout))
+		require.NoError(t, err)
+		require.Equal(t, "a", nodeStatus.ClusterId)
+	}
+}

@@ -84,8 +84,8 @@ func (s *session) openWriteConnection(minCursor uint64, mustBeLive bool) (err er
 		return err
 	}
 	checkHeader := func(header *api.Header) error {
-		if expected := s.client.options.ClusterID; expected != "" && header.GetClusterId() != expected {
-			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, header.GetClusterId())
+		if err := s.client.checkClusterID(header.GetClusterId()); err != nil {
+			return err
 		}
 		if mustBeLive && header.GetStale() {
 			return errStale
