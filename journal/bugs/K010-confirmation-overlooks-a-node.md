@@ -40,19 +40,33 @@ Encrypting the store with a key that each confirmation replaces does not help: (
 The argument does not apply to `cp`, `tar` or `rsync`, which give each file a new birth time. `confirmed-index` is a new file at each write, and now holds its own birth time.
 A node whose file has another one waits for the cluster, as if the file were absent. The inode number was left out, because some file systems do not keep it across mounts.
 
-The check misses volume snapshots, hard links (`cp -al`), file systems without birth times, and copies of a file that an earlier build wrote. Deleting `confirmed-index` from such a copy makes the node wait.
+The check misses volume snapshots, hard links (`cp -al`), file systems without birth times, and copies of a file that an earlier build wrote. Emptying `confirmed-index` in such a copy makes the node wait.
 A copy of the index in `/dev/shm` would detect any restore within one boot. It was not built, because every replica would need a tmpfs that outlives it.
+
+## The original of a copy
+An independent model tester of that fix found that the original still served the old rule. The replica ran on a `cp -a` copy at the same path, replaced the original's entry, and confirmed a withdrawal.
+Started on the original while cut off, it answered from before that, and the confirmation had reported no node.
+
+The original cannot know of the copy, but the copy knows that it is one. A node whose `confirmed-index` is invalid now stores a new `directory-id`, with or without `--serve-stale`, and does not start if it cannot.
+The original's entry thus stays, and confirmations wait for it or report it as expired until `fleet remove --data-erased`.
+
+An undetected copy still takes over the entry. For a volume snapshot the argument above applies with the roles swapped: the copy cannot tell that it is not the original.
+The manual now says to empty `confirmed-index` instead of deleting it. An absent file is no sign of a copy: a revocation and a crash during the first start leave none either, and each would then leave an expired entry.
+Moving the replaced row aside at the registration was rejected on paper, because a confirmation in progress would miss the new row.
 
 ## Cost
 Further steps for the operator, which the changelog lists. A `--serve-stale` node needs the writer for its first start after its directory was copied to another volume. So it does after a rollback,
 because earlier builds take the longer file for damaged, and at every start on a file system that changes birth times.
+Each such start, and one with a damaged `confirmed-index`, also leaves an entry that expires.
 
 ## Test
 In `test`: `TestRemovalWaitsOutTheBoundOfANodeThatIsOnlyCutOff`, `TestRemovalOfANodeThatServesStaleNeedsItsDataErased`,
 `TestReplicaWithTheSameHostNameAndPathReplacesNoEntry` and `TestUpgradeFromFormatVersion1ForgetsNoReplica`.
-In `internal/replica/roster`: `TestFileLevelCopyOfADataDirectoryServesNoStaleStart`, with a mutation. `TestOlderCopyOfADataDirectoryServesNoStaleStart` shows the remaining case, and is expected to fail.
+In `internal/replica/roster`: `TestFileLevelCopyOfADataDirectoryServesNoStaleStart`, and `TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal`, each with a mutation.
+`TestOlderCopyOfADataDirectoryServesNoStaleStart` and `TestVolumeSnapshotLeavesTheEntryOfItsOriginal` show the remaining case in both directions, and are expected to fail.
 
 ## Real processes
 None of the four scripts shows its fault. One was adapted to continue after the refused removal, and one to upgrade through 0.2.0.
 A replica that was restored with `cp -a` served the old rule before the birth time was checked. It now refuses after `cp -r`, `cp -a`, `tar` and a copy over the existing files,
 and still serves after a SIGKILL, a rename, a `chmod` and an upgrade.
+After a run on a copy, the confirmation reported "4 of 4" and no expired node. It now reports the original as expired, also if the copy runs without `--serve-stale`. One run each.

@@ -289,6 +289,16 @@ var fleetMutations = []mutation{
 		"replica/roster.TestMemberThatLagsButReportsIsNotRemoved",
 	},
 	{
+		"fleet: remove a member that reports only to another voter",
+		[]edit{{"replica/roster/running.go", "isDecided && len(silentIDs) > 0", "isDecided && len(silentIDs) < 0"}},
+		"replica/roster.TestMemberThatReportsOnlyToAnotherVoterIsNotRemoved",
+	},
+	{
+		"fleet: let a copy of a data directory replace the entry of its original",
+		[]edit{{"replica/roster/confirmed_index.go", "err == nil && f.readIndex() == 0", "err == nil && false"}},
+		"replica/roster.TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal",
+	},
+	{
 		"fleet: remove a member that answers a probe",
 		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",

@@ -32,6 +32,12 @@ func (f confirmedIndexFile) readIndex() uint64 {
 	return binary.LittleEndian.Uint64(data)
 }
 
+// isInvalid reports whether the file exists without an index that counts, as in a copy of the data directory.
+func (f confirmedIndexFile) isInvalid() bool {
+	_, err := vfs.ReadFile(f.fs, f.getPath())
+	return err == nil && f.readIndex() == 0
+}
+
 func (f confirmedIndexFile) writeIndex(index uint64) error {
 	return vfs.ReplaceFileWith(f.fs, f.getPath(), func(temporaryPath string) []byte {
 		data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, index), ^index)

@@ -1,14 +1,18 @@
 package roster
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // birthTimeFS reports birthTime for every file.
@@ -34,6 +38,57 @@ func TestFileLevelCopyOfADataDirectoryServesNoStaleStart(t *testing.T) {
 		require.NoError(t, j.registerMember(successor).SyncStore())
 		require.True(t, j.startMember("a", disk, true).IsListed(j.head), "%s, after a registration", name)
 	}
+}
+
+// startAtOwnLocation starts a member at the location that OpenLocation returns for disk.
+func (j *testJournal) startAtOwnLocation(disk vfs.FS, servesStale bool) *Member {
+	require.NoError(j.t, disk.CreateDirectory("data"))
+	location, err := OpenLocation(LocationOptions{FS: disk, DataDirectory: "data", NewDirectoryID: fmt.Sprint(j.random.Uint64())})
+	require.NoError(j.t, err)
+	member := j.startMember(location, disk, servesStale)
+	member.options.Entry.Name = "replica"
+	return member
+}
+
+// checkOriginalAfterCopy confirms a batch on a copy of a data directory that has birthTime, where the original has 1.
+// It returns an error if the original can then answer from before that batch, and the confirmation has not waited for it.
+func checkOriginalAfterCopy(t *testing.T, birthTime int64, servesStale bool, editCopy func(vfs.FS)) error {
+	j, memory := newTestJournal(t), faultfs.NewMemory(0)
+	original := &birthTimeFS{memory, 1}
+	require.NoError(t, j.registerMember(j.startAtOwnLocation(original, true)).SyncStore())
+	originalHead, copied := j.head, &birthTimeFS{memory.Clone(0), birthTime}
+	editCopy(copied)
+	successor := j.registerMember(j.startAtOwnLocation(copied, servesStale))
+	require.NoError(t, successor.SyncStore())
+	require.Equal(t, successor.options.Entry.Location, j.startAtOwnLocation(copied, servesStale).options.Entry.Location)
+
+	confirmation := j.startConfirmation()
+	j.sendReport("", j.head.Index, successor)
+	if len(j.getResult(confirmation).Unconfirmed) == 0 && j.startAtOwnLocation(original, true).IsListed(originalHead) {
+		return errors.New("the original answers from before a confirmed index")
+	}
+	return nil
+}
+
+func TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal(t *testing.T) {
+	for _, servesStale := range []bool{true, false} {
+		require.NoError(t, checkOriginalAfterCopy(t, 2, servesStale, func(vfs.FS) {}), "file-level copy")
+		require.NoError(t, checkOriginalAfterCopy(t, 1, servesStale, func(copied vfs.FS) {
+			require.NoError(t, vfs.ReplaceFile(copied, "data/confirmed-index", nil))
+		}), "volume snapshot with an emptied confirmed-index")
+	}
+}
+
+func TestVolumeSnapshotLeavesTheEntryOfItsOriginal(t *testing.T) {
+	knownbug.ExpectFailure(t, "K10", checkOriginalAfterCopy(t, 1, true, func(vfs.FS) {}), "before a confirmed index")
+}
+
+func TestCopyThatCannotStoreItsDirectoryIDHasNoLocation(t *testing.T) {
+	j, memory := newTestJournal(t), faultfs.NewMemory(0)
+	require.NoError(t, j.registerMember(j.startAtOwnLocation(&birthTimeFS{memory, 1}, true)).SyncStore())
+	memory.SetFull(true)
+	_, err := OpenLocation(LocationOptions{FS: &birthTimeFS{memory, 2}, DataDirectory: "data", NewDirectoryID: "copy"})
+	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
 func TestConfirmedIndexSurvivesARenameOfItsDirectory(t *testing.T) {

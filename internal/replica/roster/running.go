@@ -42,10 +42,23 @@ func (a *Agent) findRunningMembers(ctx context.Context, removal *Removal, index 
 	for {
 		var isReporting map[processKey]bool
 		var isDecided bool
-		a.usePositions(func(now time.Duration) { isReporting, isDecided = removal.findReportingMembers(now) })
+		var decisionTime time.Duration
+		var silentIDs []uint64
+		a.usePositions(func(now time.Duration) {
+			isReporting, isDecided = removal.findReportingMembers(now)
+			decisionTime, silentIDs = now, removal.listSelectedIDs(now, isReporting)
+		})
+		if isDecided && len(silentIDs) > 0 { // A member that is silent on this voter may report to another.
+			a.queryOtherVoters(ctx, responseTimeout, silentIDs, func(listed []*peerpb.FleetMember) {
+				for reported, silence := range a.positions.matchSilences(listed) {
+					reported.activeTime = max(reported.activeTime, decisionTime-silence)
+				}
+			})
+			a.usePositions(func(time.Duration) { isReporting, isDecided = removal.findReportingMembers(decisionTime) })
+		}
 		if isDecided {
 			maps.Copy(removal.IsRunning, isReporting)
-			return nil
+			return ctx.Err() // The query may have been canceled.
 		}
 		if !clock.Sleep(ctx, retryInterval) {
 			return ctx.Err()
@@ -69,6 +82,17 @@ func (r Removal) findReportingMembers(now time.Duration) (isReporting map[proces
 		}
 	}
 	return isReporting, true
+}
+
+// listSelectedIDs returns the members that r selects within SilenceTimeout of now, except those in isReporting or r.IsRunning.
+func (r Removal) listSelectedIDs(now time.Duration, isReporting map[processKey]bool) (memberIDs []uint64) {
+	for _, m := range r.Liveness.members {
+		key := getProcessKey(m.RosterEntry)
+		if !isReporting[key] && !r.IsRunning[key] && r.selectsEntry(m.RosterEntry, now+SilenceTimeout-m.record.activeTime) {
+			memberIDs = append(memberIDs, m.MemberId)
+		}
+	}
+	return memberIDs
 }
 
 // probeMembers returns the selected processes that answer at their addresses. A node can serve reads long after its reports
