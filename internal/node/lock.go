@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -37,7 +36,7 @@ func (l directoryLock) Close() error { return vfs.CloseLockedFile(l.directory) }
 // resolveDataDirectory makes the path absolute. A relative one keeps leading to a working directory that
 // a mount has hidden, and leads elsewhere once the program that embeds a replica changes that directory.
 func resolveDataDirectory(settings *config.Common) (err error) {
-	settings.DataDirectory, err = filepath.Abs(settings.DataDirectory)
+	settings.DataDirectory, err = vfs.GetAbsolutePath(settings.DataDirectory)
 	return err
 }
 

@@ -48,6 +48,8 @@ type Node struct {
 	settings         config.Common
 	identity         service.NodeInfo
 	logger           *slog.Logger
+	// spelledDirectory is the data directory as configured, which may be relative.
+	spelledDirectory string
 
 	environment Environment
 	fs          vfs.FS

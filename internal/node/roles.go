@@ -45,6 +45,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	}
 	slot := settings.Voters[settings.GetSlotIndex()]
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
+	n.spelledDirectory = spelledDirectory
 	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, GetVoterProofTime: n.getProofTime})
 	if err == nil {
 		err = n.openArchive(settings.History)
@@ -64,7 +65,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			CatchUp:     n.replica.CatchUp,
 			Logger:      n.logger,
 			Limits:      limits,
-			ResumeFile:  n.openResumeFile(environment.ResumeDirectory, spelledDirectory),
+			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
 
 			ObserveProcess: n.roster.RecordVoterProcess,
 		})
@@ -98,11 +99,11 @@ func (n *Node) listArchiveWarnings() []string {
 }
 
 // openResumeFile returns nil if there can be none, which costs only availability.
-func (n *Node) openResumeFile(directory, spelledDataDirectory string) *voter.ResumeFile {
+func (n *Node) openResumeFile(directory string) *voter.ResumeFile {
 	if directory == "" {
 		return nil
 	}
-	if err := voter.MoveResumeFile(directory, n.settings.Name, spelledDataDirectory); err != nil {
+	if err := voter.MoveResumeFile(directory, n.settings.Name, n.spelledDirectory); err != nil {
 		n.logger.Warn("cannot take over the resume file of an earlier release", "error", err)
 	}
 	file, err := voter.OpenResumeFile(voter.GetResumePath(directory, n.settings.Name, n.settings.DataDirectory))
@@ -123,7 +124,7 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 		return nil, fmt.Errorf("data directory %s belongs to a voter", settings.DataDirectory)
 	}
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: settings.Name, Region: settings.Region, Address: settings.Advertise}}
-	n.maxConnectionAge = settings.MaxConnectionAge
+	n.maxConnectionAge, n.spelledDirectory = settings.MaxConnectionAge, settings.DataDirectory
 	if err := resolveDataDirectory(&n.settings); err != nil {
 		return nil, err
 	}

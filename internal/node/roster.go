@@ -27,14 +27,14 @@ import (
 func (n *Node) newRosterEntry() (roster.Entry, error) {
 	hostName, hostErr := os.Hostname()
 	advertisedHost, _, addressErr := net.SplitHostPort(n.identity.Address)
-	directory, directoryErr := filepath.Abs(n.settings.DataDirectory)
+	directory, directoryErr := filepath.Abs(n.spelledDirectory) // Earlier releases derive the location from this path.
 	if err := errors.Join(hostErr, addressErr, directoryErr); err != nil {
 		return roster.Entry{}, err
 	}
-	_, storeErr := n.fs.ListDirectory(filepath.Join(directory, StoreDirectoryName))
+	_, storeErr := n.fs.ListDirectory(filepath.Join(n.settings.DataDirectory, StoreDirectoryName))
 	location, err := roster.OpenLocation(roster.LocationOptions{
-		HostName: hostName, AdvertisedHost: advertisedHost,
-		FS: n.environment.FS, DataDirectory: directory, HasStore: storeErr == nil, NewDirectoryID: cryptorand.Text(),
+		HostName: hostName, AdvertisedHost: advertisedHost, LogicalPath: directory,
+		FS: n.environment.FS, DataDirectory: n.settings.DataDirectory, HasStore: storeErr == nil, NewDirectoryID: cryptorand.Text(),
 	})
 	return roster.Entry{
 		Location: location,

@@ -41,7 +41,7 @@ type ResumeFile struct {
 // GetResumePath returns the path of the resume file for the named voter's data directory, however dataDirectory is spelled.
 // Safety does not depend on it: a record matches only the disk that its incarnation used last.
 func GetResumePath(directory, name, dataDirectory string) string {
-	for _, resolvePath := range []func(string) (string, error){filepath.Abs, filepath.EvalSymlinks} {
+	for _, resolvePath := range []func(string) (string, error){vfs.GetAbsolutePath, filepath.EvalSymlinks} {
 		if resolved, err := resolvePath(dataDirectory); err == nil {
 			dataDirectory = resolved
 		}

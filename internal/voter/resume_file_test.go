@@ -105,14 +105,16 @@ func TestSnapshotOfTheMachineEndsTheIncarnation(t *testing.T) {
 
 func TestResumeFileIsFoundUnderEverySpellingOfTheDataDirectory(t *testing.T) {
 	parent := t.TempDir()
-	t.Chdir(parent)
+	workingDirectory := filepath.Join(t.TempDir(), "current")
+	require.NoError(t, os.Symlink(parent, workingDirectory))
+	t.Chdir(workingDirectory)
 	require.NoError(t, errors.Join(os.Mkdir("data", 0o700), os.Symlink("data", "link")))
 	directory, err := os.MkdirTemp(DefaultResumeDirectory, "tidemark-test-")
 	require.NoError(t, err)
 	defer os.RemoveAll(directory)
 	path := GetResumePath(directory, "a", filepath.Join(parent, "data"))
 
-	for index, spelling := range []string{"data", "link", filepath.Join(parent, "link")} {
+	for index, spelling := range []string{"data", "link", filepath.Join(parent, "link"), filepath.Join("..", filepath.Base(parent), "data")} {
 		require.Equal(t, path, GetResumePath(directory, "a", spelling))
 
 		spelledPath, record := formatResumePath(directory, "a", spelling), consensus.ResumeRecord{Epoch: uint64(index + 1)}

@@ -135,3 +135,13 @@ func (f osFile) wrapError(operation string, err error) error {
 	}
 	return &os.PathError{Op: operation, Path: f.Name(), Err: err}
 }
+
+// GetAbsolutePath is filepath.Abs from the physical working directory. filepath.Abs starts at $PWD,
+// which may pass through a symbolic link that has another parent, or that later gets another target.
+func GetAbsolutePath(path string) (string, error) {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path), nil
+	}
+	workingDirectory, err := unix.Getwd()
+	return filepath.Join(workingDirectory, path), os.NewSyscallError("getcwd", err)
+}

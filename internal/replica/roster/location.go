@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -24,6 +25,8 @@ type LocationOptions struct {
 	// DataDirectory is an absolute path. HasStore is false if no process has created a store in it yet.
 	DataDirectory string
 	HasStore      bool
+	// LogicalPath, if set, replaces DataDirectory in the location. It is never opened.
+	LogicalPath string
 	// NewDirectoryID is random text.
 	NewDirectoryID string
 }
@@ -47,6 +50,6 @@ func OpenLocation(options LocationOptions) (Location, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return "", err
 	}
-	hash := xxh3.HashString128(options.HostName + "\x00" + options.AdvertisedHost + "\x00" + options.DataDirectory + string(directoryID)).Bytes()
+	hash := xxh3.HashString128(options.HostName + "\x00" + options.AdvertisedHost + "\x00" + cmp.Or(options.LogicalPath, options.DataDirectory) + string(directoryID)).Bytes()
 	return Location(hash[:]), nil
 }
