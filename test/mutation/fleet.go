@@ -299,6 +299,11 @@ var fleetMutations = []mutation{
 		"replica/roster.TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal",
 	},
 	{
+		"fleet: take a process's own row for a predecessor's",
+		[]edit{{"replica/roster/member_updates.go", " && entry.GetProcessID() != own.MemberId", ""}},
+		"replica/roster.TestReturnToTheUsualLocationCompletesNoConfirmation",
+	},
+	{
 		"fleet: remove a member that answers a probe",
 		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",

@@ -54,7 +54,8 @@ func removePredecessors(change update, own Entry) {
 			}
 			entry := peerpb.DecodeRosterEntry(value)
 			// The earlier directory of a member that serves stale may still exist elsewhere.
-			if entry.ListenerId == own.ListenerId && entry.IsWritableBy(own.Owner) && !entry.ServesStale {
+			// A row of the process itself accounts for its reads until it has applied the registration.
+			if entry.ListenerId == own.ListenerId && entry.IsWritableBy(own.Owner) && !entry.ServesStale && entry.GetProcessID() != own.MemberId {
 				change.removeEntry(table, Location(key))
 			}
 		}

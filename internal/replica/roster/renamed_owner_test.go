@@ -57,6 +57,23 @@ func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 	}
 }
 
+func TestReturnToTheUsualLocationCompletesNoConfirmation(t *testing.T) {
+	j := newTestJournal(t)
+	j.owner = "replica a"
+	member := j.newMember("renamed")
+	member.options.Entry.ListenerId = 7
+	j.renameMember(j.registerMember(member), "replica b")
+	j.removeFormerEntries(member)
+	registration := member.NewRegistration(j.head)
+
+	j.applyUpdate(peerpb.NewStateUpdate())
+	confirmation := j.startConfirmation()
+	j.applyAs("replica b", registration)
+	require.Equal(t, []string{"renamed"}, j.getResult(confirmation).Unconfirmed)
+	j.removeFormerEntries(member)
+	j.requireRowCounts(1, 0)
+}
+
 func TestReportsUnderANewNameDoNotDelayTheExpiryOfTheEarlierEntry(t *testing.T) {
 	j := newTestJournal(t)
 	j.owner = "replica a"

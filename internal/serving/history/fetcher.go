@@ -85,15 +85,18 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 	askVoters(min(voterCount, 1))
 	var absence error
 	var failures []string
+	var withoutDetails *peerpb.ArchivePage
 	for hedge := time.After(hedgeDelay); voterCount > 0; askVoters(len(unasked)) {
 		select {
 		case <-hedge:
 		case received := <-answers:
 			voterCount--
 			switch code := status.Code(received.err); {
+			case received.err == nil && query.WithDetails && len(received.page.Details) < len(received.page.Changes):
+				withoutDetails = received.page // The voter runs an earlier release.
 			case received.err == nil:
 				return decodePage(received.page), nil
-			case code == codes.OutOfRange && query.IsDescending: // Every history ends so, and should not wait for distant voters.
+			case code == codes.OutOfRange && query.IsDescending: // Every voter removes changes of that age, so a history need not wait for distant voters.
 				return archive.Page{}, archive.ErrExpired
 			case code == codes.OutOfRange, code == codes.NotFound:
 				absence = archive.ErrNotArchived
@@ -101,6 +104,9 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 				failures = append(failures, rpc.DescribeError(received.err))
 			}
 		}
+	}
+	if withoutDetails != nil {
+		return decodePage(withoutDetails), nil
 	}
 	return archive.Page{}, cmp.Or(ctx.Err(), absence, fmt.Errorf("no voter has answered from its archive: %s", strings.Join(failures, "; ")))
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"testing"
@@ -35,7 +36,11 @@ func (v *fakeVoter) ReadArchive(ctx context.Context, query *peerpb.ArchiveQuery)
 		<-ctx.Done()
 	}
 	changes := []*peerpb.ArchivedChange{{Cursor: query.Start.Cursor}}
-	return &peerpb.ArchivePage{Changes: changes, Next: &peerpb.ChangePosition{Cursor: v.number}}, status.Error(v.code, "injected")
+	page := &peerpb.ArchivePage{Changes: changes, Next: &peerpb.ChangePosition{Cursor: v.number}}
+	if query.WithDetails && v.number == 1 { // The other voters run a release without details.
+		page.Details = []*peerpb.ArchivedChangeDetail{{}}
+	}
+	return page, status.Error(v.code, "injected")
 }
 
 // openStore returns a store whose voters answer with voterCodes. The first is the writer, and shares region "near" with the last.
@@ -83,6 +88,15 @@ func TestFetcherFindsTheVoterThatHasThePage(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, test.expectedNumber, page.Next.Cursor)
 		})
+	}
+}
+
+func TestFetcherPrefersAVoterThatSuppliesDetails(t *testing.T) {
+	for code, expectedCount := range map[codes.Code]int{codes.OK: 1, codes.NotFound: 0} {
+		fetcher := NewFetcher(openStore(t, [3]codes.Code{codes.OK, code, codes.OK}).Reader, transport.Network{Dialer: &net.Dialer{}, Region: "near"}, "")
+		page, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), WithDetails: true})
+		require.NoError(t, errors.Join(err, fetcher.Close()))
+		require.Len(t, page.Details, expectedCount)
 	}
 }
 

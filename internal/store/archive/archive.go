@@ -58,7 +58,7 @@ type contents struct {
 	// files is in cursor order. The last one may be unfinished, and then has unfinishedEntries.
 	files             []*summary
 	unfinishedEntries []byte
-	// The archive has passed every change through cursor. Those through expiredCursor are beyond the retention, or purged.
+	// The archive has passed every change through cursor. Those through expiredCursor are older than MaxAge, or purged.
 	cursor, expiredCursor uint64
 	lacksSpace            bool
 }

@@ -396,7 +396,8 @@ func TestArchiveStaysWithinItsSizeAndLeavesSpaceFree(t *testing.T) {
 	}
 	require.InDelta(t, maxBytes*3/4, writeBatches(), maxBytes/4)
 	_, err := f.readAll(f.newQuery(allKeys, 2))
-	require.ErrorIs(t, err, ErrExpired)
+	require.ErrorIs(t, err, ErrNotArchived)
+	require.NotErrorIs(t, err, ErrExpired, "another voter may hold the same changes in fewer bytes")
 	require.False(t, f.archive.GetStats().LacksSpace)
 
 	f.space = vfs.Space{TotalSize: 1000 << 10, AvailableSize: 300 << 10}

@@ -24,7 +24,7 @@ const (
 var (
 	// ErrNotArchived reports changes that this archive lacks. Another one may have them.
 	ErrNotArchived = errors.New("the changes are not in the archive")
-	// ErrExpired is ErrNotArchived for changes that were purged, or are beyond the retention.
+	// ErrExpired is ErrNotArchived for changes that were purged, or are older than Options.MaxAge.
 	ErrExpired = fmt.Errorf("%w any more", ErrNotArchived)
 )
 

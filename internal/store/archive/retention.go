@@ -51,7 +51,7 @@ func (a *Archive) enforceRetention(head *store.Head) (maxSize int64, err error) 
 	}
 	for len(a.files) > 0 {
 		oldest := a.files[0]
-		isExpired := head.Uptime-oldest.lastUptime > a.options.MaxAge || a.options.MaxBytes > 0 && size > a.options.MaxBytes
+		isExpired := head.Uptime-oldest.lastUptime > a.options.MaxAge // Sizes differ among voters, so another may keep what exceeds maxSize.
 		if !isExpired && size <= maxSize && oldest.afterCursor >= purgeCursor {
 			break
 		}
