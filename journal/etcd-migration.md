@@ -39,8 +39,8 @@ the key, or adopts it if both sides now agree. A broken watch does the same, whi
 old revision. Both cost two scans of each side.
 
 ## What remains undetected
-If etcd is restored and also compacted past the saved revision, only a key that is back at an older revision reveals the restore. Otherwise the copy
-converges to the restored etcd.
+If etcd is restored and also compacted past the saved revision, only a key that is back at an older revision reveals the restore. A missing key stops the
+command too. Otherwise every difference is a put that followed the restore, and it is copied.
 
 ## Numbers
 200,000 keys of 100 bytes, into the replica of `tidemark dev` that is farthest from the writer; one run each, on a shared machine.

@@ -50,6 +50,8 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 			}
 			saveBackup = (&backupStream{output: command.OutOrStdout()}).writeOnce
 			summaryOutput = command.ErrOrStderr()
+		} else if info, err := os.Lstat(arguments[0]); err == nil && !info.Mode().IsRegular() {
+			return newUsageError("%s is not a regular file, and the backup would replace it; name another FILE, or - for standard output", arguments[0])
 		}
 		var summary backup.Summary
 		progress := newProgressLine(command.ErrOrStderr(), "copying", 0)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,4 +175,17 @@ func TestStaleBackupSkipsNoEndpointWithAGreaterCursor(t *testing.T) {
 
 	endpoints += "," + serveFakeNode(t, fakeBackupSource{cursor: 6, isPartitioned: true})
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "-o", "json", "--endpoint", endpoints), `"cursor":6,`)
+}
+
+func TestBackupReplacesOnlyARegularFile(t *testing.T) {
+	directory, endpoint := t.TempDir(), serveFakeNode(t, fakeBackupSource{cursor: 5})
+	pipePath, linkPath := filepath.Join(directory, "pipe"), filepath.Join(directory, "link")
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	require.NoError(t, os.Symlink("target", linkPath))
+	for _, path := range []string{pipePath, linkPath} {
+		require.Contains(t, runWithoutTLS(t, exitUsage, "backup", path, "--endpoint", endpoint), "is not a regular file")
+		info, err := os.Lstat(path)
+		require.NoError(t, err)
+		require.False(t, info.Mode().IsRegular())
+	}
 }

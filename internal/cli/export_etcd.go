@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -31,8 +32,8 @@ func addEtcdFlags(command *cobra.Command) *etcdFlags {
 	return f
 }
 
-func (f *etcdFlags) runWithSource(ctx context.Context, address string, run func(*clientv3.Client) error) (err error) {
-	config := clientv3.Config{Endpoints: []string{address}, DialTimeout: migration.Timeout, Context: ctx, Logger: zap.NewNop()}
+func (f *etcdFlags) runWithSource(ctx context.Context, address string, timeout time.Duration, run func(*clientv3.Client) error) (err error) {
+	config := clientv3.Config{Endpoints: []string{address}, DialTimeout: timeout, Context: ctx, Logger: zap.NewNop()}
 	config.Username, config.Password, _ = strings.Cut(os.Getenv("ETCDCTL_USER"), ":")
 	if f.files.TrustedCAFile != "" || !f.files.Empty() {
 		if config.TLS, err = f.files.ClientConfig(); err != nil {
@@ -60,7 +61,7 @@ func newExportEtcdCommand() *cobra.Command {
 	}
 	flags := addEtcdFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWithSource(command.Context(), arguments[0], func(source *clientv3.Client) error {
+		return flags.runWithSource(command.Context(), arguments[0], migration.Timeout, func(source *clientv3.Client) error {
 			snapshot := migration.Snapshot{Source: source, Prefix: getPrefixArgument(arguments[1:])}
 			err := jsonl.WritePages(command.OutOrStdout(), snapshot.ListPages(command.Context()))
 			if err == nil {

@@ -24,6 +24,7 @@ stops rather than undo a change that was made in Tidemark.
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	flags, etcd := addClientFlags(command), addEtcdFlags(command)
+	flags.timeout, command.Flag("timeout").DefValue = migration.Timeout, migration.Timeout.String()
 	m := migration.Migration{ReportProgress: func(progress migration.Progress) {
 		if flags.isJSON() {
 			_ = jsonl.WriteLine(command.OutOrStdout(), progress) // The copy matters more than its report.
@@ -42,8 +43,8 @@ stops rather than undo a change that was made in Tidemark.
 			return newUsageError("--state-prefix %q covers every key under the prefix %q, so none would be copied", m.StatePrefix, m.Prefix)
 		}
 		return flags.runWithClient(func(destination *client.Client) error {
-			return etcd.runWithSource(command.Context(), arguments[0], func(source *clientv3.Client) error {
-				m.Source, m.Destination = source, destination
+			return etcd.runWithSource(command.Context(), arguments[0], flags.timeout, func(source *clientv3.Client) error {
+				m.Source, m.Destination, m.CallTimeout = source, destination, flags.timeout
 				if *isComparing {
 					return compareWithEtcd(command, &m)
 				}
@@ -59,7 +60,7 @@ stops rather than undo a change that was made in Tidemark.
 }
 
 func compareWithEtcd(command *cobra.Command, m *migration.Migration) error {
-	snapshot, differenceCount := &migration.Snapshot{Source: m.Source, Prefix: m.Prefix}, 0
+	snapshot, differenceCount := &migration.Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout}, 0
 	for pair, err := range m.ListPairs(command.Context(), snapshot) {
 		if err != nil {
 			return err

@@ -50,6 +50,16 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestOldEtcdIsFollowedWithoutProgressRequests",
 	},
 	{
+		"migration: delete a key that a compacted etcd may have lost",
+		[]edit{{"cli/migration/replay.go", `earlier.digest == nil && isDelete(change)`, `false`}},
+		"cli/migration.TestMigrationFollowsResumesAndKeepsOtherKeys",
+	},
+	{
+		"migration: delete other keys with the chunk logs",
+		[]edit{{"cli/migration/state.go", `range chunkLogs {`, `range chunkLogs[:0] {`}},
+		"cli/migration.TestOtherKeysUnderTheStatePrefixAreNotDeleted",
+	},
+	{
 		"restore: start at any voter's cursor",
 		[]edit{{"voter/consensus/coldstart.go", `!v.hasMedianCursor(plan.participants)`, `false`}},
 		"voter/consensus.TestRestoredClusterStartsAtTheMedianCursor",

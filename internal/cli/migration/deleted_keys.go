@@ -47,7 +47,7 @@ func (m *Migration) listDeletedKeys(ctx context.Context) (map[keyHash]bool, erro
 func (m *Migration) visitHistory(ctx context.Context, prefix string, visit func(client.Event)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pageTimer := time.AfterFunc(Timeout, func() { cancel(fmt.Errorf("no response for %v", Timeout)) })
+	pageTimer := time.AfterFunc(m.getTimeout(), func() { cancel(fmt.Errorf("no response for %v", m.getTimeout())) })
 	defer pageTimer.Stop()
 	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: m.state.ResumeCursor}) {
 		if err != nil {
@@ -59,7 +59,7 @@ func (m *Migration) visitHistory(ctx context.Context, prefix string, visit func(
 		for _, event := range page.Events {
 			visit(event)
 		}
-		pageTimer.Reset(Timeout)
+		pageTimer.Reset(m.getTimeout())
 	}
 	return nil
 }

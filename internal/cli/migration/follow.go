@@ -47,7 +47,7 @@ func measureEvents(events []*mvccpb.Event) (size int) {
 func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watch, err := startWatch(ctx, m.Source, m.Prefix, m.state.Revision+1)
+	watch, err := startWatch(ctx, m.Source, m.Prefix, m.state.Revision+1, m.getTimeout())
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,7 +33,9 @@ type Migration struct {
 	// StatePrefix starts the keys in Destination that hold the progress. They are never copied or compared.
 	StatePrefix string
 	// Overwrites makes Run begin by making Prefix equal to etcd's, which undoes the changes that were made in Tidemark.
-	Overwrites     bool
+	Overwrites bool
+	// CallTimeout, if set, replaces Timeout.
+	CallTimeout    time.Duration
 	ReportProgress func(Progress)
 	ReportRestart  func(cause error)
 
@@ -86,7 +89,7 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 			return err
 		}
 	}
-	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, Revision: header.Revision}
+	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: header.Revision}
 	m.state.EtcdClusterID, m.copied, m.digest = header.ClusterId, newVersionTable(), newSourceDigest()
 	m.replay = replayPlan{endRevision: snapshot.Revision, skippedKeys: map[keyHash]bool{}}
 	changes := m.listChanges(ctx, snapshot, earlier)
@@ -105,8 +108,10 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 	return err
 }
 
+func (m *Migration) getTimeout() time.Duration { return cmp.Or(m.CallTimeout, Timeout) }
+
 func (m *Migration) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
 	defer cancel()
 	response, err := m.Source.Get(ctx, cmp.Or(m.Prefix, "\x00"), clientv3.WithCountOnly())
 	if err != nil {

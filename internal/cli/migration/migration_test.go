@@ -40,10 +40,15 @@ func TestMigrationFollowsResumesAndKeepsOtherKeys(t *testing.T) {
 	require.ErrorContains(t, f.migrate(), "has compacted")
 	f.requireOverwriteMakesSidesEqual()
 
-	f.writeSource(clientv3.OpDelete("b/000007"))
+	f.writeSource(clientv3.OpPut("b/000007", "2"))
 	f.compactSource(f.writeSource(clientv3.OpPut("b/000003", "5")))
 	require.NoError(t, f.migrate(), "an unchanged copy needs no history")
 	require.Empty(t, f.listDifferentKeys())
+
+	f.writeSource(clientv3.OpDelete("b/000007"))
+	f.compactSource(f.writeSource(clientv3.OpPut("b/000003", "6")))
+	require.ErrorContains(t, f.migrate(), `etcd lacks key "b/000007"`)
+	require.Equal(t, []string{"b/000003", "b/000007"}, f.listDifferentKeys())
 }
 
 func TestMigrationNeverUndoesAChangeInTidemark(t *testing.T) {
@@ -209,5 +214,19 @@ func TestOverwriteMakesATemporaryKeyPermanent(t *testing.T) {
 		result, err := f.destination.Get(testnode.NewContext(t), key, client.WithLinearizability())
 		require.NoError(t, err)
 		require.False(t, result.HasLease, key)
+	}
+}
+
+func TestOtherKeysUnderTheStatePrefixAreNotDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	f.writeDestination(client.NewPut("team/flag", nil))
+	for _, overwrites := range []bool{false, true} {
+		m := f.newMigration()
+		m.StatePrefix, m.Overwrites = "team", overwrites
+		require.ErrorContains(t, f.runMigration(m), `key "team/flag" does not hold the progress`)
+		records, err := m.listRecords(testnode.NewContext(t), "team/")
+		require.NoError(t, err)
+		require.Len(t, records, 1)
 	}
 }

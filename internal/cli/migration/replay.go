@@ -53,6 +53,10 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 		if err == nil {
 			err = validateChange(change)
 		}
+		if err == nil && earlier.digest == nil && isDelete(change) {
+			err = fmt.Errorf("etcd lacks key %.256q, and has compacted revision %d, which would show whether it deleted the key or was restored from an older copy; %s",
+				change.Key, m.state.Revision, overwriteAdvice)
+		}
 		if err != nil {
 			return err
 		}

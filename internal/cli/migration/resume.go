@@ -54,7 +54,7 @@ func (m *Migration) recoverVersions(ctx context.Context, chunkLogs []client.Reco
 
 func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, *sourceDigest, error) {
 	expected, digest := versionMap{}, newSourceDigest()
-	for pair, err := range m.ListPairs(ctx, &Snapshot{Source: m.Source, Prefix: m.Prefix, Revision: m.state.Revision}) {
+	for pair, err := range m.ListPairs(ctx, &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: m.state.Revision}) {
 		if err != nil {
 			return nil, nil, err
 		}

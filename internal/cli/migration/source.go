@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Timeout bounds each call to etcd or to Tidemark.
+	// Timeout is the default limit of each call to etcd or to Tidemark.
 	Timeout         = 30 * time.Second
 	pageRecordCount = 1000
 )
@@ -21,6 +21,8 @@ const (
 type Snapshot struct {
 	Source *clientv3.Client
 	Prefix string
+	// CallTimeout, if set, replaces Timeout.
+	CallTimeout time.Duration
 	// ListPages sets Revision, if it is 0, and the counts.
 	Revision                 int64
 	RecordCount, LeasedCount int
@@ -31,7 +33,7 @@ func (s *Snapshot) ListPages(ctx context.Context) iter.Seq2[client.Page, error] 
 	return func(yield func(client.Page, error) bool) {
 		// The zero byte is the smallest key.
 		for key, end := cmp.Or(s.Prefix, "\x00"), clientv3.GetPrefixRangeEnd(s.Prefix); ; {
-			ctx, cancel := context.WithTimeout(ctx, Timeout)
+			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.CallTimeout, Timeout))
 			response, err := s.Source.Get(ctx, key, clientv3.WithRange(end), clientv3.WithRev(s.Revision), clientv3.WithLimit(pageRecordCount))
 			cancel()
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,8 +13,8 @@ import (
 )
 
 // checkProgressSupport reports whether source answers a watch's progress request, and only after the events up to that revision.
-func checkProgressSupport(ctx context.Context, source *clientv3.Client) (isSupported bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+func checkProgressSupport(ctx context.Context, source *clientv3.Client, timeout time.Duration) (isSupported bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := pb.NewMaintenanceClient(source.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
 	switch status.Code(err) {

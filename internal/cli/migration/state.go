@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"regexp"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,6 +40,9 @@ type state struct {
 	// No copy has a greater version, unless a chunk log lists it.
 	CopyCursor uint64 `json:"copy_cursor,omitempty"`
 }
+
+// chunkLogNamePattern matches the results of rand.Text.
+var chunkLogNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape(m.Prefix) }
 
@@ -76,7 +80,13 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
 	}
-	return m.listRecords(ctx, m.getChunkLogPrefix())
+	chunkLogs, err = m.listRecords(ctx, m.getChunkLogPrefix())
+	for _, log := range chunkLogs { // saveInChunks deletes the whole prefix.
+		if !chunkLogNamePattern.MatchString(strings.TrimPrefix(log.Key, m.getChunkLogPrefix())) || len(log.Value)%chunkLogEntrySize != 0 {
+			return nil, fmt.Errorf("key %.256q does not hold the progress of a migration; choose a --state-prefix that has no other keys", log.Key)
+		}
+	}
+	return chunkLogs, err
 }
 
 // readState refuses the state of an overlapping prefix, since this run would not know which keys that one had copied.
@@ -101,7 +111,7 @@ func (m *Migration) readState(ctx context.Context, allowsOverlap bool) (saved cl
 }
 
 func (m *Migration) listRecords(ctx context.Context, prefix string) (records []client.Record, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
 	defer cancel()
 	for page, err := range m.Destination.List(ctx, prefix, client.WithLinearizability()) {
 		if err != nil {
@@ -123,7 +133,7 @@ func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operati
 
 // saveInChunks saves changes, which bring the copy to revision, in concurrent transactions.
 func (m *Migration) saveInChunks(ctx context.Context, changes iter.Seq2[client.Operation, error], revision int64) error {
-	err := bulk.SaveChunks(changes, maxChangeCount, Timeout, func(chunk []client.Operation) error {
+	err := bulk.SaveChunks(changes, maxChangeCount, m.getTimeout(), func(chunk []client.Operation) error {
 		_, err := m.saveChanges(ctx, chunk, client.NewPut(m.getChunkLogPrefix()+rand.Text(), encodeChunkLog(chunk)))
 		return err
 	})
@@ -166,7 +176,7 @@ func (m *Migration) saveChanges(ctx context.Context, changes []client.Operation,
 		transaction.Operations = append(transaction.Operations, change)
 		transaction.Conditions = append(transaction.Conditions, client.Condition{Key: change.Key, Version: m.copied.getVersion(change.Key)})
 	}
-	cursor, err := bulk.SaveWithRetry(ctx, m.Destination, transaction, Timeout)
+	cursor, err := bulk.SaveWithRetry(ctx, m.Destination, transaction, m.getTimeout())
 	if errors.Is(err, client.ErrConditionFailed) {
 		return 0, fmt.Errorf("%w by a write in Tidemark", errInterrupted)
 	}

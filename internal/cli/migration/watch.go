@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -39,8 +40,8 @@ type sourceWatch struct {
 }
 
 // startWatch delivers the revisions from firstRevision on, until ctx ends.
-func startWatch(ctx context.Context, source *clientv3.Client, prefix string, firstRevision int64) (*sourceWatch, error) {
-	hasProgress, err := checkProgressSupport(ctx, source)
+func startWatch(ctx context.Context, source *clientv3.Client, prefix string, firstRevision int64, timeout time.Duration) (*sourceWatch, error) {
+	hasProgress, err := checkProgressSupport(ctx, source, timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,13 @@
+# K270: a migration deletes the keys that a restored and compacted etcd has lost
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** etcd was restored from a copy that lacked two keys, passed the copied revision, and compacted it. The next run deleted both keys in Tidemark, and reported a lag of 0.
+
+**Cause.** Without that revision, a key that etcd lost looks like one that it deleted, and the migration assumed the latter.
+
+**Fix.** If etcd has compacted the copied revision, a run that would delete a key stops and names it.
+
+**Cost.** An ordinary delete in such a period also needs `--overwrite`. That undoes nothing else, because the run has already found the prefix unchanged in Tidemark, but it is not atomic.
+
+**Test.** `cli/migration.TestMigrationFollowsResumesAndKeepsOtherKeys`, with a mutation. With real processes the command now stops, and the keys stay.

@@ -1,0 +1,11 @@
+# K271: `migrate-etcd` ignores `--timeout`
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** With `--timeout 2s` and no etcd, it failed after 30 s.
+
+**Cause.** The migration used a constant.
+
+**Fix.** The flag replaces that constant. Its default for this command stays at 30 s, so that a migration still outlasts the same outages.
+
+**Test.** `cli.TestMigrationAppliesItsTimeoutToEtcd`. The real command now fails after 2 s.
