@@ -24,14 +24,17 @@ const (
 	// targetLatencyDivisor, into the timeout, gives the latency above which fewer chunks are started.
 	// The window doubles in each round trip, so the latency reaches about twice that.
 	targetLatencyDivisor = 4
-	// operationOverhead estimates the encoded size of an operation without its key and value.
-	operationOverhead = 32
+	// operationOverhead is the encoded size of a small put without its key and value.
+	// A greater one would overstate the rate that small records have achieved.
+	operationOverhead = 8
 )
 
 // chunkResult describes a saved chunk.
 type chunkResult struct {
-	size    int
-	latency time.Duration
+	size int
+	// runningSize is the size in flight just after the chunk was started.
+	runningSize int
+	latency     time.Duration
 }
 
 // Writer saves a transaction. *client.Client implements it.
@@ -52,12 +55,13 @@ func SaveChunks(operations iter.Seq2[client.Operation, error], maxCount int, tim
 	startChunk := func() {
 		fullChunk, fullSize := chunk, size+len(chunk)*operationOverhead
 		chunk, size = nil, 0
-		for runningSize >= windowSize || runningCount == maxConcurrentChunks || len(results) > 0 {
+		for runningCount > 0 && runningSize+fullSize > windowSize || runningCount == maxConcurrentChunks || len(results) > 0 {
 			select {
 			case result := <-results:
 				runningSize, runningCount = runningSize-result.size, runningCount-1
 				if result.latency < timeout/targetLatencyDivisor {
-					windowSize = min(windowSize+result.size, maxConcurrentChunks*chunkSize)
+					// A window that was not filled is untested, and must not keep growing.
+					windowSize = max(windowSize, min(windowSize+result.size, 2*result.runningSize, maxConcurrentChunks*chunkSize))
 				} else {
 					windowSize = max(windowSize-result.size, chunkSize)
 				}
@@ -66,11 +70,13 @@ func SaveChunks(operations iter.Seq2[client.Operation, error], maxCount int, tim
 			}
 		}
 		runningSize, runningCount = runningSize+fullSize, runningCount+1
+		result := chunkResult{size: fullSize, runningSize: runningSize}
 		group.Go(func() error {
 			startTime := time.Now()
 			err := save(fullChunk)
 			if err == nil {
-				results <- chunkResult{size: fullSize, latency: time.Since(startTime)}
+				result.latency = time.Since(startTime)
+				results <- result
 			}
 			return err
 		})

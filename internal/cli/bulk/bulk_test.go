@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 )
 
@@ -51,4 +52,38 @@ func TestErrorEndsTheWaitForTheWindow(t *testing.T) {
 		return failure
 	}), failure)
 	require.Equal(t, 1, callCount)
+}
+
+func TestLargeRecordsAfterSmallOnesStayWithinTheTimeout(t *testing.T) {
+	const smallCount, largeCount, timeout = 400_000, 20, 10 * time.Second
+	small, large := client.NewPut("key", []byte("1")), client.NewPut("key", make([]byte, 1<<20))
+	puts := func(yield func(client.Operation, error) bool) {
+		for index := range smallCount + largeCount {
+			put := small
+			if index >= smallCount {
+				put = large
+			}
+			if !yield(put, nil) {
+				return
+			}
+		}
+	}
+	for _, bytesPerSecond := range []time.Duration{150_000, 250_000, 500_000, 1_000_000} {
+		synctest.Test(t, func(t *testing.T) {
+			link := make(chan struct{}, 1)
+			err := SaveChunks(puts, 1000, timeout, func(chunk []client.Operation) error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				request := &api.TransactRequest{}
+				for _, put := range chunk {
+					request.Operations = append(request.Operations, &api.Operation{Type: put.Type, Key: []byte(put.Key), Value: put.Value})
+				}
+				link <- struct{}{}
+				time.Sleep(time.Duration(request.SizeVT()) * time.Second / bytesPerSecond)
+				<-link
+				return ctx.Err()
+			})
+			require.NoError(t, err, "%d bytes per second", bytesPerSecond)
+		})
+	}
 }
