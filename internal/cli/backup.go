@@ -13,8 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
@@ -70,6 +68,7 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 			}
 			if arguments[0] == "-" {
 				source.StreamSpoolDirectory = os.TempDir()
+				source.AcceptsLostProof = *allowsStale // A stream cannot start again with OmitsProof.
 			}
 			err := saveBackup(writeBackup)
 			if !backup.IsTrimmed(err) || arguments[0] == "-" {
@@ -81,13 +80,13 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 			})
 		}
 		err := flags.callFreshestEndpoint(command.Context(), rankByLiveness, false, copyFromEndpoint)
-		if isUnavailable(err) && *allowsStale {
+		if backup.IsUnavailable(err) && *allowsStale {
 			omitsProof = true
 			err = flags.callFreshestEndpoint(command.Context(), (*api.NodeStatus).GetCursor, true, copyFromEndpoint)
 		}
 		progress.eraseText()
 		switch {
-		case isUnavailable(err) && !*allowsStale:
+		case backup.IsUnavailable(err) && !*allowsStale:
 			return fmt.Errorf("no endpoint supplied a current backup; --allow-stale accepts an older one: %s", rpc.DescribeError(err))
 		case err != nil:
 			return errors.New(rpc.DescribeError(err))
@@ -95,10 +94,6 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		return printFields(summaryOutput, flags.isJSON(), listBackupFields(summary))
 	}
 	return command
-}
-
-func isUnavailable(err error) bool {
-	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 }
 
 // rankFunc gives a greater rank to the better source of a backup.
@@ -125,7 +120,7 @@ func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc
 					ranked[index-1], getStatus(ranked[0]).GetCursor(), rpc.DescribeError(err))
 			}
 			err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error { return call(pool, connection) })
-			if !isUnavailable(err) {
+			if !backup.IsUnavailable(err) {
 				break
 			}
 		}

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -187,5 +189,46 @@ func TestBackupReplacesOnlyARegularFile(t *testing.T) {
 		info, err := os.Lstat(path)
 		require.NoError(t, err)
 		require.False(t, info.Mode().IsRegular())
+	}
+}
+
+// quorumLosingSource is a node of format version 3 that proves only provableCount reads of its cluster state and request IDs.
+type quorumLosingSource struct {
+	silentExporter
+	provableCount atomic.Int64
+}
+
+func (s *quorumLosingSource) checkProof(options *api.ReadOptions) error {
+	if options.Linearizable && s.provableCount.Add(-1) < 0 {
+		return status.Error(codes.Unavailable, "no writer")
+	}
+	return nil
+}
+
+func (s *quorumLosingSource) GetClusterState(ctx context.Context, request *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
+	if err := s.checkProof(request.Options); err != nil {
+		return nil, err
+	}
+	return s.silentExporter.GetClusterState(ctx, request)
+}
+
+func (s *quorumLosingSource) ExportRequestIDs(request *api.ExportRequestIDsRequest, stream api.Tidemark_ExportRequestIDsServer) error {
+	if err := s.checkProof(request.Options); err != nil {
+		return err
+	}
+	return stream.Send(&api.ExportRequestIDsResponse{Chunk: []byte("request IDs")})
+}
+
+func TestStaleBackupToStandardOutputOutlastsTheQuorum(t *testing.T) {
+	source := &quorumLosingSource{silentExporter: silentExporter{fakeBackupSource{cursor: 5}}}
+	endpoint := serveFakeNode(t, source)
+	for provableCount, isStale := range []bool{true, true, true, false} {
+		source.provableCount.Store(int64(provableCount))
+		output := runWithoutTLS(t, exitSuccess, "backup", "-", "--allow-stale", "-o", "json", "--endpoint", endpoint)
+		require.Contains(t, output, fmt.Sprintf(`"request_ids":true,"stale":%t`, isStale))
+		if isStale {
+			source.provableCount.Store(int64(provableCount))
+			runWithoutTLS(t, exitFailure, "backup", "-", "--endpoint", endpoint)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -187,13 +188,13 @@ func TestBackupToStandardOutputCanBeRestored(t *testing.T) {
 
 func TestBackupStreamMovesToAnotherEndpointOnlyBeforeItsFirstByte(t *testing.T) {
 	stream, unavailable := &backupStream{output: io.Discard}, status.Error(codes.Unavailable, "the node stopped")
-	require.True(t, isUnavailable(stream.writeOnce(func(io.Writer) error { return unavailable })))
+	require.True(t, backup.IsUnavailable(stream.writeOnce(func(io.Writer) error { return unavailable })))
 	err := stream.writeOnce(func(output io.Writer) error {
 		fmt.Fprint(output, "header")
 		return unavailable
 	})
 	require.ErrorContains(t, err, "incomplete")
-	require.False(t, isUnavailable(err))
+	require.False(t, backup.IsUnavailable(err))
 }
 
 // removeStaleNotice drops the line that export adds to standard error if the node has had no batch for 1 s, as on a busy disk.

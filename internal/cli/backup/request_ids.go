@@ -21,6 +21,11 @@ func (s Source) writeRequestIDs(ctx context.Context, frames *frameWriter, header
 	request := &api.ExportRequestIDsRequest{Options: s.newReadOptions(header.ClusterId, !s.OmitsProof)}
 	request.Options.MinCursor = header.Cursor
 	responses, err := s.fetchRequestIDs(ctx, s.Node, request)
+	if s.canRetryWithoutProof(err) {
+		markUnproven(header)
+		request.Options.Linearizable = false
+		responses, err = s.fetchRequestIDs(ctx, s.Node, request)
+	}
 	if err != nil {
 		return false, err
 	}

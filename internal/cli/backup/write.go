@@ -19,11 +19,18 @@ import (
 // finalPageKeys is the most keys that one api.GetBatch may hold.
 const finalPageKeys = 4096
 
+const unprovenReason = "the node did not prove that it holds every saved write"
+
 var errTrimmed = errors.New("the node no longer retains the backup's cursor: use a complete node nearby, or raise its retention")
 
 // IsTrimmed reports whether err means that a backup outlasted the node's retained history.
 func IsTrimmed(err error) bool {
 	return errors.Is(err, errTrimmed) || status.Code(err) == codes.OutOfRange
+}
+
+// IsUnavailable reports whether err means that a node did not answer, or could not prove its answer.
+func IsUnavailable(err error) bool {
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 }
 
 // Summary describes a backup.
@@ -45,6 +52,9 @@ type Source struct {
 	// OmitsProof omits the proof that the node holds every write that was saved before the backup began.
 	// The summary is then marked stale.
 	OmitsProof bool
+	// AcceptsLostProof makes a backup whose first read was proved continue without proof if a later one is unavailable.
+	// The summary is then marked stale.
+	AcceptsLostProof bool
 	// IgnoresStalenessBound sets the read option of that name.
 	IgnoresStalenessBound bool
 	// Timeout bounds the reading of each page.
@@ -75,11 +85,22 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 	if err != nil || state == nil {
 		return summary, err
 	}
+	if state.Header.GetStaleReason() == unprovenReason {
+		s.OmitsProof = true
+		markUnproven(summary.Header)
+	}
 	if err := frames.writeFrame(state); err != nil || version < batch.FormatVersion3 {
 		return summary, err
 	}
 	summary.HasRequestIDs, err = s.writeRequestIDs(ctx, frames, summary.Header)
 	return summary, err
+}
+
+func markUnproven(header *api.Header) { header.Stale, header.StaleReason = true, unprovenReason }
+
+// canRetryWithoutProof reports whether a read that failed with err may be repeated with OmitsProof.
+func (s Source) canRetryWithoutProof(err error) bool {
+	return s.AcceptsLostProof && !s.OmitsProof && IsUnavailable(err)
 }
 
 func (s Source) copyInTwoPasses(ctx context.Context, frames *frameWriter, version uint32) (Summary, *api.GetClusterStateResponse, error) {
@@ -106,6 +127,12 @@ func (s Source) readFinalState(ctx context.Context, options *api.ReadOptions, ve
 	stateOptions := s.newReadOptions(options.ClusterId, !s.OmitsProof)
 	stateOptions.MinCursor = options.MinCursor
 	state, err := s.getClusterState(ctx, stateOptions)
+	if s.canRetryWithoutProof(err) {
+		stateOptions.Linearizable = false
+		if state, err = s.getClusterState(ctx, stateOptions); state != nil {
+			markUnproven(state.Header)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +174,7 @@ func (s Source) listPage(ctx context.Context, request *api.ListRequest) (*api.Li
 	defer cancel()
 	page, err := s.Node.List(ctx, request)
 	if err == nil && s.OmitsProof && !page.Header.Stale {
-		page.Header.Stale, page.Header.StaleReason = true, "the node did not prove that it holds every saved write"
+		markUnproven(page.Header)
 	}
 	return page, err
 }
