@@ -10,11 +10,11 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
-func TestMigrationAppliesItsTimeoutToEtcd(t *testing.T) {
-	absentEtcd, destination := testnode.ReserveAddress(t), serveFakeNode(t, fakeBackupSource{})
+func TestMigrationAppliesItsTimeoutToBothSides(t *testing.T) {
+	absentEtcd, absentNode := testnode.ReserveAddress(t), testnode.ReserveAddress(t)
 	for _, mode := range []string{"--compare=false", "--compare"} {
 		startTime := time.Now()
-		runWithoutTLS(t, exitFailure, "migrate-etcd", absentEtcd, mode, "--timeout", "200ms", "--endpoint", destination)
+		runWithoutTLS(t, exitFailure, "migrate-etcd", absentEtcd, mode, "--timeout", "200ms", "--endpoint", absentNode)
 		require.Less(t, time.Since(startTime), migration.Timeout, mode)
 	}
 }

@@ -4,8 +4,8 @@
 
 **How it showed.** With `--timeout 2s` and no etcd, it failed after 30 s.
 
-**Cause.** The migration used a constant.
+**Cause.** The migration used a constant. Its lists of Tidemark's keys had no timeout, so `--compare` waited for an absent Tidemark forever.
 
-**Fix.** The flag replaces that constant. Its default for this command stays at 30 s, so that a migration still outlasts the same outages.
+**Fix.** The flag replaces that constant, and limits each page of those lists. Its default for this command stays at 30 s, so that a migration still outlasts the same outages.
 
-**Test.** `cli.TestMigrationAppliesItsTimeoutToEtcd`. The real command now fails after 2 s.
+**Test.** `cli.TestMigrationAppliesItsTimeoutToBothSides`. The real command now fails after 2 s.

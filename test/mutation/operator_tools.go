@@ -46,7 +46,7 @@ var operatorToolMutations = []mutation{
 	},
 	{
 		"migration: trust the progress notifications of an old etcd",
-		[]edit{{"cli/migration/source_version.go", `return hasReliableProgress(response.Version), nil`, `return response != nil, nil`}},
+		[]edit{{"cli/migration/source_version.go", `hasReliableProgress(response.Version)`, `true`}},
 		"cli/migration.TestOldEtcdIsFollowedWithoutProgressRequests",
 	},
 	{
@@ -56,8 +56,13 @@ var operatorToolMutations = []mutation{
 	},
 	{
 		"migration: delete other keys with the chunk logs",
-		[]edit{{"cli/migration/state.go", `range chunkLogs {`, `range chunkLogs[:0] {`}},
+		[]edit{{"cli/migration/state.go", `if isChunkLog &&`, `if false && isChunkLog &&`}},
 		"cli/migration.TestOtherKeysUnderTheStatePrefixAreNotDeleted",
+	},
+	{
+		"migration: trust the watch of an old etcd across a compaction",
+		[]edit{{"cli/migration/follow.go", `sum != m.digest.sum`, `false`}},
+		"cli/migration.TestCompactionDuringTheWatchStopsTheMigrationOnlyIfADeleteIsOmitted",
 	},
 	{
 		"restore: start at any voter's cursor",

@@ -2,10 +2,13 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/dosmark/tidemark/client"
 )
@@ -40,7 +43,7 @@ func (m *Migration) ListPairs(ctx context.Context, snapshot *Snapshot) iter.Seq2
 	return func(yield func(Pair, error) bool) {
 		readSource, stopSource := iter.Pull2(m.flattenPages(snapshot.ListPages(ctx)))
 		defer stopSource()
-		readDestination, stopDestination := iter.Pull2(m.flattenPages(m.Destination.List(ctx, m.Prefix, client.WithLinearizability())))
+		readDestination, stopDestination := iter.Pull2(m.flattenPages(m.listDestination(ctx)))
 		defer stopDestination()
 		source, sourceError, hasSource := readSource()
 		destination, destinationError, hasDestination := readDestination()
@@ -64,6 +67,26 @@ func (m *Migration) ListPairs(ctx context.Context, snapshot *Snapshot) iter.Seq2
 			if !yield(pair, nil) {
 				return
 			}
+		}
+	}
+}
+
+// listDestination yields Tidemark's records under Prefix, and applies the timeout to the wait for each page.
+func (m *Migration) listDestination(ctx context.Context) iter.Seq2[client.Page, error] {
+	return func(yield func(client.Page, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		pageTimer := time.AfterFunc(m.getTimeout(), func() { cancel(fmt.Errorf("no response for %v", m.getTimeout())) })
+		defer pageTimer.Stop()
+		for page, err := range m.Destination.List(ctx, m.Prefix, client.WithLinearizability()) {
+			pageTimer.Stop()
+			if err != nil {
+				err = fmt.Errorf("list Tidemark's keys: %w", cmp.Or(context.Cause(ctx), err))
+			}
+			if !yield(page, err) {
+				return
+			}
+			pageTimer.Reset(m.getTimeout())
 		}
 	}
 }

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -51,6 +54,7 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 	if err != nil {
 		return err
 	}
+	m.mayMissDeletes = !watch.hasCompactedDeletes
 	pending, progressTicks := &changeSet{changes: map[string]client.Operation{}}, time.Tick(progressInterval)
 	for err == nil {
 		if err := m.deleteResolvedConflictLog(ctx); err != nil {
@@ -66,7 +70,7 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 			}
 			err = m.addRevision(ctx, pending, revision)
 			if err == nil && (len(watch.revisions) == 0 || m.hasChunkLogs) {
-				err = m.saveChangeSet(ctx, pending)
+				err = m.saveWatchedChanges(ctx, pending)
 			}
 		case <-progressTicks:
 			err = m.reportProgress(ctx, watch, leasedCount)
@@ -81,7 +85,7 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 		return fmt.Errorf("etcd sent revision %d after it had reported revision %d as delivered, so the copy is incomplete; %s", revision.number, m.state.Revision, overwriteAdvice)
 	}
 	if !pending.hasRoomFor(revision.events) {
-		if err := m.saveChangeSet(ctx, pending); err != nil {
+		if err := m.saveWatchedChanges(ctx, pending); err != nil {
 			return err
 		}
 	}
@@ -111,6 +115,36 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 	}
 	pending.size += measureEvents(revision.events)
 	pending.lastRevision = max(pending.lastRevision, revision.number)
+	return nil
+}
+
+// saveWatchedChanges empties pending, which the watch has filled.
+func (m *Migration) saveWatchedChanges(ctx context.Context, pending *changeSet) error {
+	if m.mayMissDeletes && pending.lastRevision > m.state.Revision {
+		if err := m.verifyWatchedChanges(ctx, pending.lastRevision); err != nil {
+			return fmt.Errorf("%w: verify the watch's events up to revision %d: %w", errInterrupted, pending.lastRevision, err)
+		}
+	}
+	return m.saveChangeSet(ctx, pending)
+}
+
+// verifyWatchedChanges returns an error unless m.digest, which is at revision, includes every delete.
+// A watch can omit deletes only if etcd was compacted above the state's revision.
+func (m *Migration) verifyWatchedChanges(ctx context.Context, revision int64) error {
+	if _, err := m.readHeader(ctx, clientv3.WithRev(m.state.Revision)); !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: revision}
+	var sum uint64
+	for record, err := range m.flattenPages(snapshot.ListPages(ctx)) {
+		if err != nil {
+			return err
+		}
+		sum += hashRecord(record.Key, record.Value)
+	}
+	if sum != m.digest.sum {
+		return errors.New("etcd omitted the deletes of a compacted revision")
+	}
 	return nil
 }
 

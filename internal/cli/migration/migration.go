@@ -49,6 +49,8 @@ type Migration struct {
 	conflicts conflictLog
 	// hasChunkLogs means that the next revision is partly saved, so saveInChunks must finish it.
 	hasChunkLogs bool
+	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
+	mayMissDeletes bool
 }
 
 // Progress says that Tidemark has every change through Revision, and that etcd is Lag revisions further.
@@ -110,10 +112,10 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 
 func (m *Migration) getTimeout() time.Duration { return cmp.Or(m.CallTimeout, Timeout) }
 
-func (m *Migration) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
+func (m *Migration) readHeader(ctx context.Context, options ...clientv3.OpOption) (*pb.ResponseHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
 	defer cancel()
-	response, err := m.Source.Get(ctx, cmp.Or(m.Prefix, "\x00"), clientv3.WithCountOnly())
+	response, err := m.Source.Get(ctx, cmp.Or(m.Prefix, "\x00"), append(options, clientv3.WithCountOnly())...)
 	if err != nil {
 		return nil, fmt.Errorf("read etcd's revision: %w", err)
 	}

@@ -225,7 +225,7 @@ func TestOtherKeysUnderTheStatePrefixAreNotDeleted(t *testing.T) {
 		m := f.newMigration()
 		m.StatePrefix, m.Overwrites = "team", overwrites
 		require.ErrorContains(t, f.runMigration(m), `key "team/flag" does not hold the progress`)
-		records, err := m.listRecords(testnode.NewContext(t), "team/")
+		records, err := m.listRecords(testnode.NewContext(t), "team")
 		require.NoError(t, err)
 		require.Len(t, records, 1)
 	}

@@ -44,6 +44,7 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 	}
 	pending := &changeSet{changes: map[string]client.Operation{}, lastRevision: m.replay.endRevision}
 	var firstConflict error
+	missingKey := ""
 	for change, err := range changes {
 		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
 			m.conflicts.addKey(conflict.key)
@@ -53,12 +54,11 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 		if err == nil {
 			err = validateChange(change)
 		}
-		if err == nil && earlier.digest == nil && isDelete(change) {
-			err = fmt.Errorf("etcd lacks key %.256q, and has compacted revision %d, which would show whether it deleted the key or was restored from an older copy; %s",
-				change.Key, m.state.Revision, overwriteAdvice)
-		}
 		if err != nil {
 			return err
+		}
+		if earlier.digest == nil && isDelete(change) {
+			missingKey = change.Key
 		}
 		if pending.hasRoomFor(nil) {
 			pending.changes[change.Key] = change
@@ -69,6 +69,10 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 	case firstConflict != nil:
 		return errors.Join(firstConflict, m.saveConflictLog(ctx))
 	case pending.hasRoomFor(nil) && !m.hasChunkLogs:
+		if missingKey != "" {
+			return fmt.Errorf("etcd lacks key %.256q, and has compacted revision %d, which would show whether it deleted the key or was restored from an older copy; %s",
+				missingKey, m.state.Revision, overwriteAdvice)
+		}
 		return m.saveChangeSet(ctx, pending)
 	case earlier.digest == nil:
 		return fmt.Errorf("etcd has compacted revision %d, so the changes since then cannot be copied without splitting its transactions; %s", m.state.Revision, overwriteAdvice)

@@ -78,7 +78,7 @@ func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, 
 func (m *Migration) compareWithDigest(ctx context.Context) (versionMap, error) {
 	expected := versionMap{}
 	var digest uint64
-	for record, err := range m.flattenPages(m.Destination.List(ctx, m.Prefix, client.WithLinearizability())) {
+	for record, err := range m.flattenPages(m.listDestination(ctx)) {
 		if err != nil {
 			return nil, err
 		}

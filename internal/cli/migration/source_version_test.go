@@ -36,27 +36,32 @@ func (w progressCountingWatch) SendMsg(message any) error {
 	return w.ClientStream.SendMsg(message)
 }
 
-func TestOldEtcdIsFollowedWithoutProgressRequests(t *testing.T) {
-	f := startFixture(t)
-	var requestCount atomic.Int64
+// connectSourceAs returns a client to which the source reports version.
+func (f *fixture) connectSourceAs(version string, interceptStream grpc.StreamClientInterceptor) *clientv3.Client {
 	reportOldVersion := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		err := invoke(ctx, method, request, reply, connection, options...)
 		if response, isStatus := reply.(*pb.StatusResponse); isStatus {
-			response.Version = "3.4.23"
+			response.Version = version
 		}
 		return err
 	}
+	source, err := clientv3.New(clientv3.Config{Endpoints: f.source.Endpoints(), DialOptions: []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(reportOldVersion), grpc.WithChainStreamInterceptor(interceptStream),
+	}})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { source.Close() })
+	return source
+}
+
+func TestOldEtcdIsFollowedWithoutProgressRequests(t *testing.T) {
+	f := startFixture(t)
+	var requestCount atomic.Int64
 	countRequests := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		stream, err := openStream(ctx, description, connection, method, options...)
 		return progressCountingWatch{stream, &requestCount}, err
 	}
-	source, err := clientv3.New(clientv3.Config{Endpoints: f.source.Endpoints(), DialOptions: []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(reportOldVersion), grpc.WithChainStreamInterceptor(countRequests),
-	}})
-	require.NoError(t, err)
-	defer source.Close()
 	m := f.newMigration()
-	m.Source, m.Prefix = source, "policy/"
+	m.Source, m.Prefix = f.connectSourceAs("3.4.23", countRequests), "policy/"
 	var lastRevision int64
 	require.NoError(t, f.runMigration(m, func() {
 		f.writeSource(clientv3.OpPut("policy/a", "deny"), clientv3.OpPut("other/a", "1"))

@@ -80,13 +80,7 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
 	}
-	chunkLogs, err = m.listRecords(ctx, m.getChunkLogPrefix())
-	for _, log := range chunkLogs { // saveInChunks deletes the whole prefix.
-		if !chunkLogNamePattern.MatchString(strings.TrimPrefix(log.Key, m.getChunkLogPrefix())) || len(log.Value)%chunkLogEntrySize != 0 {
-			return nil, fmt.Errorf("key %.256q does not hold the progress of a migration; choose a --state-prefix that has no other keys", log.Key)
-		}
-	}
-	return chunkLogs, err
+	return m.listRecords(ctx, m.getChunkLogPrefix())
 }
 
 // readState refuses the state of an overlapping prefix, since this run would not know which keys that one had copied.
@@ -94,6 +88,12 @@ func (m *Migration) readState(ctx context.Context, allowsOverlap bool) (saved cl
 	records, err := m.listRecords(ctx, m.StatePrefix)
 	if err != nil {
 		return client.Record{}, err
+	}
+	for _, record := range records { // saveInChunks deletes every key under the prefix of the chunk logs.
+		name, isChunkLog := strings.CutPrefix(record.Key, m.getChunkLogPrefix())
+		if isChunkLog && (!chunkLogNamePattern.MatchString(name) || len(record.Value)%chunkLogEntrySize != 0) {
+			return client.Record{}, fmt.Errorf("key %.256q does not hold the progress of a migration; choose a --state-prefix that has no other keys", record.Key)
+		}
 	}
 	var overlapError error
 	for _, record := range records {

@@ -32,8 +32,9 @@ type sourceRevision struct {
 type sourceWatch struct {
 	stream pb.Watch_WatchClient
 	prefix string
-	// hasProgress is false if etcd's progress notifications are unreliable. The stream then covers every key, so each revision has an event.
-	hasProgress bool
+	// Without hasProgress the stream covers every key, so each revision has an event.
+	watchSupport
+	firstRevision int64
 	// revisions is closed after err is set.
 	revisions chan sourceRevision
 	err       error
@@ -41,7 +42,7 @@ type sourceWatch struct {
 
 // startWatch delivers the revisions from firstRevision on, until ctx ends.
 func startWatch(ctx context.Context, source *clientv3.Client, prefix string, firstRevision int64, timeout time.Duration) (*sourceWatch, error) {
-	hasProgress, err := checkProgressSupport(ctx, source, timeout)
+	support, err := checkWatchSupport(ctx, source, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -49,13 +50,16 @@ func startWatch(ctx context.Context, source *clientv3.Client, prefix string, fir
 	if err != nil {
 		return nil, convertStreamError(err)
 	}
-	w := &sourceWatch{stream: stream, prefix: prefix, hasProgress: hasProgress, revisions: make(chan sourceRevision, maxQueuedRevisionCount)}
+	w := &sourceWatch{stream: stream, prefix: prefix, watchSupport: support, firstRevision: firstRevision, revisions: make(chan sourceRevision, maxQueuedRevisionCount)}
 	go func() {
 		w.err = w.receiveRevisions(ctx)
 		close(w.revisions)
 	}()
-	if !hasProgress {
+	if !w.hasProgress {
 		prefix = ""
+	}
+	if !w.hasCompactedDeletes {
+		firstRevision-- // etcd then reports a compaction at w.firstRevision, instead of omitting that revision's deletes.
 	}
 	create := &pb.WatchCreateRequest{Key: []byte(cmp.Or(prefix, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: firstRevision}
 	return w, w.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
@@ -92,6 +96,9 @@ func (w *sourceWatch) receiveRevisions(ctx context.Context) error {
 			continue
 		}
 		for _, revision := range splitRevisions(response) {
+			if revision.number == w.firstRevision-1 {
+				continue
+			}
 			revision.events = slices.DeleteFunc(revision.events, func(event *mvccpb.Event) bool { return !strings.HasPrefix(string(event.Kv.Key), w.prefix) })
 			select {
 			case w.revisions <- revision:
