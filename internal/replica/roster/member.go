@@ -58,6 +58,8 @@ type Member struct {
 	mutex sync.Mutex
 	// wasRegistered is true once a head has held the process's own entry.
 	wasRegistered bool
+	// wasForeign is true once a head has held another certificate's entry at the usual location.
+	wasForeign bool
 	// owners holds each result of GetOwner so far.
 	owners []string
 	synced batch.Position
@@ -137,13 +139,14 @@ func (m *Member) getState(head *store.Head) *memberState {
 
 // findOwnLocation requires mutex. The process uses a private location if it cannot have its usual one:
 // that belongs to another certificate, or a process on a cloned machine has replaced this one's entry.
-// After a change of its certificate's name, it returns to the usual one, where its successor can inherit the entry.
+// Once the other certificate's row is gone, it returns to the usual one, where its successor can inherit the entry.
 func (m *Member) findOwnLocation(state *clusterstate.State, owner string) Location {
 	own, private := m.options.Entry, m.getPrivateLocation(owner)
 	entry := findInBothTables(state, own.Location)
 	isReplaced := m.wasRegistered && entry != nil && entry.GetProcessID() != own.MemberId
 	isForeign := !entry.IsWritableBy(owner) && !own.IsVoter
-	if isForeign || isReplaced || len(m.owners) == 1 && findInBothTables(state, private) != nil {
+	m.wasForeign = m.wasForeign || isForeign
+	if isForeign || isReplaced || !m.wasForeign && findInBothTables(state, private) != nil {
 		return private
 	}
 	return own.Location

@@ -57,6 +57,22 @@ func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 	}
 }
 
+func TestMemberRenamedWhileStoppedReturnsToItsUsualLocation(t *testing.T) {
+	j, disk := newTestJournal(t), faultfs.NewMemory(0)
+	j.owner = "replica a"
+	require.NoError(t, j.registerMember(j.startMember("renamed", disk, true)).SyncStore())
+	j.owner = "replica b"
+	member := j.registerMember(j.startMember("renamed", disk, true))
+	require.Nil(t, member.NewRegistration(j.head))
+
+	require.True(t, j.applyUpdate(newRowRemoval(j.head.State, "renamed")))
+	require.NotNil(t, member.NewRegistration(j.head))
+	j.removeFormerEntries(j.registerMember(member))
+	j.requireRowCounts(1, 0)
+	require.NoError(t, member.SyncStore())
+	require.True(t, j.startMember("renamed", disk, true).IsListed(j.head), "the next process must inherit the entry")
+}
+
 func TestReturnToTheUsualLocationCompletesNoConfirmation(t *testing.T) {
 	j := newTestJournal(t)
 	j.owner = "replica a"
