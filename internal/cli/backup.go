@@ -112,6 +112,11 @@ func rankByLiveness(nodeStatus *api.NodeStatus) uint64 {
 func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(*transport.Pool, *grpc.ClientConn) error) error {
 	return f.runWithPool(func(pool *transport.Pool, endpoints []string) (err error) {
 		statuses := fetchStatuses(ctx, pool, endpoints)
+		if f.clusterID == "" && keepsGreatestCursor {
+			if err := checkSameCluster(endpoints, statuses); err != nil {
+				return err
+			}
+		}
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
 		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return cmp.Compare(getRank(getStatus(b)), getRank(getStatus(a))) })
 		for index, endpoint := range ranked {
@@ -126,6 +131,18 @@ func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc
 		}
 		return err
 	})
+}
+
+// checkSameCluster returns an error if statuses name several clusters, whose cursors are not comparable.
+func checkSameCluster(endpoints []string, statuses []*api.NodeStatus) error {
+	first := slices.IndexFunc(statuses, func(nodeStatus *api.NodeStatus) bool { return nodeStatus.GetClusterId() != "" })
+	for index, nodeStatus := range statuses {
+		if id := nodeStatus.GetClusterId(); id != "" && id != statuses[first].ClusterId {
+			return fmt.Errorf("%s belongs to cluster %s and %s to cluster %s, so their cursors are not comparable; list the nodes of one cluster in --endpoint",
+				endpoints[first], statuses[first].ClusterId, endpoints[index], id)
+		}
+	}
+	return nil
 }
 
 func listBackupFields(summary backup.Summary) []field {

@@ -232,3 +232,24 @@ func TestStaleBackupToStandardOutputOutlastsTheQuorum(t *testing.T) {
 		}
 	}
 }
+
+// clusterMember reports clusterID in its status.
+type clusterMember struct {
+	fakeBackupSource
+	clusterID string
+}
+
+func (m clusterMember) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
+	return &api.NodeStatus{Cursor: m.cursor, ClusterId: m.clusterID}, nil
+}
+
+func TestStaleBackupComparesNoCursorsOfDifferentClusters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	var endpoints []string
+	for index, clusterID := range []string{"", "first", "first", "second"} {
+		endpoints = append(endpoints, serveFakeNode(t, clusterMember{fakeBackupSource{cursor: uint64(5 + index), isPartitioned: true}, clusterID}))
+	}
+	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--allow-stale", "--endpoint", strings.Join(endpoints, ",")), "not comparable")
+	require.NoFileExists(t, path)
+	runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", strings.Join(endpoints[:3], ","))
+}

@@ -65,6 +65,11 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestCompactionDuringTheWatchStopsTheMigrationOnlyIfADeleteIsOmitted",
 	},
 	{
+		"backup: compare the cursors of different clusters",
+		[]edit{{"cli/backup.go", `id != "" && id != statuses[first].ClusterId`, `false && id != statuses[first].ClusterId`}},
+		"cli.TestStaleBackupComparesNoCursorsOfDifferentClusters",
+	},
+	{
 		"restore: start at any voter's cursor",
 		[]edit{{"voter/consensus/coldstart.go", `!v.hasMedianCursor(plan.participants)`, `false`}},
 		"voter/consensus.TestRestoredClusterStartsAtTheMedianCursor",
