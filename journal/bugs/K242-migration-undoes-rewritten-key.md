@@ -22,6 +22,11 @@ It is older than the put only if the migration lagged at that time. Two complete
 - The version of each copy in Tidemark. That doubles the operations of a transaction, so fewer of etcd's transactions stay atomic.
 - Tidemark's history since the previous comparison. A migration can run for longer than that is retained, and nodes of 0.2.0 have none.
 
+Two partial designs were also rejected on paper:
+
+- The cursors of the migration's own recent writes in its progress. Every write would repeat that list, which grows with the lag, and a limit on it leaves the same gap.
+- A digest of the copies' versions. It shows that some key was put but not which, and no longer matches once any conflict has been resolved.
+
 ## Cost
 One more field in the progress, which earlier releases ignore. A program that writes the same values to both sides can now stop the migration with a conflict.
 
