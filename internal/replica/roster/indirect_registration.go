@@ -73,8 +73,9 @@ func (s fleetServer) ForwardRegistration(ctx context.Context, request *peerpb.Fo
 	// The update fails if a row that the authorization has read changes first.
 	pinned := update{head.State, submitted}
 	for _, change := range peerpb.DecodeStateRows(submitted.Changes) {
-		for _, table := range clusterstate.MemberTables {
-			pinned.expectRow(table, change.Key)
+		pinned.expectRow(clusterstate.Roster, change.Key)
+		if head.FormatVersion >= batch.FormatVersion3 {
+			pinned.expectRow(clusterstate.ExpiredMembers, change.Key)
 		}
 	}
 	_, err = a.options.SaveRequest(ctx, Request{StateUpdate: submitted, Client: caller})
