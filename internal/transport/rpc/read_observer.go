@@ -10,13 +10,14 @@ import (
 // ObserveReads returns client credentials whose connections call onRead with the size of each read that returns data.
 // A wrapper in the dialer would keep gRPC from setting the options of the socket.
 func ObserveReads(security credentials.TransportCredentials, onRead func(size int)) credentials.TransportCredentials {
-	return observingCredentials{security, func() func([]byte) { return func(data []byte) { onRead(len(data)) } }}
+	return observingCredentials{security, func(secured net.Conn) net.Conn {
+		return observedConnection{secured, func(data []byte) { onRead(len(data)) }}
+	}}
 }
 
 type observingCredentials struct {
 	credentials.TransportCredentials
-	// newObserver returns the onRead of one connection.
-	newObserver func() func(data []byte)
+	wrapConnection func(secured net.Conn) net.Conn
 }
 
 func (c observingCredentials) Clone() credentials.TransportCredentials { return c }
@@ -26,7 +27,7 @@ func (c observingCredentials) ClientHandshake(ctx context.Context, authority str
 	if err != nil {
 		return nil, nil, err
 	}
-	return observedConnection{secured, c.newObserver()}, info, nil
+	return c.wrapConnection(secured), info, nil
 }
 
 type observedConnection struct {

@@ -3,6 +3,8 @@ package rpc
 import (
 	"encoding/binary"
 	"maps"
+	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +16,7 @@ const (
 	frameHeaderSize = 9
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
 	messagePrefixSize = 5
-	// maxTransferGap is the longest pause within a message that counts as transfer time.
-	// A longer one is a stalled sender, or flow control for a receiver that does not read.
+	// maxTransferGap is the longest pause within a message that counts as transfer time. A longer one is a stalled sender.
 	maxTransferGap = 4 * time.Second
 	// A stream that the client cancels ends without a received frame. Above
 	// maxPartialMessages, the messages that got no data for pruneInterval are dropped.
@@ -33,10 +34,45 @@ func (m *TransferMeter) GetDuration() time.Duration { return time.Duration(m.dur
 
 // WrapCredentials returns client credentials whose connections m measures.
 func (m *TransferMeter) WrapCredentials(security credentials.TransportCredentials) credentials.TransportCredentials {
-	return observingCredentials{security, func() func([]byte) {
+	return observingCredentials{security, func(secured net.Conn) net.Conn {
 		scanner := newFrameScanner(m)
-		return func(data []byte) { scanner.scanFrames(data, time.Now()) }
+		reader := observedConnection{secured, func(data []byte) { scanner.scanFrames(data, time.Now()) }}
+		return &windowUpdateObserver{Conn: reader, scanner: scanner, unsentSize: len(http2.ClientPreface)}
 	}}
+}
+
+// windowUpdateObserver reports each WINDOW_UPDATE frame that a client sends to scanner. gRPC does not write concurrently.
+type windowUpdateObserver struct {
+	net.Conn
+	scanner *frameScanner
+	// header holds the first headerSize bytes of the next frame's header, which follows unsentSize bytes.
+	header                 [frameHeaderSize]byte
+	headerSize, unsentSize int
+}
+
+func (o *windowUpdateObserver) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		size := min(len(remaining), o.unsentSize)
+		if o.unsentSize -= size; size == 0 {
+			size = copy(o.header[o.headerSize:], remaining)
+			o.headerSize += size
+		}
+		if remaining = remaining[size:]; o.headerSize == frameHeaderSize {
+			frame := parseFrameHeader(o.header)
+			o.headerSize, o.unsentSize = 0, int(frame.Length)
+			if frame.Type == http2.FrameWindowUpdate {
+				o.scanner.recordWindowUpdate(frame.StreamID, time.Now())
+			}
+		}
+	}
+	return o.Conn.Write(data)
+}
+
+func parseFrameHeader(header [frameHeaderSize]byte) http2.FrameHeader {
+	return http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(header[:]) >> 8, Type: http2.FrameType(header[3]), Flags: http2.Flags(header[4]),
+		StreamID: binary.BigEndian.Uint32(header[5:]) &^ (1 << 31),
+	}
 }
 
 // frameScanner follows the HTTP/2 frames that one connection receives.
@@ -50,6 +86,8 @@ type frameScanner struct {
 	isData, awaitsPadLength bool
 	unreadSize, paddingSize int
 
+	// mutex guards partialMessages, which the writing goroutine also uses.
+	mutex sync.Mutex
 	// partialMessages has the streams whose latest message is incomplete.
 	partialMessages map[uint32]partialMessage
 	// meter includes the time up to countedTime, so that concurrent messages count once.
@@ -67,8 +105,21 @@ func newFrameScanner(meter *TransferMeter) *frameScanner {
 	return &frameScanner{meter: meter, partialMessages: map[uint32]partialMessage{}}
 }
 
+// recordWindowUpdate excludes the stream's current pause up to now, in which its sender may have waited for a slow
+// consumer on an idle link. On a saturated link that excludes one pause between packets for each quarter of the window.
+func (s *frameScanner) recordWindowUpdate(streamID uint32, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if message, isPartial := s.partialMessages[streamID]; isPartial {
+		message.receiveTime = now
+		s.partialMessages[streamID] = message
+	}
+}
+
 // scanFrames takes the data of one read, which may end anywhere in a frame.
 func (s *frameScanner) scanFrames(data []byte, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for len(data) > 0 {
 		size := 1
 		switch {
@@ -97,13 +148,12 @@ func (s *frameScanner) scanFrames(data []byte, now time.Time) {
 }
 
 func (s *frameScanner) beginFrame() {
-	frameType, flags := http2.FrameType(s.header[3]), http2.Flags(s.header[4])
+	frame := parseFrameHeader(s.header)
 	s.headerSize, s.paddingSize = 0, 0
-	s.unreadSize = int(binary.BigEndian.Uint32(s.header[:]) >> 8)
-	s.streamID = binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31)
-	s.isData = frameType == http2.FrameData
-	s.awaitsPadLength = s.isData && flags.Has(http2.FlagDataPadded)
-	if frameType == http2.FrameRSTStream || frameType == http2.FrameHeaders {
+	s.unreadSize, s.streamID = int(frame.Length), frame.StreamID
+	s.isData = frame.Type == http2.FrameData
+	s.awaitsPadLength = s.isData && frame.Flags.Has(http2.FlagDataPadded)
+	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders {
 		delete(s.partialMessages, s.streamID)
 	}
 }

@@ -3,12 +3,15 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials/insecure"
 	"pgregory.net/rapid"
 )
 
@@ -74,5 +77,47 @@ func TestFrameScannerDropsTheMessagesOfCanceledStreams(t *testing.T) {
 		now = now.Add(time.Second)
 		scanner.scanFrames(encodeDataFrame(t, 2*streamID+1, encodeMessage(2)[:6], nil), now)
 		require.LessOrEqual(t, len(scanner.partialMessages), maxPartialMessages)
+	}
+}
+
+// bufferedConnection reads from received, and discards what is written.
+type bufferedConnection struct {
+	net.Conn
+	received *bytes.Buffer
+}
+
+func (c bufferedConnection) Read(buffer []byte) (int, error) { return c.received.Read(buffer) }
+func (bufferedConnection) Write(data []byte) (int, error)    { return len(data), nil }
+
+func TestTransferMeterExcludesTheWaitForASlowConsumer(t *testing.T) {
+	const streamID, otherStreamID, consumerDelay, roundTripTime = 1, 3, 2 * time.Second, 100 * time.Millisecond
+	for _, writeSize := range []int{1, 7, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, received, message := new(TransferMeter), new(bytes.Buffer), encodeMessage(100)
+			connection, _, err := meter.WrapCredentials(insecure.NewCredentials()).ClientHandshake(t.Context(), "", bufferedConnection{received: received})
+			require.NoError(t, err)
+			receivePayload := func(payload []byte) {
+				received.Write(encodeDataFrame(t, streamID, payload, nil))
+				_, err := connection.Read(make([]byte, received.Len()))
+				require.NoError(t, err)
+			}
+			unsent := bytes.NewBufferString(http2.ClientPreface)
+			receiveAfterWindowUpdate := func(updatedStreamID uint32, payload []byte) {
+				time.Sleep(consumerDelay)
+				unsent.Write(encodeDataFrame(t, streamID, message, nil))
+				require.NoError(t, http2.NewFramer(unsent, nil).WriteWindowUpdate(updatedStreamID, 1))
+				for unsent.Len() > 0 {
+					_, err := connection.Write(unsent.Next(writeSize))
+					require.NoError(t, err)
+				}
+				time.Sleep(roundTripTime)
+				receivePayload(payload)
+			}
+			receivePayload(message[:10])
+			receiveAfterWindowUpdate(streamID, message[10:20])
+			require.Equal(t, roundTripTime, meter.GetDuration())
+			receiveAfterWindowUpdate(otherStreamID, message[20:])
+			require.Equal(t, consumerDelay+2*roundTripTime, meter.GetDuration())
+		})
 	}
 }
