@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -194,25 +195,30 @@ func TestStartNamesWhyItFails(t *testing.T) {
 	}
 }
 
-func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
-	ctx := testnode.NewContext(t)
+// formatRestartableVoters returns the voters' endpoints, and a function that runs the voters during action.
+func formatRestartableVoters(t *testing.T) (endpoints []string, runWithVoters func(action func())) {
 	newCluster := func() *testcluster.Cluster {
 		cluster, err := testcluster.NewCluster(t.TempDir())
 		require.NoError(t, err)
 		return cluster
 	}
 	reserved := newCluster() // It holds the ports and the data across a restart.
-	defer func() { assert.NoError(t, reserved.Stop()) }()
+	t.Cleanup(func() { assert.NoError(t, reserved.Stop()) })
 	for _, settings := range reserved.Voters {
 		require.NoError(t, node.FormatVoter(settings))
 	}
-	runWithVoters := func(action func()) {
+	return reserved.Endpoints, func(action func()) {
 		running := newCluster()
 		running.Voters = reserved.Voters
 		require.NoError(t, running.Start())
 		defer func() { assert.NoError(t, running.Stop()) }()
 		action()
 	}
+}
+
+func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
+	ctx := testnode.NewContext(t)
+	endpoints, runWithVoters := formatRestartableVoters(t)
 	var replica *embed.Replica
 	waitUntilStaleEquals := func(expected bool) {
 		testnode.WaitUntil(t, fmt.Sprint("Stale is ", expected), func() bool {
@@ -221,11 +227,11 @@ func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
 		})
 	}
 	runWithVoters(func() {
-		writer, err := client.New(client.Options{Endpoints: reserved.Endpoints, TLS: testtls.GetClientConfig()})
+		writer, err := client.New(client.Options{Endpoints: endpoints, TLS: testtls.GetClientConfig()})
 		require.NoError(t, err)
 		defer writer.Close()
 		putKeys(t, writer, 1000, make([]byte, 3000))
-		replica = startReplica(t, reserved.Endpoints[0])
+		replica = startReplica(t, endpoints[0])
 		testnode.WaitUntil(t, "the replica is complete", replica.IsComplete)
 	})
 	waitUntilStaleEquals(true)
@@ -241,4 +247,60 @@ func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
 		require.Equal(t, firstPage.Header, secondPage.Header)
 		require.NoError(t, replica.Close()) // Without voters it would wait to leave the roster.
 	})
+}
+
+func TestWatchResumesAfterTheReplicaWasFenced(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 4*testnode.Timeout) // The watches outlast two starts of the voters.
+	defer cancel()
+	endpoints, runWithVoters := formatRestartableVoters(t)
+	var replica *embed.Replica
+	type pullFunc = func() (client.Update, error, bool)
+	startWatch := func() pullFunc {
+		pullUpdate, stop := iter.Pull2(replica.Watch(ctx, "policy/", 0))
+		t.Cleanup(stop)
+		return pullUpdate
+	}
+	pullUntil := func(pullUpdate pullFunc, isAwaited func(client.Update) bool) client.Update {
+		for {
+			update, err, _ := pullUpdate()
+			if require.NoError(t, err); isAwaited(update) {
+				return update
+			}
+		}
+	}
+	var watches []pullFunc
+	runWithVoters(func() {
+		replica = startReplica(t, endpoints[0])
+		watches = append(watches, startWatch())
+		pullUntil(watches[0], func(update client.Update) bool { return !update.Stale })
+		connection, err := transport.Network{Dialer: &net.Dialer{}, TLS: testtls.Current.NewClientConfig(auth.RoleAdministrator, "root")}.Connect(endpoints[0])
+		require.NoError(t, err)
+		defer connection.Close()
+		testnode.WaitUntil(t, "every node has the bound", func() bool {
+			response, err := peerpb.NewFleetAdminClient(connection).SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(2 * time.Second)})
+			return err == nil && len(response.PendingNames) == 0
+		})
+	})
+	testnode.WaitUntil(t, "the replica is fenced", func() bool {
+		_, err := replica.Get(ctx, "absent", nil)
+		return errors.Is(err, service.ErrFenced)
+	})
+	watches = append(watches, startWatch())
+	for _, pullUpdate := range watches {
+		require.EqualValues(t, 1, pullUntil(pullUpdate, func(update client.Update) bool { return update.Stale }).Cursor)
+	}
+	runWithVoters(func() {
+		writer, err := client.New(client.Options{Endpoints: endpoints, TLS: testtls.GetClientConfig()})
+		require.NoError(t, err)
+		defer writer.Close()
+		cursor := putKeys(t, writer, 1, []byte("deny"))
+		for _, pullUpdate := range watches {
+			update := pullUntil(pullUpdate, func(update client.Update) bool { return len(update.Events) > 0 })
+			require.Equal(t, []client.Event{{Key: formatKey(0), Value: []byte("deny"), Cursor: cursor}}, update.Events)
+		}
+		require.NoError(t, replica.Close())
+	})
+	_, err, _ := watches[0]()
+	require.ErrorContains(t, err, "it is stopping")
 }

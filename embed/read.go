@@ -10,8 +10,12 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
+
+// watchRetryDelay is the pause before a watch that the replica has refused as unavailable is opened again.
+const watchRetryDelay = 50 * time.Millisecond
 
 // ErrTrimmed means that the requested history is no longer retained.
 var ErrTrimmed = client.ErrTrimmed
@@ -111,7 +115,8 @@ func (r *Replica) List(ctx context.Context, prefix string, options ReadOptions) 
 
 // Watch yields the changes under prefix whose cursor is greater than
 // afterCursor, or than the current cursor if afterCursor is 0. Updates hold
-// whole transactions, and also report each change between live and stale. The
+// whole transactions, and also report each change between live and stale. While the
+// replica is fenced, the watch is stale and delivers no changes; it then resumes. The
 // sequence ends with an error: ctx's, ErrTrimmed, or why the replica stopped.
 func (r *Replica) Watch(ctx context.Context, prefix string, afterCursor uint64) iter.Seq2[client.Update, error] {
 	return r.watchPrefix(ctx, prefix, afterCursor, false)
@@ -129,9 +134,10 @@ func (r *Replica) watchPrefix(ctx context.Context, prefix string, afterCursor ui
 	}
 	return func(yield func(client.Update, error) bool) {
 		var pending []client.Event
+		var isStale bool
 		resumed := options
 		yieldUpdate := func(update service.Update) error {
-			resumed.FirstCursor = update.Cursor + 1
+			resumed.FirstCursor, isStale = update.Cursor+1, update.IsStale()
 			for _, event := range update.Events {
 				converted := client.Event{Key: string(event.Key), Value: bytes.Clone(event.Value), Cursor: event.Cursor, Deleted: !event.Exists()}
 				if withAuthors {
@@ -145,14 +151,46 @@ func (r *Replica) watchPrefix(ctx context.Context, prefix string, afterCursor ui
 			return nil
 		}
 		err := r.service.RunWatch(ctx, options, yieldUpdate)
-		for errors.Is(err, service.ErrTransactionTrimmed) {
+		for errors.Is(err, service.ErrUnavailable) {
+			if r.hasStopped() {
+				err = r.service.CheckServing()
+				break
+			}
 			pending = nil
+			if !errors.Is(err, service.ErrTransactionTrimmed) {
+				if !isStale && yieldUpdate(r.newStaleUpdate(resumed.FirstCursor, err)) != nil {
+					return
+				}
+				if !clock.Sleep(ctx, watchRetryDelay) {
+					err = ctx.Err()
+					break
+				}
+			}
 			err = r.service.RunWatch(ctx, resumed, yieldUpdate)
 		}
 		if !errors.Is(err, errIterationEnded) {
 			yield(client.Update{}, err)
 		}
 	}
+}
+
+func (r *Replica) hasStopped() bool {
+	select {
+	case <-r.service.GetStopChannel():
+		return true
+	default:
+		return false
+	}
+}
+
+// newStaleUpdate reports that a watch from firstCursor, or from the next cursor if that is 0, is unavailable for cause.
+func (r *Replica) newStaleUpdate(firstCursor uint64, cause error) service.Update {
+	header := r.service.GetStatus().Header
+	if firstCursor != 0 {
+		header.Cursor = firstCursor - 1
+	}
+	header.StaleReason = cause.Error()
+	return service.Update{Header: header}
 }
 
 func convertHeader(header service.Header) client.Header {
