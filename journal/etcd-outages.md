@@ -39,3 +39,17 @@ The 78 tests in nine files of etcd's `integration` package, which call the API w
 adapter. They found that `RangeStream` ignored a sort target and sent a small range in one message, and that a require-leader stream without watches never ended.
 With these fixed, 61 pass. The other 17 need larger limits or a quota (5),
 TLS files or Auth (6), `Hash` (2), etcd's metrics or internals (2), a full TTL after a leader change (1), or no refusal during a failover (1).
+
+## Puts applied twice behind HAProxy in HTTP/2 mode
+An independent model tester saw this with stock `clientv3`. Tidemark does not cause it, and etcd does the same. When a backend dies with calls in flight, HAProxy 2.6.12 resets some of them with
+`REFUSED_STREAM`, which by RFC 9113 says that the call was not processed. grpc-go then repeats the call by itself, below `clientv3`. A put has no request ID, so no server can recognize the repeat.
+
+32 writers of one client put distinct keys for 40 s, while three nodes were stopped in turn, eight times in all. Each row is one run. A stats handler showed such a transparent retry for every key that had version 2.
+
+| HAProxy | Signal | Tidemark: applied twice, of all puts | etcd 3.7.5 |
+|---|---|---|---|
+| `mode http`, `proto h2` | SIGKILL | 27 of 46,467 | 17 of 51,662 |
+| The same with `http-reuse never` | SIGKILL | 36 of 53,215 | Not run |
+| The same with `http-reuse always` | SIGKILL | 19 of 38,984 | Not run |
+| `mode http`, `proto h2` | SIGTERM | 0 of 39,008 | 0 of 39,011 |
+| `mode tcp` | SIGKILL | 0 of 85,498 | 0 of 66,416 |
