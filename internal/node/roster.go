@@ -61,7 +61,7 @@ func (n *Node) newRosterAgent(entry roster.Entry) (*roster.Agent, error) {
 	return roster.NewAgent(roster.Options{
 		MemberOptions: roster.MemberOptions{
 			Entry: entry, Clock: n.environment.Clock, GetProofTime: n.getProofTime, GetOwner: n.getRosterOwner,
-			FS: n.environment.FS, DataDirectory: n.settings.DataDirectory,
+			FS: n.environment.FS, DataDirectory: n.settings.DataDirectory, MarkDirectory: n.environment.ResumeDirectory,
 			IsRevoked: func() bool { return n.permissions.CheckOwnCertificate() != nil },
 		},
 		Store: n.store, ObserveStateChanges: n.countPolicyBatch,

@@ -28,11 +28,19 @@ A retired voter now also removes `confirmed-index`, without which it answers not
 which a full disk refuses, so it now falls back to the unlink alone. This also covers a node whose cluster was replaced. The same read is now refused.
 `node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart` shows it, with a mutation.
 
-## Open: a read-only disk
-A disk that refuses the unlink too, such as a read-only one, records nothing. Its next start is that of a voter that never got the notice: with `serve_stale` and no contact with the cluster, it answers reads, marked stale.
-The same holds for a revoked replica. This breaks the promise of release 0.2.0 that a retired voter exits "at every later start", so it counts as a bug, although each answer is a saved state with its cursor.
+## On a read-only disk
+A disk that refuses the unlink too records nothing. Its next start was that of a voter that never got the notice: with `serve_stale` and no contact with the cluster, it answered reads, marked stale.
+The same held for a revoked replica.
 
-No fix is possible across a reboot. The disk is then identical to that of a node that was cut off before the notice, which `serve_stale` must let start. Refusing a stale start on a disk that is still read-only
-would miss a disk that was repaired, and stop healthy members. A mark in shared memory would cover only a restart without a reboot, and a read-only file system usually gets one.
+Such a node now leaves an empty file in `/dev/shm`, named after its location in the roster. A start that finds this mark ignores `confirmed-index` and tries again to remove it, which makes the refusal durable once the disk is repaired.
+A new registration removes the mark. This covers a supervisor's restart, where `/dev/shm` outlives the process. An embedded replica leaves no mark.
+
+`roster.TestReadOnlyDiskServesNoStaleStartBeforeAReboot` shows it, with a mutation. With real processes, a replica without write permission for its data directory was revoked, killed and started in a partition.
+It answered before the fix, and now refuses, also after the permission is restored. Without the revocation it still answers. One run each.
+
+## Open: a read-only disk and a reboot
+No fix is possible if the machine reboots, or loses `/dev/shm`, before a start on the repaired disk. The machine's state is then identical to that of a node that was cut off before the notice, which `serve_stale` must let start.
+Refusing a stale start on a disk that is still read-only would miss a disk that was repaired, and stop healthy members.
+This breaks the promise of release 0.2.0 that a retired voter exits "at every later start", so it counts as a bug, although each answer is a saved state with its cursor.
 
 `roster.TestMemberRetiredOnAReadOnlyDiskServesNoStaleStart` is expected to fail.

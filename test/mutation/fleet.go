@@ -304,6 +304,11 @@ var fleetMutations = []mutation{
 		"replica/roster.TestReturnToTheUsualLocationCompletesNoConfirmation",
 	},
 	{
+		"fleet: start stale from a read-only disk that was retired",
+		[]edit{{"replica/roster/member.go", "if m.staleStartMark.isSet() {", "if false {"}},
+		"replica/roster.TestReadOnlyDiskServesNoStaleStartBeforeAReboot",
+	},
+	{
 		"fleet: remove a member that answers a probe",
 		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -37,6 +38,8 @@ type MemberOptions struct {
 	Store         Store
 	FS            vfs.FS
 	DataDirectory string
+	// MarkDirectory, if set, is a tmpfs that outlives the process. See staleStartMark.
+	MarkDirectory string
 	// GetProofTime returns an elapsed time such that the store has every batch that was
 	// saved before it. Any time before the start of the process stands for none.
 	GetProofTime func() time.Duration
@@ -67,6 +70,7 @@ type Member struct {
 	// syncMutex serializes SyncStore.
 	syncMutex          sync.Mutex
 	confirmedIndexFile confirmedIndexFile
+	staleStartMark     staleStartMark
 	// isReplaced is set by ForbidStaleStart.
 	isReplaced bool
 	// inheritedIndex is the content of confirmedIndexFile at the start.
@@ -101,8 +105,23 @@ func NewMember(options MemberOptions) (*Member, error) {
 	if !options.Entry.ServesStale {
 		return m, m.confirmedIndexFile.removeFile() // This process confirms what it has not synced.
 	}
-	m.inheritedIndex = m.confirmedIndexFile.readIndex()
+	m.staleStartMark = newStaleStartMark(options.MarkDirectory, options.Entry.Location)
+	if m.staleStartMark.isSet() {
+		_ = m.voidConfirmedIndex() // The mark stays while the disk is read-only.
+	} else {
+		m.inheritedIndex = m.confirmedIndexFile.readIndex()
+	}
 	return m, nil
+}
+
+// voidConfirmedIndex keeps later processes from answering without contact with the cluster.
+// If it returns an error, that holds at most until a reboot.
+func (m *Member) voidConfirmedIndex() error {
+	if err := m.confirmedIndexFile.forceRemoveFile(); err != nil {
+		return errors.Join(err, m.staleStartMark.createFile())
+	}
+	m.staleStartMark.removeFile()
+	return nil
 }
 
 // getState is on the path of every read, and takes no lock while the tables are unchanged.
@@ -276,14 +295,16 @@ func (m *Member) SyncStore() error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	if m.options.IsRevoked != nil && m.options.IsRevoked() {
-		return m.confirmedIndexFile.forceRemoveFile() // The store lacks the revocation, so a later process would not know of it.
+		return m.voidConfirmedIndex() // The store lacks the revocation, so a later process would not know of it.
 	}
 	head := m.options.Store.GetHead()
 	isListed := head.FormatVersion >= batch.FormatVersion2 && m.IsListed(head)
 	position, err := m.options.Store.SyncKeepingLog()
 	// A store that is behind what this location has confirmed must not get the file.
 	if err == nil && isListed && !m.isReplaced {
-		err = m.confirmedIndexFile.writeIndex(position.Index)
+		if err = m.confirmedIndexFile.writeIndex(position.Index); err == nil {
+			m.staleStartMark.removeFile()
+		}
 	}
 	if err != nil {
 		return err
@@ -300,7 +321,7 @@ func (m *Member) ForbidStaleStart() error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	m.isReplaced = true
-	return m.confirmedIndexFile.forceRemoveFile()
+	return m.voidConfirmedIndex()
 }
 
 // GetConfirmedPosition returns the position below which no process at this location answers a read again.

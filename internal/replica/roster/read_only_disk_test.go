@@ -23,6 +23,44 @@ func TestMemberRevokedOnAFullDiskServesNoStaleStart(t *testing.T) {
 	require.False(t, j.startMember("a", disk, true).IsListed(j.head))
 }
 
+func TestReadOnlyDiskServesNoStaleStartBeforeAReboot(t *testing.T) {
+	for name, forbidStaleStart := range map[string]func(*Member) error{
+		"retired": (*Member).ForbidStaleStart,
+		"revoked": func(m *Member) error { m.options.IsRevoked = func() bool { return true }; return m.SyncStore() },
+	} {
+		j, disk := newTestJournal(t), faultfs.NewMemory(0)
+		options := j.startMember("a", disk, true).options
+		options.MarkDirectory = t.TempDir()
+		restartMember := func() *Member {
+			options.Entry = j.startMember("a", disk, true).options.Entry
+			member, err := NewMember(options)
+			require.NoError(t, err)
+			return member
+		}
+		for _, registersAgain := range []bool{true, false} {
+			member := j.registerMember(restartMember())
+			require.NoError(t, member.SyncStore())
+			disk.SetHook(func(operation faultfs.Operation, _ string) error {
+				if operation == faultfs.OperationRemove || operation == faultfs.OperationRename {
+					return syscall.EROFS
+				}
+				return nil
+			})
+			require.True(t, restartMember().IsListed(j.head), "%s: a read-only disk alone forbids nothing", name)
+			require.ErrorIs(t, forbidStaleStart(member), syscall.EROFS)
+			member = restartMember()
+			require.False(t, member.IsListed(j.head), name)
+			disk.Heal()
+			if registersAgain {
+				require.NoError(t, j.registerMember(member).SyncStore())
+			}
+			require.Equal(t, registersAgain, restartMember().IsListed(j.head), name)
+		}
+		require.False(t, j.startMember("a", disk, true).IsListed(j.head), "%s: a start on the repaired disk makes the mark durable", name)
+	}
+}
+
+// The next process has no MarkDirectory, as after a reboot.
 func TestMemberRetiredOnAReadOnlyDiskServesNoStaleStart(t *testing.T) {
 	j, disk := newTestJournal(t), faultfs.NewMemory(0)
 	member := j.registerMember(j.startMember("a", disk, true))
