@@ -127,3 +127,5 @@ An unpaced import twice left both voters of us-west behind, and that region then
 
 So it is a regression, and the suspects are the third congestion controller and the backlog's pacing, alone or together. The last two rows do not decide it, because their host was
 quieter and did not run the unchanged build. Both us-west voters share one path, while the quorum runs through eu-west, so nothing slows the writer when that path falls behind.
+
+[K286](bugs/K286-slow-region-refuses-writes.md) traces how such a lag becomes a refusal.
