@@ -2,16 +2,24 @@ package voter_test
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
@@ -125,4 +133,51 @@ func TestForceQuorumResumesWritesWithBareMajority(t *testing.T) {
 	c.nodes[2].startNode()
 	c.waitForAdmission(c.nodes...)
 	c.waitForKeys(keys, c.nodes...)
+}
+
+// The server reads a store that only the test advances, so each case sets what the waiting call observes.
+func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
+	for name, test := range map[string]struct {
+		// editSlot changes the saved replacement. If it is nil, none is saved, and the writer changes.
+		editSlot     func(*batch.Voter)
+		expectedCode codes.Code
+	}{
+		"same arguments":  {func(*batch.Voter) {}, codes.OK},
+		"another region":  {func(slot *batch.Voter) { slot.Region = "other" }, codes.Aborted},
+		"another address": {func(slot *batch.Voter) { slot.Address = "127.0.0.1:1" }, codes.Aborted},
+		"another slot":    {func(slot *batch.Voter) { slot.PreviousName = "other" }, codes.Aborted},
+		"writer change":   {nil, codes.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, consensus.DefaultLimits)
+			writer, followers := c.splitRoles()
+			old, slot := followers[0], c.addNode("d").getSlot()
+			old.expectsRetirement.Store(true)
+			observed, err := store.Open(store.Options{FS: faultfs.NewMemory(1), Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
+			require.NoError(t, err)
+			voters := slices.Clone(writer.store.GetHead().Membership.Voters)
+			request := &peerpb.ReplaceVoterRequest{OldName: old.config.Name, Replacement: &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address}}
+			results := make(chan error, 1)
+			go func() {
+				_, err := (&admin.Server{Store: observed.Reader, Voter: writer.voter}).ReplaceVoter(t.Context(), request)
+				results <- err
+			}()
+			testnode.WaitUntil(t, "the writer has accepted the request", func() bool {
+				return len(results) > 0 || !writer.store.GetHead().Membership.HasVoter(old.config.Name)
+			})
+			if test.editSlot == nil {
+				_, err := callAdmin(writer, peerpb.AdminClient.HandOver, &peerpb.HandOverRequest{Successor: followers[1].config.Name})
+				require.NoError(t, err)
+			} else {
+				index := slices.IndexFunc(voters, func(member batch.Voter) bool { return member.Name == old.config.Name })
+				voters[index] = batch.Voter{Name: slot.Name, Region: slot.Region, Address: slot.Address, PreviousName: old.config.Name}
+				test.editSlot(&voters[index])
+			}
+			require.NoError(t, observed.Apply(batchtest.NewJournal().Seal(&batch.Membership{Voters: voters})))
+			testnode.WaitUntil(t, "the call has ended", func() bool { return len(results) > 0 })
+			result := status.Convert(<-results)
+			require.Equal(t, test.expectedCode, result.Code(), result.Message())
+			require.Empty(t, result.Details(), "a redirect would deny that the call took effect")
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -86,15 +87,22 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 			return nil, err
 		}
 	}
-	_, err := s.waitForHead(ctx, func(head *store.Head) bool {
-		// A concurrent request may give slot.Name to another slot.
-		if head.Membership.HasVoter(request.OldName) {
-			_ = s.Voter.ReplaceVoter(request.OldName, slot) // The writer drops it while the other slots have no quorum. A refusal may pass.
-			return false
-		}
-		return head.Membership.HasVoter(slot.Name)
+	head, err := s.waitForHead(ctx, func(head *store.Head) bool {
+		// The writer drops the request while the other slots have no quorum. A refusal may pass.
+		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot), consensus.ErrNotWriter)
 	})
-	return &peerpb.ReplaceVoterResponse{}, err
+	switch {
+	case err != nil:
+		return nil, err
+	case head.Membership.HasVoter(request.OldName):
+		// It has no redirect, which would deny any effect: the next writer may save a record that this one has ordered.
+		return nil, status.Errorf(codes.Unavailable, "the writer changed during the replacement of %s", request.OldName)
+	case !slices.ContainsFunc(head.Membership.Voters, func(member batch.Voter) bool {
+		return member.PreviousName == request.OldName && config.Slot{Name: member.Name, Region: member.Region, Address: member.Address} == slot
+	}):
+		return nil, status.Errorf(codes.Aborted, "a concurrent change has replaced %s, but not by %s in %s at %s", request.OldName, slot.Name, slot.Region, slot.Address)
+	}
+	return &peerpb.ReplaceVoterResponse{}, nil
 }
 
 func isReplaced(view consensus.Status, oldName string, replacement config.Slot) (hasReplacement bool) {
