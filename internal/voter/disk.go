@@ -45,6 +45,8 @@ func (o DiskOptions) getLogOptions() wal.Options {
 type Disk struct {
 	log   *wal.Log
 	store *store.Store
+	// loggedVersion and syncedVersion are the highest format versions in the log and in the store's files.
+	loggedVersion, syncedVersion uint32
 }
 
 // FormatDisk declares that the voter belongs to a new cluster, and so has lost
@@ -71,6 +73,7 @@ func OpenDisk(options DiskOptions) (*Disk, consensus.Recovered, error) {
 	if err := completeStoreRecovery(options); err != nil {
 		return nil, consensus.Recovered{}, err
 	}
+	syncedVersion := options.Store.GetHead().FormatVersion
 	if _, err := options.Store.Sync(); err != nil {
 		return nil, consensus.Recovered{}, fmt.Errorf("sync the store: %w", err)
 	}
@@ -81,7 +84,29 @@ func OpenDisk(options DiskOptions) (*Disk, consensus.Recovered, error) {
 	if err := log.SaveState(encodeState(recovered.State)); err != nil {
 		return nil, consensus.Recovered{}, errors.Join(err, log.Close())
 	}
-	return &Disk{log: log, store: options.Store}, recovered, nil
+	disk := &Disk{log: log, store: options.Store, syncedVersion: syncedVersion}
+	if err := disk.updateFormatVersion(recovered.Batches); err != nil {
+		return nil, consensus.Recovered{}, errors.Join(err, log.Close())
+	}
+	return disk, recovered, nil
+}
+
+// updateFormatVersion makes a release that cannot parse batches refuse the data directory, before they enter the log.
+// The log's identity has their version only until the store's files do, because release 0.3.0 refuses it despite parsing them.
+func (d *Disk) updateFormatVersion(batches []batch.Batch) error {
+	for _, b := range batches {
+		d.loggedVersion = max(d.loggedVersion, b.GetFormatVersion())
+	}
+	if d.loggedVersion > d.syncedVersion {
+		if d.store.GetHead().FormatVersion < d.loggedVersion {
+			return d.log.SetFormatVersion(d.loggedVersion)
+		}
+		if _, err := d.store.Sync(); err != nil {
+			return fmt.Errorf("sync the store: %w", err)
+		}
+		d.syncedVersion = d.loggedVersion
+	}
+	return d.log.SetFormatVersion(wal.FormatVersion)
 }
 
 func openLog(options DiskOptions) (*wal.Log, consensus.Recovered, error) {
@@ -134,6 +159,9 @@ func (d *Disk) Execute(task *consensus.DiskTask) error {
 		}
 	}
 	d.log.Trim(task.TrimThrough)
+	if err := d.updateFormatVersion(task.Batches); err != nil {
+		return err
+	}
 	if len(task.Batches) == 0 && d.log.GetConfirmed() == d.log.GetSynced() {
 		return nil // An earlier step has written the confirm record.
 	}

@@ -2,8 +2,12 @@ package voter
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -63,5 +68,66 @@ func TestAdmissionProofOnlyExtendsTheEncodedState(t *testing.T) {
 		decoded, isValid := decodeState(encodeState(state))
 		require.True(t, isValid)
 		require.Equal(t, state, decoded)
+	}
+}
+
+// Earlier releases refuse an identity file with another version than 1, or a batch of an unknown version in the store.
+func TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt(t *testing.T) {
+	openOptions := func(fs *faultfs.Memory) DiskOptions {
+		s, err := store.Open(store.Options{FS: fs, Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		return DiskOptions{FS: fs, Store: s, Config: &config.Voter{Cluster: "test", Common: config.Common{Name: "a", DataDirectory: "/data"}}}
+	}
+	readIdentityVersion := func(fs *faultfs.Memory) (version uint32) {
+		data, err := vfs.ReadFile(fs, "/data/wal/identity")
+		require.NoError(t, err)
+		_, err = fmt.Sscanf(string(data), `{"format_version":%d,`, &version)
+		require.NoError(t, err)
+		return version
+	}
+	journal := batchtest.NewVersion1Journal()
+	batches := []batch.Batch{journal.BuildBatch(batchtest.Write{Key: "before", Value: []byte("value")})}
+	for _, version := range []uint32{batch.FormatVersion2, batch.FormatVersion3} {
+		journal.Upgrade(version)
+		batches = append(batches, journal.Seal(nil))
+	}
+	for failedCallIndex := 0; ; failedCallIndex++ {
+		fs := faultfs.NewMemory(uint64(failedCallIndex))
+		options := openOptions(fs)
+		require.NoError(t, FormatDisk(options))
+		disk, _, err := OpenDisk(options)
+		require.NoError(t, err)
+		var callCount atomic.Int64
+		fs.SetHook(func(faultfs.Operation, string) error {
+			if callCount.Add(1) > int64(failedCallIndex) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for _, b := range batches {
+			if err = errors.Join(err, disk.Execute(&consensus.DiskTask{Batches: []batch.Batch{b}, IsShipped: true})); err == nil {
+				require.NoError(t, options.Store.Apply(b))
+				err = disk.Execute(&consensus.DiskTask{})
+			}
+		}
+		fs.SetHook(func(faultfs.Operation, string) error { return nil })
+		require.NoError(t, fs.CutPower(faultfs.OutcomeRandom))
+		if err == nil {
+			require.EqualValues(t, wal.FormatVersion, readIdentityVersion(fs), "release 0.3.0 must open the log after the upgrade")
+		}
+
+		options = openOptions(fs)
+		checkedVersion := max(readIdentityVersion(fs), options.Store.GetHead().FormatVersion)
+		_, recovered, openErr := OpenDisk(options)
+		require.NoError(t, openErr)
+		require.False(t, recovered.State.LostData)
+		for _, b := range recovered.Batches {
+			require.LessOrEqual(t, b.GetFormatVersion(), checkedVersion, "failed call %d", failedCallIndex)
+			require.LessOrEqual(t, b.GetFormatVersion(), max(readIdentityVersion(fs), options.Store.GetHead().FormatVersion), "after the recovery")
+		}
+		if err == nil {
+			require.Len(t, recovered.Batches, len(batches))
+			return
+		}
 	}
 }

@@ -45,6 +45,16 @@ var lostDataMutations = []mutation{
 		"voter/consensus.TestFollowerAcknowledgesNoBatchOfItsLastFrame",
 	},
 	{
+		"lost data: log a batch of a new format version that earlier releases take for damage",
+		[]edit{{"voter/disk.go", "d.log.SetFormatVersion(d.loggedVersion)", "nil"}},
+		"voter.TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt",
+	},
+	{
+		"lost data: take a batch of a later release for damage",
+		[]edit{{"voter/wal/payload.go", "errors.Is(err, wire.ErrUnsupported)", "errors.Is(err, wire.ErrUnsupported) && false"}},
+		"voter/wal.TestLogOfALaterReleaseIsRefusedAndUnchanged",
+	},
+	{
 		"lost data: take a truncated segment for the end of the log",
 		[]edit{{"voter/wal/recovery.go", "!l.segments.hasAllocation(newest.next)", "false"}},
 		"voter/wal.TestTruncatedOrMissingSegmentIsNeverTakenForTheEndOfTheLog",

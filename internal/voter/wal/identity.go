@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// FormatVersion versions the identity file and the frames.
+	// FormatVersion versions the identity file and the frames. See also SetFormatVersion.
 	FormatVersion = 1
 
 	identityFileName     = "identity"
@@ -35,41 +35,54 @@ type Identity struct {
 	Voter   string `json:"voter"`
 }
 
-// identityRecord is stored as JSON followed by its XXH3-64. It is written once,
+// identityRecord is stored as JSON followed by its XXH3-64. It is first written
 // after the first frame, so its presence means that the log was created completely.
 type identityRecord struct {
-	FormatVersion int `json:"format_version"`
+	FormatVersion uint32 `json:"format_version"`
 	Identity
 	Salt uint64 `json:"salt"`
 }
 
-func writeIdentity(options Options) error {
-	data, err := json.Marshal(identityRecord{FormatVersion, options.Identity, options.Salt})
+// SetFormatVersion durably stores version in the identity file, so that a release that cannot parse batches of
+// that version refuses the log. Releases up to 0.3.0 accept only FormatVersion, and discard a log with such a batch as damaged.
+func (l *Log) SetFormatVersion(version uint32) error {
+	if l.failure == nil && version != l.formatVersion {
+		l.formatVersion = version
+		if err := l.writeIdentity(); err != nil {
+			l.failure = fmt.Errorf("write-ahead log: %w", err)
+		}
+	}
+	return l.failure
+}
+
+func (l *Log) writeIdentity() error {
+	data, err := json.Marshal(identityRecord{l.formatVersion, l.identity, l.salt})
 	if err != nil {
 		return err
 	}
 	data = binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
-	return vfs.ReplaceFile(options.FS, filepath.Join(options.Directory, identityFileName), data)
+	return vfs.ReplaceFile(l.segments.fs, filepath.Join(l.segments.directory, identityFileName), data)
 }
 
-// readSalt returns the salt of the log in options.Directory, after checking its owner and version.
-func readSalt(options Options) (uint64, error) {
+// readIdentity adopts the salt and the version of the log in options.Directory, after checking its owner and version.
+func (l *Log) readIdentity(options Options) error {
 	data, err := vfs.ReadFile(options.FS, filepath.Join(options.Directory, identityFileName))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	record, err := parseIdentity(data)
 	switch {
 	case err != nil:
-		return 0, err
-	case record.FormatVersion != FormatVersion:
-		return 0, fmt.Errorf("%s has format version %d; this release reads version %d",
-			options.Directory, record.FormatVersion, FormatVersion)
+		return err
+	case record.FormatVersion < FormatVersion || record.FormatVersion > batch.LatestFormatVersion:
+		return fmt.Errorf("%s has format version %d; this release reads versions %d to %d",
+			options.Directory, record.FormatVersion, FormatVersion, batch.LatestFormatVersion)
 	case record.Identity != options.Identity:
-		return 0, fmt.Errorf("%w: %s holds voter %q of cluster %q, expected voter %q of cluster %q", ErrForeign,
+		return fmt.Errorf("%w: %s holds voter %q of cluster %q, expected voter %q of cluster %q", ErrForeign,
 			options.Directory, record.Voter, record.Cluster, options.Identity.Voter, options.Identity.Cluster)
 	}
-	return record.Salt, nil
+	l.salt, l.formatVersion = record.Salt, record.FormatVersion
+	return nil
 }
 
 func parseIdentity(data []byte) (record identityRecord, err error) {

@@ -1,7 +1,11 @@
 package wal
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -38,8 +42,11 @@ func encodeFrame(buffer *alignedBuffer, h *header, batches []batch.Batch, salt u
 	return frame
 }
 
-// parsePayload returns the batches of frame up to the first invalid one.
-func parsePayload(frame []byte, h *header) []batch.Batch {
-	batches, _ := batch.ParseAll(frame[payloadOffset:][:h.payloadSize])
-	return batches
+// parsePayload returns the batches of frame up to the first corrupt one. An intact batch of a later release is an error.
+func parsePayload(frame []byte, h *header) ([]batch.Batch, error) {
+	batches, err := batch.ParseAll(frame[payloadOffset:][:h.payloadSize])
+	if errors.Is(err, wire.ErrUnsupported) {
+		return nil, fmt.Errorf("write-ahead log: %w", err)
+	}
+	return batches, nil
 }

@@ -45,13 +45,13 @@ func Format(options Options, state []byte) error {
 	if err := validateState(state); err != nil {
 		return err
 	}
-	switch _, err := readSalt(options); {
+	l := newLog(options)
+	switch err := l.readIdentity(options); {
 	case err == nil || errors.Is(err, errCorruptIdentity):
 		return fmt.Errorf("%w: %s", ErrFormatted, options.Directory)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	l := newLog(options)
 	l.state = state
 	return errors.Join(l.createFiles(options), l.Close())
 }
@@ -61,10 +61,9 @@ func Format(options Options, state []byte) error {
 func Open(options Options) (*Log, Recovered, error) {
 	l := newLog(options)
 	var batches []batch.Batch
-	salt, err := readSalt(options)
+	err := l.readIdentity(options)
 	switch {
 	case err == nil:
-		l.salt = salt
 		batches, err = l.recoverFrames(options.DiscardsUnreadable)
 	case errors.Is(err, fs.ErrNotExist):
 		l.loss = lossBlank
@@ -83,8 +82,7 @@ func Open(options Options) (*Log, Recovered, error) {
 // Inspect returns what Open would with DiscardsUnreadable, without writing. The batches are not known to be durable.
 func Inspect(options Options) (Recovered, error) {
 	l := newLog(options)
-	salt, err := readSalt(options)
-	switch {
+	switch err := l.readIdentity(options); {
 	case errors.Is(err, fs.ErrNotExist):
 		l.loss = lossBlank
 		return l.describeRecovery(nil), nil
@@ -94,7 +92,6 @@ func Inspect(options Options) (Recovered, error) {
 	case err != nil:
 		return Recovered{}, err
 	}
-	l.salt = salt
 	confirmed, shipped, err := l.readFrames(0)
 	return l.describeRecovery(append(confirmed, shipped...)), errors.Join(err, l.Close())
 }
@@ -113,8 +110,10 @@ func newLog(options Options) *Log {
 			directory:   options.Directory,
 			segmentSize: cmp.Or(options.SegmentSize, DefaultSegmentSize),
 		},
-		salt:      options.Salt,
-		positions: []batch.Position{batch.Genesis},
+		identity:      options.Identity,
+		formatVersion: FormatVersion,
+		salt:          options.Salt,
+		positions:     []batch.Position{batch.Genesis},
 	}
 }
 
@@ -134,7 +133,7 @@ func (l *Log) createFiles(options Options) error {
 	if err := l.writeFrame(nil, false); err != nil {
 		return err
 	}
-	return writeIdentity(options)
+	return l.writeIdentity()
 }
 
 // recoverFrames confirms the log's content again with a new frame. Once that has made any mark of
@@ -294,5 +293,5 @@ func (f *frameLocation) readPayload() ([]batch.Batch, error) {
 	if err := f.segment.readBlocks(data, f.offset); err != nil {
 		return nil, err
 	}
-	return parsePayload(data, &f.header), nil
+	return parsePayload(data, &f.header)
 }

@@ -49,9 +49,12 @@ type Options struct {
 // permanent: every later call returns it, and no sync is retried.
 type Log struct {
 	segments segmentPool
+	identity Identity
 	salt     uint64
 	buffer   alignedBuffer
 	failure  error
+	// formatVersion is the one in the identity file.
+	formatVersion uint32
 
 	// positions[0] is the base. The rest are the synced batches, by consecutive index.
 	positions []batch.Position

@@ -203,3 +203,26 @@ func TestHasDataChangeIgnoresHeartbeats(t *testing.T) {
 	require.NoError(t, l.Append([]batch.Batch{batch.BuildControl(batchtest.ClusterID, batch.Genesis, 1, nil)}))
 	require.ErrorIs(t, l.Append(buildBatches(l.GetSynced(), 1, 1, nil)), syscall.EIO)
 }
+
+func TestLogOfALaterReleaseIsRefusedAndUnchanged(t *testing.T) {
+	const laterVersion = batch.LatestFormatVersion + 1
+	for name, writeLaterVersion := range map[string]func(*Log) error{
+		"identity": func(l *Log) error { return l.SetFormatVersion(laterVersion) },
+		"batch": func(l *Log) error {
+			return l.Append([]batch.Batch{batch.Cluster{FormatVersion: laterVersion}.NewBuilder(batchtest.ClusterID, l.GetSynced(), 1).Seal(nil)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, l := createLog(t, 1)
+			appendConfirmed(t, l, 1)
+			require.NoError(t, writeLaterVersion(l))
+			require.NoError(t, l.Append(nil))
+			disk.SetHook(func(operation faultfs.Operation, _ string) error {
+				require.NotEqual(t, faultfs.OperationWrite, operation)
+				return nil
+			})
+			_, _, err := Open(getOptions(disk))
+			require.ErrorContains(t, err, fmt.Sprint("format version ", laterVersion))
+		})
+	}
+}
