@@ -113,12 +113,18 @@ func (c *watchedCopy) fetchRecords(ctx context.Context, keys [][]byte, options *
 	callContext, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	response, err := c.Node.MultiGet(callContext, &api.MultiGetRequest{Keys: keys, Options: options})
-	// A response above the node's size limit gives InvalidArgument, and one above the client's gives ResourceExhausted.
-	if code := status.Code(err); (code == codes.InvalidArgument || code == codes.ResourceExhausted) && len(keys) > 1 {
-		if err := c.fetchRecords(ctx, keys[:len(keys)/2], options); err != nil {
+	// A response above the node's size limit gives InvalidArgument, one above the client's gives ResourceExhausted, and a large one on a slow link gives DeadlineExceeded.
+	if code := status.Code(err); (code == codes.InvalidArgument || code == codes.ResourceExhausted || code == codes.DeadlineExceeded) && len(keys) > 1 {
+		// The first key is read alone, so that an unresponsive node costs only one more timeout.
+		if err := c.fetchRecords(ctx, keys[:1], options); err != nil {
 			return err
 		}
-		return c.fetchRecords(ctx, keys[len(keys)/2:], options)
+		for group := range slices.Chunk(keys[1:], len(keys)/2) {
+			if err := c.fetchRecords(ctx, group, options); err != nil {
+				return err
+			}
+		}
+		return nil
 	} else if err != nil {
 		return err
 	}

@@ -231,15 +231,20 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 	if len(newIndexes) == 0 {
 		return frames.writeFrame(page)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := s.Node.StreamGets(ctx)
+	stream, err := callWithTimeout(s.Timeout, cancel, func() (api.Tidemark_StreamGetsClient, error) {
+		stream, err := s.Node.StreamGets(ctx)
+		if err == nil {
+			_ = stream.Send(request) // Recv reports the cause of a failure.
+		}
+		return stream, err
+	})
 	if err != nil {
 		return err
 	}
-	_ = stream.Send(request) // Recv reports the cause of a failure.
 	for start := 0; ; {
-		result, err := stream.Recv()
+		result, err := callWithTimeout(s.Timeout, cancel, stream.Recv)
 		if err != nil {
 			return err
 		}
@@ -261,6 +266,16 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 		clear(page.Records[start:end])
 		start = end
 	}
+}
+
+// callWithTimeout bounds one step of the stream that cancel ends. The time between steps, which the output can take, does not count.
+func callWithTimeout[Result any](timeout time.Duration, cancel context.CancelFunc, call func() (Result, error)) (Result, error) {
+	timer := time.AfterFunc(timeout, cancel)
+	result, err := call()
+	if !timer.Stop() {
+		err = status.Errorf(codes.DeadlineExceeded, "the node sent no values for %v", timeout)
+	}
+	return result, err
 }
 
 // dropExpired removes the records whose TTL passed between the list of their keys and the read of their values.
