@@ -57,6 +57,9 @@ type acceptedStream struct {
 	endpoint *datagram.Endpoint
 }
 
+// NetConn returns the TCP connection, as the method of tls.Conn does.
+func (s *acceptedStream) NetConn() net.Conn { return s.Conn }
+
 func (l sessionListener) Accept() (net.Conn, error) {
 	stream, err := l.Listener.Accept()
 	if err != nil {

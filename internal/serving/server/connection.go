@@ -42,7 +42,7 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	}
 	reader := bufio.NewReaderSize(secured, readBufferSize)
 	if listener := m.limiter.httpListener; listener != nil && err == nil {
-		err = listener.dispatchHTTP(secured, info, reader)
+		err = listener.dispatchHTTP(socket, secured, info, reader)
 	}
 	if err != nil {
 		cancelAbort()
@@ -194,7 +194,7 @@ func (c *meteredConnection) recordReceivedData(call *meteredCall, frame http2.Fr
 func (c *meteredConnection) Write(data []byte) (int, error) {
 	work := c.limiter.controller.StartBulkWork(c.account)
 	defer work.Finish()
-	if len(data) == writeBufferSize && !c.isPeer.Load() {
+	if len(data) == writeBufferSize && !c.isPeer.Load() && !isSendBufferFull(c.socket) {
 		work.BeginStep()
 	}
 	c.writeMutex.Lock()

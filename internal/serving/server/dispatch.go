@@ -44,13 +44,13 @@ func (l *httpListener) Accept() (net.Conn, error) {
 
 // dispatchHTTP waits for the first bytes of a connection, and returns nil if they are gRPC's.
 // Otherwise it passes the connection on, or closes it.
-func (l *httpListener) dispatchHTTP(secured net.Conn, info credentials.AuthInfo, reader *bufio.Reader) error {
+func (l *httpListener) dispatchHTTP(socket, secured net.Conn, info credentials.AuthInfo, reader *bufio.Reader) error {
 	const methodSize = len("PRI")
 	method, err := reader.Peek(methodSize)
 	if string(method) == http2.ClientPreface[:methodSize] {
 		return nil
 	}
-	var connection net.Conn = bufferedConnection{secured, reader}
+	var connection net.Conn = bufferedConnection{secured, socket, reader}
 	if secure, isTLS := info.(credentials.TLSInfo); isTLS {
 		connection = secureConnection{connection, &secure.State}
 	}
@@ -67,6 +67,7 @@ func (l *httpListener) dispatchHTTP(secured net.Conn, info credentials.AuthInfo,
 
 type bufferedConnection struct {
 	net.Conn
+	socket net.Conn
 	reader *bufio.Reader
 }
 

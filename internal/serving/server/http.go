@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -57,7 +58,8 @@ func (l *Limiter) ServeCall(handler http.Handler, isStreaming bool, writer http.
 	if request.ContentLength != 0 && !isStreaming { // A stalled upload must not keep its memory.
 		_ = control.SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	metered := &meteredWriter{ResponseWriter: writer, call: call, work: l.controller.StartBulkWork(call.account)}
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	metered := &meteredWriter{ResponseWriter: writer, socket: socket, call: call, work: l.controller.StartBulkWork(call.account)}
 	handler.ServeHTTP(metered, request.WithContext(call.bindContext(ctx)))
 	return nil
 }
@@ -76,6 +78,7 @@ func (b meteredBody) Read(buffer []byte) (int, error) {
 
 type meteredWriter struct {
 	http.ResponseWriter
+	socket        net.Conn
 	call          *meteredCall
 	work          admission.BulkWork
 	hasStallTimer bool
@@ -98,8 +101,11 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 
 func (w *meteredWriter) writeInTurns(data []byte) (writtenSize int, err error) {
 	defer w.work.Finish()
-	for part := range slices.Chunk(data, SegmentSize) {
+	for part := range slices.Chunk(data, writeBufferSize) {
 		w.work.AddCost(len(part))
+		if len(part) >= JSONPartSize && isSendBufferFull(w.socket) {
+			w.work.Finish()
+		}
 		if w.call.account.IsClosed() {
 			return writtenSize, errConnectionClosed
 		}
