@@ -14,3 +14,9 @@ A confirmation in progress held only that row, so it stopped waiting before the 
 **Test.** `roster.TestReturnToTheUsualLocationCompletesNoConfirmation`, with a mutation. The earlier tests had no listener ID.
 
 **Real processes.** The tester's case passes, in one run.
+
+## A rename that is reverted on a lagging replica
+The same tester read that a replica which lags over 15 s could lose both rows. Renamed from A to B, it removes A's row. Renamed back before its store shows that, it takes A's row for current, and removes B's.
+
+Each such removal now depends on the row that it leaves, unless the node has stopped serving for good. `roster.TestRevertedRenameOfALaggingMemberKeepsAnEntry` shows it, with a mutation.
+The tester's three attempts did not reach that state with real processes.

@@ -309,6 +309,11 @@ var fleetMutations = []mutation{
 		"replica/roster.TestReadOnlyDiskServesNoStaleStartBeforeAReboot",
 	},
 	{
+		"fleet: remove a former row although the current one is gone",
+		[]edit{{"replica/roster/member_updates.go", "if mayServe &&", "if false &&"}},
+		"replica/roster.TestRevertedRenameOfALaggingMemberKeepsAnEntry",
+	},
+	{
 		"fleet: remove a member that answers a probe",
 		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",

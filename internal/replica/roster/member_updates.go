@@ -74,9 +74,17 @@ func (m *Member) NewDeregistration(head *store.Head) *peerpb.StateUpdate {
 
 // listFormerRemovals returns a request for each row that the process's current entry has superseded.
 // They may be submitted only after SyncStore, because confirmations that wait for such a row then end.
-func (m *Member) listFormerRemovals(head *store.Head) (requests []Request) {
-	for _, entry := range m.getState(head).formerEntries {
-		requests = append(requests, Request{StateUpdate: newRowRemoval(head.State, entry.Location), Owner: entry.Owner})
+// With mayServe, each fails if the current entry changes first: a removal that head does not show yet may have taken it.
+func (m *Member) listFormerRemovals(head *store.Head, mayServe bool) (requests []Request) {
+	state := m.getState(head)
+	for _, entry := range state.formerEntries {
+		removal := update{head.State, newRowRemoval(head.State, entry.Location)}
+		for _, table := range clusterstate.MemberTables {
+			if mayServe && findEntry(head.State, table, state.location) != nil {
+				removal.expectRow(table, string(state.location))
+			}
+		}
+		requests = append(requests, Request{StateUpdate: removal.StateUpdate, Owner: entry.Owner})
 	}
 	return requests
 }

@@ -68,7 +68,7 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 
 func (a *Agent) runFormerRemovals(ctx context.Context) {
 	for backoff := retryInterval; a.removalNeeded.Wait(ctx); {
-		if err := a.removeFormerEntries(ctx); err == nil {
+		if err := a.removeFormerEntries(ctx, true); err == nil {
 			backoff = retryInterval
 		} else if ctx.Err() == nil {
 			a.options.Logger.Warn("cannot remove the roster entry of an earlier certificate; tidemark fleet remove can", "error", err)
@@ -78,8 +78,8 @@ func (a *Agent) runFormerRemovals(ctx context.Context) {
 	}
 }
 
-func (a *Agent) removeFormerEntries(ctx context.Context) error {
-	requests := a.listFormerRemovals(a.options.Store.GetHead())
+func (a *Agent) removeFormerEntries(ctx context.Context, mayServe bool) error {
+	requests := a.listFormerRemovals(a.options.Store.GetHead(), mayServe)
 	if len(requests) == 0 {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 	}).Stop()
 	var removals errgroup.Group
 	removals.Go(func() error { return a.removeOwnEntry(ctx) })
-	removals.Go(func() error { return a.removeFormerEntries(ctx) })
+	removals.Go(func() error { return a.removeFormerEntries(ctx, a.options.Entry.ServesStale) })
 	removals.Go(func() error { return a.revertUnresolvedRegistration(ctx) })
 	if err := removals.Wait(); err != nil {
 		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again or expires", "error", err)

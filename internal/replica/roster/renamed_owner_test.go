@@ -27,7 +27,7 @@ func (j *testJournal) renameMember(member *Member, owner string) {
 }
 
 func (j *testJournal) removeFormerEntries(member *Member) {
-	for _, request := range member.listFormerRemovals(j.head) {
+	for _, request := range member.listFormerRemovals(j.head, true) {
 		j.applyAs(request.Owner, request.StateUpdate)
 	}
 	require.True(j.t, member.IsListed(j.head))
@@ -71,6 +71,21 @@ func TestMemberRenamedWhileStoppedReturnsToItsUsualLocation(t *testing.T) {
 	j.requireRowCounts(1, 0)
 	require.NoError(t, member.SyncStore())
 	require.True(t, j.startMember("renamed", disk, true).IsListed(j.head), "the next process must inherit the entry")
+}
+
+func TestRevertedRenameOfALaggingMemberKeepsAnEntry(t *testing.T) {
+	j := newTestJournal(t)
+	j.owner = "replica a"
+	member := j.registerMember(j.newMember("renamed"))
+	j.renameMember(member, "replica b")
+	laggingHead := j.head
+	j.applyAs("replica a", member.listFormerRemovals(laggingHead, true)[0].StateUpdate)
+
+	member.options.GetOwner = func() string { return "replica a" }
+	require.Nil(t, member.NewRegistration(laggingHead))
+	require.False(t, j.applyUpdate(member.listFormerRemovals(laggingHead, true)[0].StateUpdate))
+	j.requireRowCounts(1, 0)
+	require.True(t, j.applyUpdate(member.listFormerRemovals(laggingHead, false)[0].StateUpdate), "a stopped member needs no entry")
 }
 
 func TestReturnToTheUsualLocationCompletesNoConfirmation(t *testing.T) {
