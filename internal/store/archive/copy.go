@@ -16,6 +16,8 @@ const (
 	gapCheckInterval = time.Second
 	// reservedIDCount is the number of file IDs that are skipped at a gap, so that its copies keep the IDs in cursor order.
 	reservedIDCount = 4096
+	// lastFileLimitFactor lets one copy hold all changes of a full file, and the records that they replaced.
+	lastFileLimitFactor = 3
 )
 
 // ReadPageFunc is ReadPage of the other voters' archives.
@@ -26,6 +28,8 @@ type gap struct {
 	afterCursor, lastCursor uint64
 	// fileID is the unused ID for the gap's first file.
 	fileID uint32
+	// isLastID is true if no other ID is unused before the next file, as after the removal of a corrupt one.
+	isLastID bool
 }
 
 // RunCopies calls CopyGaps until ctx ends.
@@ -49,11 +53,16 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 	for minCursor := uint64(0); ; {
 		a.mutex.Lock()
 		target, isFound := a.findGap(minCursor)
-		copier := gapCopier{readPage: readPage, maxFileSize: min(maxFileSize, a.maxSize/minFilesRetained), maxFileDuration: a.getMaxFileDuration()}
+		copier := gapCopier{readPage: readPage, maxFileSize: min(maxFileSize, a.maxSize/minFilesRetained), maxIndexSize: maxIndexSize, maxFileDuration: a.getMaxFileDuration()}
 		copier.copyLimit = a.getCopyLimit(a.maxSize)
 		a.mutex.Unlock()
 		if !isFound {
 			return failure
+		}
+		if target.isLastID {
+			copier.maxFileSize = lastFileLimitFactor*copier.maxFileSize + copier.copyLimit
+			copier.maxIndexSize *= lastFileLimitFactor
+			copier.maxFileDuration *= lastFileLimitFactor
 		}
 		if err := a.copyFile(ctx, &copier, target); err != nil {
 			minCursor, failure = target.lastCursor, fmt.Errorf("copy the changes after cursor %d: %w", target.afterCursor, err)
@@ -72,7 +81,7 @@ func (a *Archive) findGap(minCursor uint64) (_ gap, isFound bool) {
 	}
 	previous := &summary{}
 	for _, next := range append(slices.Clip(a.files), end) {
-		found := gap{afterCursor: max(previous.lastCursor, a.expiredCursor), lastCursor: next.afterCursor, fileID: previous.id + 1}
+		found := gap{afterCursor: max(previous.lastCursor, a.expiredCursor), lastCursor: next.afterCursor, fileID: previous.id + 1, isLastID: previous.id+2 == next.id}
 		if previous.id == 0 {
 			found.afterCursor = max(found.afterCursor, a.startCursor)
 		}
@@ -137,6 +146,7 @@ type gapCopier struct {
 	fileBuilder
 	readPage        ReadPageFunc
 	maxFileSize     int64
+	maxIndexSize    int
 	maxFileDuration time.Duration
 }
 
@@ -181,7 +191,7 @@ func (c *gapCopier) appendPages(ctx context.Context, query Query, page Page) err
 // findFileEnd returns the number of page's changes that belong in the file. A file ends between two transactions.
 func (c *gapCopier) findFileEnd(page Page) int {
 	isEmpty := c.lastCursor == 0
-	isFull := !isEmpty && (c.getCurrentSize() >= c.maxFileSize || len(c.entries) >= maxIndexSize)
+	isFull := !isEmpty && (c.getCurrentSize() >= c.maxFileSize || len(c.entries) >= c.maxIndexSize)
 	for i, detail := range page.Details {
 		if isEmpty && i == 0 {
 			c.firstUptime = detail.Uptime

@@ -3,8 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
@@ -213,4 +216,34 @@ func TestUndoOfCopiedChangesTakesARecordWithALeaseAsAbsent(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, changes, 2)
 	require.False(t, slices.ContainsFunc(changes, func(change Change) bool { return !change.IsDelete }))
+}
+
+// The copy also holds each replaced value, so it is larger than the file whose ID it takes.
+func TestCopyReplacesACorruptFileWhole(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
+	value := make([]byte, 8<<10)
+	for index := 0; len(f.archive.files) < 3; index++ {
+		_, _ = cryptorand.Read(value)
+		f.put(fmt.Sprint("key ", index%64), string(value))
+	}
+	peer, corrupt := f.newPeer(), f.archive.files[1].getName().String()
+	require.NoError(t, f.archive.Close())
+	require.NoError(t, f.store.Close())
+	paths := f.fs.ListFiles()
+	path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, corrupt) })]
+	content, err := vfs.ReadFile(f.fs, path)
+	require.NoError(t, err)
+	require.NoError(t, f.fs.FlipBit(path, 8*uint64(len(content)-1)))
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	_, err = f.readAll(f.newQuery(allKeys, 1))
+	require.ErrorIs(t, err, ErrNotArchived)
+
+	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		query.Limit = 10
+		return peer.readPage(ctx, query)
+	}))
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
 }
