@@ -49,3 +49,17 @@ Two model testers who did not write these changes read them. They found the othe
 
 `TestEveryRestoreKeepsVersionsAndRefusesOldCursors` failed once on an overloaded machine. Its expected export included the source's correct notice on standard error that it had had no batch for 1 s.
 The comparison now omits that one line, and still covers every record. A model tester who did not write it found it as strict about the records.
+
+## With the fixes of K21, K170, K177, K225 and K243
+
+A model tester who did not write these changes read them. No limit, seed or workload was lowered, and the changes that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestUnsavedChangeOfPolicyRefusesTheNextWrite` omits the revocation of the forwarding node | Its replacement covered only a write with a request ID. A test without one is restored |
+| The history of two forced quorums clears the admission proof | As strict for a disk of an earlier release. It now also runs with the proof |
+| The Compose test checks `--idle-if-retired` and the wait separately | Nothing checked that the command connects them. `TestReplacedMachinesThatBootAgainLoseNoWrite` now runs a retired voter with the flag |
+| The simulator excuses a stall of the lease clock only without a working majority | Stricter overall, and kept. A voter that is catching up, has no batch of the epoch or was superseded does not count, because it cannot acknowledge. The two memberships that the check reads have the same number of slots |
+| The mutation "resume without the watermark" names a new test | Slightly weaker: the new test checks only the admission |
+| K177's test calls `CopyGaps` itself | Stricter, but it does not cover the start of the background copy |
+| Two tests of streamed backups replace K21's expected failure | As strict. A source with neither spool is no longer tested |

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ type unsupervisedVoter struct {
 	exited  chan struct{}
 }
 
-func (s *scenario) startUnsupervisedVoter(settings *config.Voter) unsupervisedVoter {
+func (s *scenario) startUnsupervisedVoter(settings *config.Voter, flags ...string) unsupervisedVoter {
 	content, err := toml.Marshal(settings)
 	require.NoError(s.t, err)
 	logFile, err := os.CreateTemp(s.t.ArtifactDir(), settings.Name+"-*.log")
@@ -35,7 +36,7 @@ func (s *scenario) startUnsupervisedVoter(settings *config.Voter) unsupervisedVo
 	defer logFile.Close()
 	v := unsupervisedVoter{
 		NodeSpec: devcluster.NodeSpec{Name: settings.Name, Address: settings.Listen, LogFile: logFile.Name()},
-		command:  newCommand(s.t.Context(), s.t, "voter", "--config", writeFile(s.t, string(content))),
+		command:  newCommand(s.t.Context(), s.t, append([]string{"voter", "--config", writeFile(s.t, string(content))}, flags...)...),
 		exited:   make(chan struct{}),
 	}
 	v.command.Stderr = logFile
@@ -115,4 +116,18 @@ func TestReplacedMachinesThatBootAgainLoseNoWrite(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(output), "this voter was replaced")
 	}
+
+	idle := s.startUnsupervisedVoter(originals[0], "--idle-if-retired")
+	testnode.WaitUntil(t, "the voter has found its disk retired", func() bool {
+		output, _ := os.ReadFile(idle.LogFile)
+		return strings.Contains(string(output), "this voter was replaced")
+	})
+	select {
+	case <-idle.exited:
+		require.FailNow(t, "a retired voter with --idle-if-retired exited without a signal")
+	case <-time.After(time.Second):
+	}
+	require.NoError(t, idle.command.Process.Signal(syscall.SIGTERM))
+	<-idle.exited
+	require.Equal(t, exitRetired, idle.command.ProcessState.ExitCode())
 }

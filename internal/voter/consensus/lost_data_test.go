@@ -188,19 +188,24 @@ func TestExtensionReplacesNoBatchOfALaterEpoch(t *testing.T) {
 }
 
 func TestIntactVotersNeedNoOperatorAfterForcedQuorumsThatLeftOutDifferentOnes(t *testing.T) {
-	c := newCluster(t, 3)
-	c.continueWithoutC()
-	c.startVoters("C")
-	c.waitForAdmission("ABC")
-	c.stopVoters("B")
-	c.startVoters("C")
-	require.NoError(t, c.requestForcedQuorum("A"))
-	c.waitForWriter("AC")
-	for _, v := range c.voters {
-		// A power loss takes the knowledge that C's admission is saved, if C ran a release that records no proof.
-		v.disk.store, v.disk.State.AdmissionProof = nil, batch.Position{}
+	for _, hasAdmissionProof := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.continueWithoutC()
+		c.startVoters("C")
+		c.waitForAdmission("ABC")
+		c.stopVoters("B")
+		c.startVoters("C")
+		require.NoError(t, c.requestForcedQuorum("A"))
+		c.waitForWriter("AC")
+		require.NotZero(t, c.getVoter("C").disk.State.AdmissionProof)
+		for _, v := range c.voters {
+			// A power loss takes the knowledge that C's admission is saved, if C ran a release that records no proof.
+			if v.disk.store = nil; !hasAdmissionProof {
+				v.disk.State.AdmissionProof = batch.Position{}
+			}
+		}
+		c.startVoters("ABC")
+		c.inFlight = nil
+		c.waitForAdmission("ABC")
 	}
-	c.startVoters("ABC")
-	c.inFlight = nil
-	c.waitForAdmission("ABC")
 }

@@ -117,6 +117,15 @@ func TestWriteThatARevokedNodeForwardsIsOrderedAfterItsRenewal(t *testing.T) {
 	}
 }
 
+func TestUnsavedRevocationOfANodeStopsItsNextWriteWithoutARequestID(t *testing.T) {
+	for _, node := range []identity.Client{edge, member} {
+		writer := newSecuredWriter(t)
+		require.Equal(t, batch.OutcomeApplied, writer.forwardWrites(node, billing, newPutWrite("billing/a"))[0].Outcome)
+		writer.forwardWrites(member, administrator, newRevocationWrite(node))
+		require.Empty(t, writer.forwardWrites(node, billing, newPutWrite("billing/a")))
+	}
+}
+
 func TestRepeatAfterADeniedCloseRequestIsNotAReusedID(t *testing.T) {
 	writer := newSecuredWriter(t)
 	writer.forwardWrites(member, administrator, newUpgradeWrite(), newRevocationWrite(edge))
