@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/cli/migration"
@@ -34,21 +36,42 @@ func addEtcdFlags(command *cobra.Command) *etcdFlags {
 
 func (f *etcdFlags) runWithSource(ctx context.Context, address string, timeout time.Duration, run func(*clientv3.Client) error) (err error) {
 	config := clientv3.Config{Endpoints: []string{address}, DialTimeout: timeout, Context: ctx, Logger: zap.NewNop()}
-	config.Username, config.Password, _ = strings.Cut(os.Getenv("ETCDCTL_USER"), ":")
 	if f.files.TrustedCAFile != "" || !f.files.Empty() {
 		if config.TLS, err = f.files.ClientConfig(); err != nil {
 			return err
 		}
 	}
-	source, err := clientv3.New(config)
-	if err == nil {
-		defer source.Close()
-		err = run(source)
-	}
-	if err != nil {
+	if err := runWithEtcdUser(config, os.Getenv("ETCDCTL_USER"), run); err != nil {
 		return fmt.Errorf("copy from etcd at %s: %w", address, err)
 	}
 	return nil
+}
+
+// runWithEtcdUser calls run with a client of config. user is NAME:PASSWORD, or empty.
+func runWithEtcdUser(config clientv3.Config, user string, run func(*clientv3.Client) error) error {
+	anonymous, err := clientv3.New(config)
+	if err != nil {
+		return err
+	}
+	defer anonymous.Close()
+	if user == "" {
+		return run(anonymous)
+	}
+	config.Username, config.Password, _ = strings.Cut(user, ":")
+	// clientv3 attaches its invalid token to the call that renews it, which etcd 3.4 then refuses.
+	config.DialOptions = []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if method == pb.Auth_Authenticate_FullMethodName {
+				return anonymous.ActiveConnection().Invoke(ctx, method, request, response, options...)
+			}
+			return invoke(ctx, method, request, response, connection, options...)
+		})}
+	authenticated, err := clientv3.New(config)
+	if err != nil {
+		return err
+	}
+	defer authenticated.Close()
+	return run(authenticated)
 }
 
 func newExportEtcdCommand() *cobra.Command {
