@@ -78,6 +78,9 @@ func compareWithEtcd(command *cobra.Command, m *migration.Migration) error {
 	if differenceCount > 0 {
 		return fmt.Errorf("the sides differ in %s at revision %d", formatRecordCount(differenceCount), snapshot.Revision)
 	}
+	if err := m.CheckStatePrefix(command.Context(), snapshot.Revision); err != nil {
+		return err
+	}
 	command.PrintErrf("both sides have the same %s at revision %d; left out %d with a lease\n", formatRecordCount(snapshot.RecordCount), snapshot.Revision, snapshot.LeasedCount)
 	return nil
 }

@@ -43,6 +43,26 @@ var etcdMutations = []mutation{
 		migrationRestoreTest,
 	},
 	{
+		"etcd: take any JSON for the progress of a migration",
+		[]edit{{migrationStateFile, "decodeState(saved.Value,", "json.Unmarshal(saved.Value,"}},
+		"cli/migration.TestOtherJSONAtTheStateKeyIsNotReplaced",
+	},
+	{
+		"etcd: omit a listed key under the state prefix",
+		[]edit{{migrationStateFile, "len(page.Records) > 0", "len(page.Records) < 0"}},
+		"cli/migration.TestSourceKeyUnderTheStatePrefixStopsTheMigration",
+	},
+	{
+		"etcd: omit a watched key under the state prefix",
+		[]edit{{"cli/migration/follow.go", "revision.number > m.replay.endRevision", "false"}},
+		"cli/migration.TestSourceKeyUnderTheStatePrefixStopsTheMigration",
+	},
+	{
+		"etcd: end an overwrite at its first interruption",
+		[]edit{{"cli/migration/migration.go", "m.Overwrites && m.state.IsOverwriting", "false"}},
+		"cli/migration.TestOverwriteContinuesAfterAWriteInTidemark",
+	},
+	{
 		"etcd: keep the TTL of an overwritten key",
 		[]edit{{"cli/migration/compare.go", "client.NewPermanentPut(", "client.NewPut("}},
 		migrationTTLTest,

@@ -91,12 +91,15 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 	}
 	for _, event := range revision.events {
 		key := string(event.Kv.Key)
-		if strings.HasPrefix(key, m.StatePrefix) {
-			continue
-		}
 		change := client.NewDelete(key)
 		if event.Type == mvccpb.PUT && event.Kv.Lease == 0 {
 			change = client.NewPut(key, event.Kv.Value)
+		}
+		if strings.HasPrefix(key, m.StatePrefix) {
+			if !isDelete(change) && revision.number > m.replay.endRevision { // CheckStatePrefix found no such key at endRevision.
+				return m.newReservedKeyError(key)
+			}
+			continue
 		}
 		if err := m.skipIfDeletedInTidemark(ctx, change, revision.number); err != nil {
 			return err

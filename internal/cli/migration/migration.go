@@ -30,7 +30,7 @@ type Migration struct {
 	Source      *clientv3.Client
 	Destination *client.Client
 	Prefix      string
-	// StatePrefix starts the keys in Destination that hold the progress. They are never copied or compared.
+	// StatePrefix starts the keys in Destination that hold the progress. They are never compared, and Source must have none under Prefix.
 	StatePrefix string
 	// Overwrites makes Run begin by making Prefix equal to etcd's, which undoes the changes that were made in Tidemark.
 	Overwrites bool
@@ -66,7 +66,7 @@ func (m *Migration) Run(ctx context.Context) error {
 	err := m.runAttempt(ctx, m.Overwrites)
 	for errors.Is(err, errInterrupted) && ctx.Err() == nil {
 		m.ReportRestart(err)
-		err = m.runAttempt(ctx, false)
+		err = m.runAttempt(ctx, m.Overwrites && m.state.IsOverwriting)
 	}
 	return cmp.Or(ctx.Err(), err)
 }
@@ -74,6 +74,9 @@ func (m *Migration) Run(ctx context.Context) error {
 func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 	header, err := m.readHeader(ctx)
 	if err != nil {
+		return err
+	}
+	if err := m.CheckStatePrefix(ctx, header.Revision); err != nil {
 		return err
 	}
 	chunkLogs, err := m.acquireState(ctx, header, overwrites)

@@ -1,8 +1,10 @@
 package migration
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -229,4 +231,57 @@ func TestOtherKeysUnderTheStatePrefixAreNotDeleted(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, records, 1)
 	}
+}
+
+func TestOtherJSONAtTheStateKeyIsNotReplaced(t *testing.T) {
+	f := startFixture(t)
+	for _, value := range []string{`{"owner":"ops"}`, `{"revision":1}`, `null`} {
+		f.writeDestination(client.NewPut("team", []byte(value)))
+		for _, overwrites := range []bool{false, true} {
+			m := f.newMigration()
+			m.StatePrefix, m.Overwrites = "team", overwrites
+			require.ErrorContains(t, f.runMigration(m), `key "team" does not hold the progress`)
+			require.Equal(t, value, f.readDestination("team"))
+		}
+	}
+}
+
+func TestSourceKeyUnderTheStatePrefixStopsTheMigration(t *testing.T) {
+	const key, expectedMessage = DefaultStatePrefix + "key", "starts with --state-prefix"
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.ErrorContains(t, f.migrate(func() { f.writeSource(clientv3.OpPut(key, "")) }), expectedMessage)
+	require.ErrorContains(t, f.migrate(), expectedMessage)
+
+	f.writeSource(clientv3.OpDelete(key))
+	f.fillSource("policy/", kv.MaxOperationCount) // The next run replays the put.
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+
+	f.writeSource(clientv3.OpPut(key, ""))
+	require.ErrorContains(t, f.migrate(), expectedMessage)
+}
+
+// interceptingKV calls onGet before each read of etcd.
+type interceptingKV struct {
+	clientv3.KV
+	onGet func(key string)
+}
+
+func (i interceptingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	i.onGet(key)
+	return i.KV.Get(ctx, key, options...)
+}
+
+func TestOverwriteContinuesAfterAWriteInTidemark(t *testing.T) {
+	f := startFixture(t)
+	f.fillSource("b/", pageRecordCount+1)
+	f.writeDestination(client.NewPut("c/busy", nil), client.NewPut("c/idle", nil))
+	var interruption sync.Once
+	f.source.KV = interceptingKV{f.source.KV, func(key string) {
+		if strings.HasPrefix(key, "b/") { // It is etcd's second page, so Tidemark's keys have been listed.
+			interruption.Do(func() { f.writeDestination(client.NewPut("c/busy", nil)) })
+		}
+	}}
+	f.requireOverwriteMakesSidesEqual()
 }

@@ -48,6 +48,39 @@ func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape
 
 func (m *Migration) getChunkLogPrefix() string { return m.getStateKey() + "/" }
 
+// CheckStatePrefix returns an error if etcd has a key to copy under StatePrefix at revision, or now if that is 0.
+func (m *Migration) CheckStatePrefix(ctx context.Context, revision int64) error {
+	if !strings.HasPrefix(m.StatePrefix, m.Prefix) {
+		return nil
+	}
+	snapshot := &Snapshot{Source: m.Source, Prefix: m.StatePrefix, CallTimeout: m.CallTimeout, Revision: revision}
+	for page, err := range snapshot.ListPages(ctx) {
+		if err != nil {
+			return fmt.Errorf("list etcd's keys under --state-prefix %q: %w", m.StatePrefix, err)
+		}
+		if len(page.Records) > 0 {
+			return m.newReservedKeyError(page.Records[0].Key)
+		}
+	}
+	return nil
+}
+
+func (m *Migration) newReservedKeyError(key string) error {
+	return fmt.Errorf("etcd's key %.256q cannot be copied, because it starts with --state-prefix %q; choose another, or delete the key in etcd", key, m.StatePrefix)
+}
+
+// decodeState refuses JSON that no migration has written, which saveState would replace.
+func decodeState(value []byte, decoded *state) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(value, &fields); err != nil {
+		return err
+	}
+	if fields["etcd_cluster_id"] == nil || fields["digest"] == nil {
+		return errors.New("it lacks the field etcd_cluster_id or digest")
+	}
+	return json.Unmarshal(value, decoded)
+}
+
 // acquireState loads the state and writes it back, after which no write of an earlier run can be saved.
 func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader, overwrites bool) (chunkLogs []client.Record, _ error) {
 	saved, err := m.readState(ctx, overwrites)
@@ -59,8 +92,8 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	}
 	m.state, m.stateVersion = state{EtcdClusterID: header.ClusterId}, saved.Version
 	if saved.Version != 0 {
-		if err := json.Unmarshal(saved.Value, &m.state); err != nil {
-			return nil, fmt.Errorf("key %q does not hold the progress of a migration: %w", saved.Key, err)
+		if err := decodeState(saved.Value, &m.state); err != nil {
+			return nil, fmt.Errorf("key %q does not hold the progress of a migration: %w; choose a --state-prefix that has no other keys", saved.Key, err)
 		}
 	}
 	if !overwrites {
