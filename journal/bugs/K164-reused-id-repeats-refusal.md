@@ -18,6 +18,9 @@ Otherwise, before the writer repeats a failed condition or an absent key, it che
 After a failover or an eviction, a write of the same shape still gets the first refusal if that refusal is true for it too, if it has a condition on a range, if the cursor is trimmed or unsaved, or if the refusal has another cause, such as `not_integer`.
 It is refused in each case.
 
+A write that is resent as a close request, after a failed sync, has no transaction. It then gets the first refusal whatever its shape: a model tester of the clients once saw `condition_failed` for an unconditional write.
+The close request has the keyed fingerprint, which the writer now compares while it has the first one. `TestCloseRequestOfAnotherWriteUnderARefusedIDIsReported` shows that, and is expected to fail after a failover. This case was reproduced only in that test.
+
 Two refused writes of one shape leave the same journal, and a new writer has only the journal. So it must give a true retry and the other write the same answer, unless the data separates them. These ways around that fail:
 
 | Option | Why not |

@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func (w *testWriter) saveTransaction(operations ...*txn.Operation) {
@@ -61,6 +62,28 @@ func TestReusedIDOfARefusedIncrementIsReportedAfterAFailover(t *testing.T) {
 	require.Equal(t, batch.OutcomeNotInteger, incrementKey("text"), "a retry")
 	var err error
 	if outcome := incrementKey("counter"); outcome != batch.OutcomeIDReused {
+		require.Equal(t, batch.OutcomeNotInteger, outcome)
+		err = errors.New("a different write got the first write's refusal")
+	}
+	knownbug.ExpectFailure(t, "K164", err, "the first write's refusal")
+}
+
+func TestCloseRequestOfAnotherWriteUnderARefusedIDIsReported(t *testing.T) {
+	writer, _ := newWriterWithRefusedIncrement(t)
+	closeIncrement := func(key string) batch.Outcome {
+		write := &peerpb.ForwardedWrite{Kind: closeKind, RequestId: (&batch.RequestID{1})[:]} // The ID that orderAttempt uses.
+		fingerprintKey := txn.GetFingerprintKey(writer.builder.GetCluster().State)
+		write.KeyedFingerprint = new(txn.ComputeKeyedFingerprint(fingerprintKey, write.RequestId, txn.New(txn.NewIncrement([]byte(key), 1))))
+		return writer.orderAttempt(billing, write).Outcome
+	}
+	require.Equal(t, batch.OutcomeNotInteger, closeIncrement("text"), "a retry")
+	require.Equal(t, batch.OutcomeIDReused, closeIncrement("counter"))
+
+	writer.saveBatches(len(writer.unsaved))
+	writer.replaceSequencer()
+	require.Equal(t, batch.OutcomeNotInteger, closeIncrement("text"), "a retry after a failover")
+	var err error
+	if outcome := closeIncrement("counter"); outcome != batch.OutcomeIDReused {
 		require.Equal(t, batch.OutcomeNotInteger, outcome)
 		err = errors.New("a different write got the first write's refusal")
 	}

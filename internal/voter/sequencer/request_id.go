@@ -100,10 +100,13 @@ var dataOutcomes = []batch.Outcome{
 // answerRetry gives entry the result of the first attempt with a scoped ID, if write repeats that attempt.
 func (s *Sequencer) answerRetry(entry *batch.Entry, id batch.RequestID, first store.RequestResult, write *peerpb.ForwardedWrite) {
 	switch {
-	case first.Outcome == batch.OutcomeClosed, first.Outcome != batch.OutcomeApplied && write.GetCloseRequest():
-		repeatResult(entry, first, true) // One side has no transaction to compare, and either answer is a refusal.
+	case first.Outcome == batch.OutcomeClosed:
+		repeatResult(entry, first, true) // The first attempt has no transaction to compare, and either answer is a refusal.
 	case first.Outcome == batch.OutcomeForbidden && first.Fingerprint == txn.ComputeShapeFingerprint(nil):
 		repeatResult(entry, first, true) // The first attempt was a denied close request, which has no transaction either.
+	case first.Outcome != batch.OutcomeApplied && write.GetCloseRequest():
+		fingerprint, isFound := s.state.refusals.findFingerprint(id) // The journal has only the shape, which a close request lacks.
+		repeatResult(entry, first, !isFound || write.KeyedFingerprint == nil || fingerprint == *write.KeyedFingerprint)
 	case write.GetCloseRequest() && write.KeyedFingerprint == nil:
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
 	default:
