@@ -72,17 +72,25 @@ func (p Plan) Write(
 	}
 	var mutex sync.Mutex
 	var result Result
+	var unknownOutcome error
 	err := bulk.SaveChunks(p.readPuts(input), kv.MaxOperationCount, timeout, func(operations []client.Operation) error {
 		cursor, err := bulk.SaveWithRetry(ctx, writer, client.Transaction{Operations: operations}, timeout)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if errors.Is(err, client.ErrUnknown) {
+			unknownOutcome = err
+		}
 		if err != nil {
 			return err
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
 		result = Result{RecordCount: result.RecordCount + len(operations), Cursor: max(result.Cursor, cursor)}
 		progress(result.RecordCount)
 		return nil
 	})
+	// A refusal promises that no record beyond result will appear.
+	if unknownOutcome != nil && !errors.Is(err, client.ErrUnknown) {
+		err = fmt.Errorf("%w; another transaction failed: %s", unknownOutcome, err.Error())
+	}
 	if err == nil && result.RecordCount != p.RecordCount {
 		err = errFileChanged
 	}
