@@ -47,8 +47,11 @@ A copy of the index in `/dev/shm` would detect any restore within one boot. It w
 An independent model tester of that fix found that the original still served the old rule. The replica ran on a `cp -a` copy at the same path, replaced the original's entry, and confirmed a withdrawal.
 Started on the original while cut off, it answered from before that, and the confirmation had reported no node.
 
-The original cannot know of the copy, but the copy knows that it is one. A node whose `confirmed-index` is invalid now stores a new `directory-id`, with or without `--serve-stale`, and does not start if it cannot.
+The original cannot know of the copy, but the copy knows that it is one. A node whose `confirmed-index` is invalid now stores a new `directory-id`, with or without `--serve-stale`.
 The original's entry thus stays, and confirmations wait for it or report it as expired until `fleet remove --data-erased`.
+
+The first version refused to start if it could not store the ID. The next tester showed that a copied voter on a full or read-only disk then blocked a cold start.
+Such a process now keeps its ID in memory and never changes the invalid file, so its successor takes a new ID too. That costs one more entry that expires, and a start that needs the writer.
 
 An undetected copy still takes over the entry. For a volume snapshot the argument above applies with the roles swapped: the copy cannot tell that it is not the original.
 The manual now says to empty `confirmed-index` instead of deleting it. An absent file is no sign of a copy: a revocation and a crash during the first start leave none either, and each would then leave an expired entry.
@@ -62,7 +65,7 @@ Each such start, and one with a damaged `confirmed-index`, also leaves an entry 
 ## Test
 In `test`: `TestRemovalWaitsOutTheBoundOfANodeThatIsOnlyCutOff`, `TestRemovalOfANodeThatServesStaleNeedsItsDataErased`,
 `TestReplicaWithTheSameHostNameAndPathReplacesNoEntry` and `TestUpgradeFromFormatVersion1ForgetsNoReplica`.
-In `internal/replica/roster`: `TestFileLevelCopyOfADataDirectoryServesNoStaleStart`, and `TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal`, each with a mutation.
+In `internal/replica/roster`: `TestFileLevelCopyOfADataDirectoryServesNoStaleStart`, `TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal` and `TestCopyThatCannotStoreItsDirectoryIDNeverTakesTheEntryOfItsOriginal`, each with a mutation.
 `TestOlderCopyOfADataDirectoryServesNoStaleStart` and `TestVolumeSnapshotLeavesTheEntryOfItsOriginal` show the remaining case in both directions, and are expected to fail.
 
 ## Real processes

@@ -38,6 +38,9 @@ A new registration removes the mark. This covers a supervisor's restart, where `
 `roster.TestReadOnlyDiskServesNoStaleStartBeforeAReboot` shows it, with a mutation. With real processes, a replica without write permission for its data directory was revoked, killed and started in a partition.
 It answered before the fix, and now refuses, also after the permission is restored. Without the revocation it still answers. One run each.
 
+An independent model tester of that fix unmounted the volume above the data directory instead. The missing directory read as a file that was already removed, so the node left no mark.
+The removal now also requires the directory to exist. `roster.TestMemberRetiredOnAnUnmountedVolumeServesNoStaleStart` shows it, with a mutation.
+
 ## Open: a read-only disk and a reboot
 No fix is possible if the machine reboots, or loses `/dev/shm`, before a start on the repaired disk. The machine's state is then identical to that of a node that was cut off before the notice, which `serve_stale` must let start.
 Refusing a stale start on a disk that is still read-only would miss a disk that was repaired, and stop healthy members.

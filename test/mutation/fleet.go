@@ -295,7 +295,7 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: let a copy of a data directory replace the entry of its original",
-		[]edit{{"replica/roster/confirmed_index.go", "err == nil && f.readIndex() == 0", "err == nil && false"}},
+		[]edit{{"replica/roster/confirmed_index.go", "err == nil && f.decodeIndex(data) == 0", "err == nil && len(data) < 0"}},
 		"replica/roster.TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal",
 	},
 	{
@@ -312,6 +312,16 @@ var fleetMutations = []mutation{
 		"fleet: remove a former row although the current one is gone",
 		[]edit{{"replica/roster/member_updates.go", "if mayServe &&", "if false &&"}},
 		"replica/roster.TestRevertedRenameOfALaggingMemberKeepsAnEntry",
+	},
+	{
+		"fleet: replace the invalid index of a copy whose directory ID is not stored",
+		[]edit{{"replica/roster/member.go", " && !m.keepsInvalidIndex", ""}},
+		"replica/roster.TestCopyThatCannotStoreItsDirectoryIDNeverTakesTheEntryOfItsOriginal",
+	},
+	{
+		"fleet: take an unmounted volume for a removed index",
+		[]edit{{"replica/roster/confirmed_index.go", "_, err = f.fs.ListDirectory", "_, _ = f.fs.ListDirectory"}},
+		"replica/roster.TestMemberRetiredOnAnUnmountedVolumeServesNoStaleStart",
 	},
 	{
 		"fleet: remove a member that answers a probe",

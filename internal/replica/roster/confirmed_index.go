@@ -23,7 +23,14 @@ func (f confirmedIndexFile) getPath() string { return filepath.Join(f.directory,
 // readIndex returns 0 if the file is absent, damaged or a copy.
 func (f confirmedIndexFile) readIndex() uint64 {
 	data, err := vfs.ReadFile(f.fs, f.getPath())
-	if err != nil || len(data) != 16 && len(data) != 24 || binary.LittleEndian.Uint64(data) != ^binary.LittleEndian.Uint64(data[8:]) {
+	if err != nil {
+		return 0
+	}
+	return f.decodeIndex(data)
+}
+
+func (f confirmedIndexFile) decodeIndex(data []byte) uint64 {
+	if len(data) != 16 && len(data) != 24 || binary.LittleEndian.Uint64(data) != ^binary.LittleEndian.Uint64(data[8:]) {
 		return 0
 	}
 	if len(data) == 24 && int64(binary.LittleEndian.Uint64(data[16:])) != f.fs.ReadBirthTime(f.getPath()) {
@@ -34,8 +41,8 @@ func (f confirmedIndexFile) readIndex() uint64 {
 
 // isInvalid reports whether the file exists without an index that counts, as in a copy of the data directory.
 func (f confirmedIndexFile) isInvalid() bool {
-	_, err := vfs.ReadFile(f.fs, f.getPath())
-	return err == nil && f.readIndex() == 0
+	data, err := vfs.ReadFile(f.fs, f.getPath())
+	return err == nil && f.decodeIndex(data) == 0
 }
 
 func (f confirmedIndexFile) writeIndex(index uint64) error {
@@ -64,6 +71,9 @@ func (f confirmedIndexFile) forceRemoveFile() error {
 	err := f.removeFile()
 	if err != nil && f.fs.Remove(f.getPath()) == nil {
 		return f.fs.SyncDirectory(f.directory)
+	}
+	if err == nil {
+		_, err = f.fs.ListDirectory(f.directory) // The file only seems absent while its volume is unmounted.
 	}
 	return err
 }

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
@@ -31,12 +31,12 @@ func TestFileLevelCopyOfADataDirectoryServesNoStaleStart(t *testing.T) {
 		"original": {1, 1, true}, "copy": {1, 2, false}, "copy without a birth time": {1, 0, false}, "written without a birth time": {0, 2, true},
 	} {
 		j, disk := newTestJournal(t), &birthTimeFS{faultfs.NewMemory(0), testCase.writtenTime}
-		require.NoError(t, j.registerMember(j.startMember("a", disk, true)).SyncStore())
+		require.NoError(t, j.registerMember(j.startAtOwnLocation(disk, true)).SyncStore())
 		disk.birthTime = testCase.currentTime
-		successor := j.startMember("a", disk, true)
+		successor := j.startAtOwnLocation(disk, true)
 		require.Equal(t, testCase.isListed, successor.IsListed(j.head), name)
 		require.NoError(t, j.registerMember(successor).SyncStore())
-		require.True(t, j.startMember("a", disk, true).IsListed(j.head), "%s, after a registration", name)
+		require.True(t, j.startAtOwnLocation(disk, true).IsListed(j.head), "%s, after a registration", name)
 	}
 }
 
@@ -83,12 +83,19 @@ func TestVolumeSnapshotLeavesTheEntryOfItsOriginal(t *testing.T) {
 	knownbug.ExpectFailure(t, "K10", checkOriginalAfterCopy(t, 1, true, func(vfs.FS) {}), "before a confirmed index")
 }
 
-func TestCopyThatCannotStoreItsDirectoryIDHasNoLocation(t *testing.T) {
-	j, memory := newTestJournal(t), faultfs.NewMemory(0)
-	require.NoError(t, j.registerMember(j.startAtOwnLocation(&birthTimeFS{memory, 1}, true)).SyncStore())
-	memory.SetFull(true)
-	_, err := OpenLocation(LocationOptions{FS: &birthTimeFS{memory, 2}, DataDirectory: "data", NewDirectoryID: "copy"})
-	require.ErrorIs(t, err, syscall.ENOSPC)
+func TestCopyThatCannotStoreItsDirectoryIDNeverTakesTheEntryOfItsOriginal(t *testing.T) {
+	for _, servesStale := range []bool{true, false} {
+		j, memory := newTestJournal(t), faultfs.NewMemory(0)
+		original := j.registerMember(j.startAtOwnLocation(&birthTimeFS{memory, 1}, true))
+		require.NoError(t, original.SyncStore())
+		copied := &birthTimeFS{memory, 2}
+		memory.SetFull(true)
+		successor := j.registerMember(j.startAtOwnLocation(copied, servesStale))
+		memory.Heal()
+		require.NoError(t, errors.Join(successor.SyncStore(), successor.ForbidStaleStart()))
+		j.registerMember(j.startAtOwnLocation(copied, servesStale))
+		require.Equal(t, original.options.Entry.MemberId, findEntry(j.head.State, clusterstate.Roster, original.options.Entry.Location).MemberId)
+	}
 }
 
 func TestConfirmedIndexSurvivesARenameOfItsDirectory(t *testing.T) {

@@ -37,11 +37,12 @@ type LocationOptions struct {
 func OpenLocation(options LocationOptions) (Location, error) {
 	path := filepath.Join(options.DataDirectory, "directory-id")
 	directoryID, err := vfs.ReadFile(options.FS, path)
-	switch {
-	case confirmedIndexFile{options.FS, options.DataDirectory}.isInvalid():
+	switch confirmedIndex := (confirmedIndexFile{options.FS, options.DataDirectory}); {
+	case confirmedIndex.isInvalid():
 		directoryID = []byte(options.NewDirectoryID)
-		if err := vfs.ReplaceFile(options.FS, path, directoryID); err != nil {
-			return "", err
+		// On a full or read-only disk the invalid file stays, so the next process takes a new ID too.
+		if vfs.ReplaceFile(options.FS, path, directoryID) == nil {
+			_ = confirmedIndex.forceRemoveFile()
 		}
 	case errors.Is(err, fs.ErrNotExist) && !options.HasStore:
 		directoryID = []byte(options.NewDirectoryID)

@@ -71,6 +71,9 @@ type Member struct {
 	syncMutex          sync.Mutex
 	confirmedIndexFile confirmedIndexFile
 	staleStartMark     staleStartMark
+	// keepsInvalidIndex is true if OpenLocation has left an invalid confirmedIndexFile. It then is the
+	// only record that the stored directory ID is another directory's, and it allows no stale start.
+	keepsInvalidIndex bool
 	// isReplaced is set by ForbidStaleStart.
 	isReplaced bool
 	// inheritedIndex is the content of confirmedIndexFile at the start.
@@ -102,6 +105,9 @@ type memberState struct {
 func NewMember(options MemberOptions) (*Member, error) {
 	m := &Member{options: options, confirmedIndexFile: confirmedIndexFile{options.FS, options.DataDirectory}}
 	m.proofTime.Store(noProof)
+	if m.keepsInvalidIndex = m.confirmedIndexFile.isInvalid(); m.keepsInvalidIndex {
+		return m, nil
+	}
 	if !options.Entry.ServesStale {
 		return m, m.confirmedIndexFile.removeFile() // This process confirms what it has not synced.
 	}
@@ -117,6 +123,9 @@ func NewMember(options MemberOptions) (*Member, error) {
 // voidConfirmedIndex keeps later processes from answering without contact with the cluster.
 // If it returns an error, that holds at most until a reboot.
 func (m *Member) voidConfirmedIndex() error {
+	if m.keepsInvalidIndex {
+		return nil
+	}
 	if err := m.confirmedIndexFile.forceRemoveFile(); err != nil {
 		return errors.Join(err, m.staleStartMark.createFile())
 	}
@@ -301,7 +310,7 @@ func (m *Member) SyncStore() error {
 	isListed := head.FormatVersion >= batch.FormatVersion2 && m.IsListed(head)
 	position, err := m.options.Store.SyncKeepingLog()
 	// A store that is behind what this location has confirmed must not get the file.
-	if err == nil && isListed && !m.isReplaced {
+	if err == nil && isListed && !m.isReplaced && !m.keepsInvalidIndex {
 		if err = m.confirmedIndexFile.writeIndex(position.Index); err == nil {
 			m.staleStartMark.removeFile()
 		}

@@ -2,11 +2,15 @@ package roster
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
@@ -58,6 +62,25 @@ func TestReadOnlyDiskServesNoStaleStartBeforeAReboot(t *testing.T) {
 		}
 		require.False(t, j.startMember("a", disk, true).IsListed(j.head), "%s: a start on the repaired disk makes the mark durable", name)
 	}
+}
+
+func TestMemberRetiredOnAnUnmountedVolumeServesNoStaleStart(t *testing.T) {
+	j, volume := newTestJournal(t), filepath.Join(t.TempDir(), "volume")
+	options := j.startMember("a", faultfs.NewMemory(0), true).options
+	options.FS, options.DataDirectory, options.MarkDirectory = vfs.OS{}, filepath.Join(volume, "data"), t.TempDir()
+	require.NoError(t, os.MkdirAll(options.DataDirectory, 0o700))
+	member, err := NewMember(options)
+	require.NoError(t, err)
+	require.NoError(t, j.registerMember(member).SyncStore())
+
+	require.NoError(t, os.Rename(volume, volume+"-unmounted"))
+	assert.ErrorIs(t, member.ForbidStaleStart(), os.ErrNotExist)
+	require.NoError(t, os.Rename(volume+"-unmounted", volume))
+	options.Entry = j.newMember("a").options.Entry
+	options.Entry.ServesStale = true
+	member, err = NewMember(options)
+	require.NoError(t, err)
+	require.False(t, member.IsListed(j.head))
 }
 
 // The next process has no MarkDirectory, as after a reboot.
