@@ -53,6 +53,9 @@ The original's entry thus stays, and confirmations wait for it or report it as e
 The first version refused to start if it could not store the ID. The next tester showed that a copied voter on a full or read-only disk then blocked a cold start.
 Such a process now keeps its ID in memory and never changes the invalid file, so its successor takes a new ID too. That costs one more entry that expires, and a start that needs the writer.
 
+That tester also followed the manual's removal step while the node was stopped. Both entries have its name, so both were removed, and the copy could then serve an old rule.
+The command attests that every silent entry of a name is gone. The manual now says so, and requires the node to be live. Selecting one entry would need a new option.
+
 An undetected copy still takes over the entry. For a volume snapshot the argument above applies with the roles swapped: the copy cannot tell that it is not the original.
 The manual now says to empty `confirmed-index` instead of deleting it. An absent file is no sign of a copy: a revocation and a crash during the first start leave none either, and each would then leave an expired entry.
 Moving the replaced row aside at the registration was rejected on paper, because a confirmation in progress would miss the new row.
