@@ -75,6 +75,7 @@ type Client struct {
 	// getRetrySlots is a semaphore for the first attempts of getRetries.
 	getRetrySlots chan struct{}
 	readRetries   retryLimiter
+	repeatedWaits repeatLimiter
 }
 
 // New returns a Client, which connects in the background. Calls wait for a
@@ -92,7 +93,7 @@ func New(options Options) (*Client, error) {
 	if options.GetConnections <= 0 {
 		options.GetConnections = min(max(runtime.GOMAXPROCS(0)/4, 1), 8)
 	}
-	c := &Client{options: options, sessionOpened: make(chan struct{})}
+	c := &Client{options: options, sessionOpened: make(chan struct{}), repeatedWaits: newRepeatLimiter()}
 	if options.ClusterID != "" {
 		c.clusterID.Store(&options.ClusterID)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -192,4 +193,42 @@ func TestWaitFleetAndPlanRevertLeaveAPausedNodeBehindAnHTTP2Proxy(t *testing.T) 
 			require.NoError(t, err)
 		})
 	}
+}
+
+// slowFleetNode answers every wait once confirmed is closed.
+type slowFleetNode struct {
+	*fakeNode
+	callCount, waitingCount atomic.Int64
+	confirmed               chan struct{}
+}
+
+func (n *slowFleetNode) WaitFleet(ctx context.Context, _ *api.WaitFleetRequest) (*api.FleetConfirmation, error) {
+	n.callCount.Add(1)
+	n.waitingCount.Add(1)
+	defer n.waitingCount.Add(-1)
+	select {
+	case <-n.confirmed:
+	case <-ctx.Done():
+	}
+	return &api.FleetConfirmation{Confirmed: true}, ctx.Err()
+}
+
+func TestRepeatsOfWaitFleetAreLimited(t *testing.T) {
+	t.Parallel()
+	const waitCount, maxRepeatCount = 600, 500
+	node := &slowFleetNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{}), confirmed: make(chan struct{})}
+	c, ctx := connectClient(t, startServer(t, node)), newContext(t, 2*time.Minute)
+	var waits errgroup.Group
+	for range waitCount {
+		waits.Go(func() error {
+			_, err := c.WaitFleet(ctx, 1)
+			return err
+		})
+	}
+	// A call count above the limit shows that repeats have passed their slots on.
+	require.Eventually(t, func() bool {
+		return node.callCount.Load() >= 2*waitCount && node.waitingCount.Load() == waitCount+maxRepeatCount
+	}, 30*time.Second, heartbeatInterval)
+	close(node.confirmed)
+	require.NoError(t, waits.Wait())
 }
