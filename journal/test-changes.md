@@ -63,3 +63,13 @@ A model tester who did not write these changes read them. No limit, seed or work
 | The mutation "resume without the watermark" names a new test | Slightly weaker: the new test checks only the admission |
 | K177's test calls `CopyGaps` itself | Stricter, but it does not cover the start of the background copy |
 | Two tests of streamed backups replace K21's expected failure | As strict. A source with neither spool is no longer tested |
+
+## With the fixes of K10, K270 and K280
+
+Model testers who did not write these changes read them, and found no test weakened.
+
+| Change | Verdict |
+|---|---|
+| `TestArchiveStaysWithinItsSizeAndLeavesSpaceFree` expects `ErrNotArchived` instead of `ErrExpired` | The earlier expectation was K280. Three other checks still require `ErrExpired` |
+| `TestFileLevelCopyOfADataDirectoryServesNoStaleStart` starts its members as a node does | The same assertions |
+| `TestMigrationFollowsResumesAndKeepsOtherKeys` expects a compacted delete to stop the migration | The earlier expectation was K270. It asserts both the copied put and the stop |

@@ -266,4 +266,35 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K264](K264-blank-seed-blocks-joins.md): a replaced voter on an empty directory blocks empty replicas
 - [K265](K265-peer-status-reaches-client.md): a node that lacks a value gives its client a peer's gRPC code
 - [K266](K266-import-on-a-slow-link.md): `import` never completes on a link below about 5 MB/s
+- [K267](K267-retries-of-refused-gets-overload-the-connection.md): from about 5,000 refused gets, the Go client's gets of other keys time out
 - [K268](K268-null-conditions.md): `txn` takes `"conditions": null` for no condition
+- [K269](K269-status-of-another-cluster.md): `GetStatus` describes a node of another cluster, and `fleet wait` waits for its cursor
+- [K270](K270-migration-follows-restored-etcd.md): a migration deletes the keys that a restored and compacted etcd has lost
+- [K271](K271-migration-ignores-timeout.md): `migrate-etcd` ignores `--timeout`
+- [K272](K272-migration-deletes-keys-under-state-prefix.md): a migration deletes other keys under its state prefix
+- [K273](K273-backup-replaces-special-file.md): `backup FILE` replaces a named pipe or a symbolic link
+- [K274](K274-migration-misses-compacted-delete.md): a migration misses a delete that an old etcd has compacted
+- [K275](K275-stale-backup-fails-after-late-quorum-loss.md): `backup - --allow-stale` fails if the quorum is lost during the backup
+- [K276](K276-import-window-grows-unused.md): an import of large records after small ones times out on a slow link
+- [K277](K277-fleet-remove-through-a-partitioned-voter.md): `fleet remove` removes a live node that one voter cannot reach
+- [K278](K278-relative-path-through-a-link.md): a relative data directory is resolved through a symbolic link in `$PWD`
+- [K279](K279-renamed-certificate-confirms-early.md): a confirmation succeeds early while a replica's certificate changes its name
+- [K280](K280-size-limit-ends-history.md): one voter's size limit ends a history that the other voters have
+- [K281](K281-stale-backup-compares-clusters.md): `backup --allow-stale` compares the cursors of different clusters
+- [K282](K282-slow-consumer-hides-paused-backend.md): a watch with a slow consumer keeps the Go client's other calls on a paused backend
+- [K283](K283-embedded-watch-ends-when-fenced.md): an embedded watch ends for good when its replica is fenced
+- [K284](K284-renamed-while-stopped.md): a replica that was renamed while stopped never regains its stale start
+- [K285](K285-follower-registration-in-format-2.md): a registration through a follower fails in format version 2
+- [K286](K286-slow-region-refuses-writes.md): a region whose path is slower than an import falls behind, and refuses writes (open)
+- [K287](K287-slow-readers-hold-bulk-slots.md): readers on a saturated link slow every other client's large reads
+- [K288](K288-earlier-release-discards-upgraded-log.md): after a crash soon after `admin upgrade`, the previous release discards the write-ahead log
+- [K289](K289-replace-voter-reports-another-replacement.md): `replace-voter` succeeds although the slot went to another region and address
+- [K290](K290-backup-final-page-timeout.md): a backup gives one timeout to the changed values of 4,096 keys
+- [K291](K291-migration-replaces-json-at-its-state-key.md): a migration replaces a user's JSON value at its state key
+- [K292](K292-interrupted-overwrite-keeps-keys.md): an interrupted `--overwrite` keeps the keys that it must delete
+- [K293](K293-migration-omits-keys-under-its-state-prefix.md): a migration omits etcd's keys under its state prefix, and `--compare` counts them as equal
+- [K294](K294-token-of-an-old-etcd-is-not-renewed.md): a migration ends when its token of etcd 3.4 expires
+- [K295](K295-copy-of-corrupt-history-file-stops.md): the copy that replaces a corrupt history file stops halfway
+- [K296](K296-import-hides-unknown-outcome.md): an import reports a refusal although another transaction's outcome is unknown
+- [K297](K297-repeated-waits-exhaust-the-quota.md): the Go client's repeats of `WaitFleet` fill its own quota of waiting reads
+- [K298](K298-refused-read-sleeps-after-recovery.md): a refused read sleeps for seconds after its node has recovered
