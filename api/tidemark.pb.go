@@ -438,7 +438,8 @@ type ReadOptions struct {
 	// before the request arrived.
 	MaxStalenessMs uint64 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// Exempts an administrator from the cluster setting max-staleness, and from ABORTED, so that a
-	// backup can be taken without a quorum. It has no effect for other callers.
+	// backup can be taken without a quorum. It exempts no other caller.
+	// Without linearizable, it also keeps GetClusterState from asking the writer about leases.
 	IgnoreStalenessBound bool `protobuf:"varint,6,opt,name=ignore_staleness_bound,json=ignoreStalenessBound,proto3" json:"ignore_staleness_bound,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

@@ -10,6 +10,9 @@ services:
     restart: unless-stopped
     # The default of 10 s is below the 20 s that a shutdown may take.
     stop_grace_period: 30s
+    # Without this device, the voter can miss that its virtual machine was reverted to a snapshot. Uncomment it if the host has
+    # the device, and let the image's user read it. On any other host the container would not start.
+    # devices: ["/dev/vmclock0:/dev/vmclock0:r"]
     volumes:
       - /etc/tidemark:/etc/tidemark:ro
       - data:/var/lib/tidemark

@@ -111,7 +111,11 @@ func rankByLiveness(nodeStatus *api.NodeStatus) uint64 {
 // If keepsGreatestCursor, it fails rather than continue with an endpoint whose cursor is below that of an unavailable one.
 func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(*transport.Pool, *grpc.ClientConn) error) error {
 	return f.runWithPool(func(pool *transport.Pool, endpoints []string) (err error) {
-		statuses := fetchStatuses(ctx, pool, endpoints)
+		timeout := statusTimeout
+		if keepsGreatestCursor { // An endpoint without a status is skipped, although its cursor may be the greatest.
+			timeout = max(timeout, f.timeout)
+		}
+		statuses := fetchStatusesWithTimeout(ctx, pool, endpoints, timeout)
 		if f.clusterID == "" && keepsGreatestCursor {
 			if err := checkSameCluster(endpoints, statuses); err != nil {
 				return err
@@ -173,9 +177,15 @@ func (s *backupStream) writeOnce(write func(io.Writer) error) error {
 	return err
 }
 
+// getParentDirectory does not clean path, as filepath.Dir does: ".." after a symbolic link is the parent of the link's target.
+func getParentDirectory(path string) string {
+	directory, _ := filepath.Split(path)
+	return cmp.Or(directory, ".")
+}
+
 // useTemporaryFile calls use with a new file in the directory of path, and then removes that file.
 func useTemporaryFile(path string, use func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	file, err := os.CreateTemp(getParentDirectory(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
@@ -199,6 +209,6 @@ func replaceFile(path string, write func(io.Writer) error, verify func(io.Reader
 		if err := os.Rename(file.Name(), path); err != nil {
 			return err
 		}
-		return vfs.OS{}.SyncDirectory(filepath.Dir(path))
+		return vfs.OS{}.SyncDirectory(getParentDirectory(path))
 	})
 }

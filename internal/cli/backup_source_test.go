@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -252,4 +254,39 @@ func TestStaleBackupComparesNoCursorsOfDifferentClusters(t *testing.T) {
 	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--allow-stale", "--endpoint", strings.Join(endpoints, ",")), "not comparable")
 	require.NoFileExists(t, path)
 	runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", strings.Join(endpoints[:3], ","))
+}
+
+func TestReplaceFileUsesTheDirectoryThatThePathResolvesTo(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.MkdirAll("parent/child", 0o700))
+	require.NoError(t, os.Symlink("parent/child", "link"))
+	for path, expectedPattern := range map[string]string{"link/../backup": "parent/.backup-*", "backup": ".backup-*"} {
+		require.NoError(t, replaceFile(path, func(io.Writer) error {
+			matches, err := filepath.Glob(expectedPattern)
+			require.Len(t, matches, 1, "temporary files for %s", path)
+			return err
+		}, func(io.ReaderAt) error { return nil }))
+		require.FileExists(t, path)
+	}
+}
+
+// slowStatusSource answers GetStatus only after statusTimeout.
+type slowStatusSource struct{ fakeBackupSource }
+
+func (s slowStatusSource) GetStatus(ctx context.Context, request *api.GetStatusRequest) (*api.NodeStatus, error) {
+	select {
+	case <-time.After(statusTimeout + statusTimeout/4):
+		return s.fakeBackupSource.GetStatus(ctx, request)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestStaleBackupWaitsForASlowEndpointsCursor(t *testing.T) {
+	t.Parallel()
+	endpoints := serveFakeNode(t, fakeBackupSource{cursor: 5, isPartitioned: true}) + "," +
+		serveFakeNode(t, slowStatusSource{fakeBackupSource{cursor: 6, isPartitioned: true}})
+	path := filepath.Join(t.TempDir(), "backup")
+	output := runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--timeout", "1m", "-o", "json", "--endpoint", endpoints)
+	require.Contains(t, output, `"cursor":6,`)
 }

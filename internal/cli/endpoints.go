@@ -27,6 +27,10 @@ func (f *clientFlags) runWithPool(run func(pool *transport.Pool, endpoints []str
 
 // fetchStatuses asks all endpoints at once. The status of one that fails is nil.
 func fetchStatuses(ctx context.Context, pool *transport.Pool, endpoints []string) []*api.NodeStatus {
+	return fetchStatusesWithTimeout(ctx, pool, endpoints, statusTimeout)
+}
+
+func fetchStatusesWithTimeout(ctx context.Context, pool *transport.Pool, endpoints []string, timeout time.Duration) []*api.NodeStatus {
 	statuses := make([]*api.NodeStatus, len(endpoints))
 	var calls sync.WaitGroup
 	for index, endpoint := range endpoints {
@@ -34,7 +38,7 @@ func fetchStatuses(ctx context.Context, pool *transport.Pool, endpoints []string
 			if pool.WaitForLookup(ctx, endpoint) != nil {
 				return
 			}
-			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			_ = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) (err error) {
 				statuses[index], err = api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})

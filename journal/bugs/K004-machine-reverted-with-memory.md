@@ -11,6 +11,8 @@ The tests are `voter.TestSnapshotOfTheMachineEndsTheIncarnation` and `consensus.
 where they must elect a writer. Only the wall clock differs, and it may step by any amount. A fix needs state outside the machine, or elections that include every voter.
 `consensus.TestRevertedMachineLosesNoBatchWhenNoPeerRemembersMore` shows the loss, and is expected to fail.
 
+`deploy/compose.yaml` passes the device only if the operator uncomments it, since a container does not start if a listed device is absent. That was not run.
+
 **Second reading.** A model reader who did not write that argument agrees with it. B's memory and disk are restored, and C has received nothing since the snapshot, so no message between them can differ.
 The closed connections also occur in a partition. A jump of a hardware clock is no evidence, because a hypervisor may restore that clock too, and a pause, which must cost no admission, shows the same jump.
 Requiring every voter in each write would work as well as requiring all in elections, and both stop writes when one region is lost.

@@ -8,6 +8,6 @@
 
 **Fix.** A stale backup tries only the endpoints with the greatest reported cursor. If they all refuse, it fails with one's address and error.
 
-**Cost.** To accept an older state, the operator must omit those endpoints. One that answers no status is still skipped, since its cursor is unknown.
+**Cost.** To accept an older state, the operator must omit those endpoints. One that answers no status is still skipped, since its cursor is unknown; see also K302.
 
 **Test.** `cli.TestStaleBackupSkipsNoEndpointWithAGreaterCursor`, with a mutation. With real processes the command now fails and names `recovery.pem`, and the control passes.

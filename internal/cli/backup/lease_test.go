@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
@@ -51,6 +53,30 @@ func TestRestoredLeasesKeepTheirRemainingTime(t *testing.T) {
 		require.NoError(t, restored.Apply(writer.Seal(nil)))
 		require.Equal(t, expectedKeyCount, restored.GetHead().KeyCount)
 	}
+}
+
+func TestBackupWithoutProofNeedsNoWriterForItsLeases(t *testing.T) {
+	node := testnode.Start(t, testnode.Options{})
+	etcd := testnode.ConnectEtcdClient(t, node.Address)
+	granted, err := etcd.Grant(t.Context(), 600)
+	require.NoError(t, err)
+	_, err = etcd.Put(t.Context(), "granted", "", clientv3.WithLease(granted.ID))
+	require.NoError(t, err)
+	node.Writer.SetPaused(true) // The node stays live, because its liveness clock does not advance.
+	defer node.Writer.SetPaused(false)
+
+	source := backup.Source{
+		Node: api.NewTidemarkClient(node.Connect(t, nil)), OmitsProof: true, IgnoresStalenessBound: true,
+		Timeout: 20 * time.Second, Progress: func(int) {},
+	}
+	var file bytes.Buffer
+	summary, err := source.Write(t.Context(), &file)
+	require.NoError(t, err)
+	require.True(t, summary.Header.Stale)
+	require.Equal(t, 1, summary.RecordCount)
+	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
+	require.NoError(t, err)
+	require.Len(t, slices.Collect(lease.ListGranted(opened.Cluster.State)), 1)
 }
 
 // expiringNode takes one key for expired in the base section, and another one when the final section reads its value.

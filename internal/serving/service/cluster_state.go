@@ -36,7 +36,9 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 		return Header{}, 0, nil, forward.ErrNotUpgraded
 	}
 	var leaseRows []clusterstate.Change
-	if !header.IsStale() {
+	// A live node can lack a route to the writer, and these options are those of a backup that has failed to reach it.
+	isUnprovenBackup := options.IgnoresStalenessBound && !options.Linearizable
+	if !header.IsStale() && !isUnprovenBackup {
 		leaseRows, err = s.listExactLeaseRows(ctx, head.Cluster)
 	}
 	if err != nil {

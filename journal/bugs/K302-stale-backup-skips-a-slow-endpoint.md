@@ -1,0 +1,13 @@
+# K302: `backup --allow-stale` skips the most advanced endpoint if it is slow
+
+**Found by** an independent model tester of the operator's tools, as a remainder of K262.
+
+**How it showed.** Without a quorum, each connection to the voter with the greatest cursor was delayed by 2.5 s. With `--timeout 6s` the command copied a voter that lagged and exited with 0, so the backup lacked a saved write.
+
+**Cause.** It waited a fixed 2 s for the endpoints' cursors.
+
+**Fix.** A stale backup waits for them for `--timeout`, if that is longer.
+
+**Cost.** A silent endpoint delays a stale backup by `--timeout` instead of 2 s. It is then still skipped, since an unreachable node must not prevent a recovery.
+
+**Test.** `cli.TestStaleBackupWaitsForASlowEndpointsCursor`, with a mutation. With real processes the backup now has that write.
