@@ -8,4 +8,4 @@
 
 **Fix.** The flag replaces that constant, and limits each page of those lists. Its default for this command stays at 30 s, so that a migration still outlasts the same outages.
 
-**Test.** `cli.TestMigrationAppliesItsTimeoutToBothSides`. The real command now fails after 2 s.
+**Test.** `cli.TestMigrationAppliesItsTimeoutToBothSides`. With real processes and either side paused, a copy, `--compare` and `--overwrite` each fail after 2 s.

@@ -7,6 +7,10 @@
 **Cause.** The end of a copy deletes the prefix of its chunk logs. Only a run without `--overwrite` read those keys, and it checked only their size.
 
 **Fix.** Every run first requires that each key there has a chunk log's name and size, and otherwise stops and names it. It has written nothing by then.
-A key that someone creates there during the run is still deleted.
+A key that someone created there during the run was still deleted, so the names of chunk logs now start with a fixed marker, and only those are deleted. Build a0f2878 reads such logs too.
 
-**Test.** `cli/migration.TestOtherKeysUnderTheStatePrefixAreNotDeleted`, with a mutation. With real processes the key was deleted before the fix, and stays after it.
+**Still open.** A run that finishes a copy with an earlier release's chunk logs deletes the whole prefix, since their names have nothing in common and can exceed one transaction.
+`cli/migration.TestKeyCreatedWhileAnEarlierReleasesCopyIsFinishedIsNotDeleted` is expected to fail.
+
+**Test.** `cli/migration.TestOtherKeysUnderTheStatePrefixAreNotDeleted` and `cli/migration.TestKeyCreatedUnderTheStatePrefixDuringACopyIsNotDeleted`, with mutations.
+With real processes, a key that existed before the run and one created during it were deleted before the fixes, and stay after them. A copy interrupted under a0f2878 was finished by this build, and the reverse, and no chunk log remained.

@@ -8,4 +8,4 @@
 
 **Fix.** It refuses an existing FILE that is not regular. Following a link was rejected: `latest` often points at an earlier backup that must stay.
 
-**Test.** `cli.TestBackupReplacesOnlyARegularFile`. With real processes both were replaced before the fix, and are refused after it.
+**Test.** `cli.TestBackupReplacesOnlyARegularFile`. With real processes both were replaced before the fix, and are refused after it, as are a dangling link, a socket and a directory.

@@ -8,4 +8,5 @@
 
 **Fix.** An unknown outcome takes precedence, and the message names both errors.
 
-**Test.** `cli/importer.TestRefusalHidesNoUnknownOutcome`. The case was not run with real processes.
+**Test.** `cli/importer.TestRefusalHidesNoUnknownOutcome`. With real processes, two of three voters were paused, and a client imported 1,000 permitted keys and a denied one.
+The command exited with 3 before the fix, although the 1,000 keys appeared later. It now exits with 4, and still with 3 if no voter is paused.

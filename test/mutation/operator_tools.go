@@ -70,6 +70,26 @@ var operatorToolMutations = []mutation{
 		"cli.TestStaleBackupComparesNoCursorsOfDifferentClusters",
 	},
 	{
+		"migration: delete a key that was created beside the chunk logs",
+		[]edit{{"cli/migration/state.go", `if m.hasUnmarkedChunkLogs {`, `if true {`}},
+		"cli/migration.TestKeyCreatedUnderTheStatePrefixDuringACopyIsNotDeleted",
+	},
+	{
+		"migration: keep the chunk logs of an earlier release",
+		[]edit{{"cli/migration/state.go", `if m.hasUnmarkedChunkLogs {`, `if false {`}},
+		"cli/migration.TestKeyCreatedWhileAnEarlierReleasesCopyIsFinishedIsNotDeleted",
+	},
+	{
+		"backup: sync the lexical parent of a path with a symbolic link",
+		[]edit{{"cli/backup.go", `return cmp.Or(directory, ".")`, `return filepath.Clean(directory)`}},
+		"cli.TestReplaceFileUsesTheDirectoryThatThePathResolvesTo",
+	},
+	{
+		"backup: skip an endpoint that reports its cursor within the timeout",
+		[]edit{{"cli/backup.go", `max(timeout, f.timeout)`, `min(timeout, f.timeout)`}},
+		"cli.TestStaleBackupWaitsForASlowEndpointsCursor",
+	},
+	{
 		"restore: start at any voter's cursor",
 		[]edit{{"voter/consensus/coldstart.go", `!v.hasMedianCursor(plan.participants)`, `false`}},
 		"voter/consensus.TestRestoredClusterStartsAtTheMedianCursor",

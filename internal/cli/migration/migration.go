@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -49,6 +50,8 @@ type Migration struct {
 	conflicts conflictLog
 	// hasChunkLogs means that the next revision is partly saved, so saveInChunks must finish it.
 	hasChunkLogs bool
+	// hasUnmarkedChunkLogs means that some of those logs lack chunkLogMarker.
+	hasUnmarkedChunkLogs bool
 	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
 	mayMissDeletes bool
 }
@@ -86,7 +89,7 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 	if err := m.loadConflictLog(ctx); err != nil {
 		return err
 	}
-	m.hasChunkLogs = len(chunkLogs) > 0
+	m.hasChunkLogs, m.hasUnmarkedChunkLogs = len(chunkLogs) > 0, slices.ContainsFunc(chunkLogs, m.isUnmarkedChunkLog)
 	var earlier *earlierCopy
 	if !overwrites {
 		earlier, err = m.recoverVersions(ctx, chunkLogs)

@@ -41,12 +41,24 @@ type state struct {
 	CopyCursor uint64 `json:"copy_cursor,omitempty"`
 }
 
-// chunkLogNamePattern matches the results of rand.Text.
+// chunkLogMarker starts the name of a chunk log, so that one delete covers all of them and no key of a user.
+// Earlier releases omit it, and their names have unmarkedNameLength characters.
+const (
+	chunkLogMarker     = "CHUNKLOGQ7XW3ZKJ"
+	unmarkedNameLength = 26
+)
+
+// chunkLogNamePattern matches the results of rand.Text, with or without chunkLogMarker.
 var chunkLogNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape(m.Prefix) }
 
 func (m *Migration) getChunkLogPrefix() string { return m.getStateKey() + "/" }
+
+func (m *Migration) isUnmarkedChunkLog(record client.Record) bool {
+	name := strings.TrimPrefix(record.Key, m.getChunkLogPrefix())
+	return len(name) == unmarkedNameLength && chunkLogNamePattern.MatchString(name)
+}
 
 // CheckStatePrefix returns an error if etcd has a key to copy under StatePrefix at revision, or now if that is 0.
 func (m *Migration) CheckStatePrefix(ctx context.Context, revision int64) error {
@@ -122,7 +134,7 @@ func (m *Migration) readState(ctx context.Context, allowsOverlap bool) (saved cl
 	if err != nil {
 		return client.Record{}, err
 	}
-	for _, record := range records { // saveInChunks deletes every key under the prefix of the chunk logs.
+	for _, record := range records { // saveInChunks can delete every key under the prefix of the chunk logs.
 		name, isChunkLog := strings.CutPrefix(record.Key, m.getChunkLogPrefix())
 		if isChunkLog && (!chunkLogNamePattern.MatchString(name) || len(record.Value)%chunkLogEntrySize != 0) {
 			return client.Record{}, fmt.Errorf("key %.256q does not hold the progress of a migration; choose a --state-prefix that has no other keys", record.Key)
@@ -166,15 +178,19 @@ func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operati
 
 // saveInChunks saves changes, which bring the copy to revision, in concurrent transactions.
 func (m *Migration) saveInChunks(ctx context.Context, changes iter.Seq2[client.Operation, error], revision int64) error {
+	logPrefix := m.getChunkLogPrefix() + chunkLogMarker
 	err := bulk.SaveChunks(changes, maxChangeCount, m.getTimeout(), func(chunk []client.Operation) error {
-		_, err := m.saveChanges(ctx, chunk, client.NewPut(m.getChunkLogPrefix()+rand.Text(), encodeChunkLog(chunk)))
+		_, err := m.saveChanges(ctx, chunk, client.NewPut(logPrefix+rand.Text(), encodeChunkLog(chunk)))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	m.hasChunkLogs = false
-	return m.saveAtomically(ctx, nil, revision, client.NewDeletePrefix(m.getChunkLogPrefix()))
+	if m.hasUnmarkedChunkLogs {
+		logPrefix = m.getChunkLogPrefix()
+	}
+	m.hasChunkLogs, m.hasUnmarkedChunkLogs = false, false
+	return m.saveAtomically(ctx, nil, revision, client.NewDeletePrefix(logPrefix))
 }
 
 func (m *Migration) saveState(ctx context.Context, changes []client.Operation, next state, cleanup ...client.Operation) error {

@@ -1,0 +1,58 @@
+package migration
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+// checkRestoreIsDetected calls copyOriginal and then writeRestored, each with an empty etcd of the same cluster ID.
+// It returns an error unless a migration from the second etcd stops.
+func checkRestoreIsDetected(t *testing.T, copyOriginal, writeRestored func(*fixture)) error {
+	t.Parallel()
+	testnode.FindProgram(t, "etcd")
+	address, peerAddress := testnode.ReserveAddress(t), testnode.ReserveAddress(t)
+	f := newFixture(t, address)
+	require.True(t, t.Run("original etcd", func(t *testing.T) { // That etcd ends with the subtest.
+		testnode.StartEtcdAt(t, address, peerAddress, t.TempDir())
+		f.t, f.source = t, testnode.ConnectEtcdClient(t, address)
+		copyOriginal(f)
+	}))
+	testnode.StartEtcdAt(t, address, peerAddress, t.TempDir())
+	f.t, f.source = t, testnode.ConnectEtcdClient(t, address)
+	writeRestored(f)
+	if err := f.migrate(); err != nil {
+		require.ErrorContains(t, err, "restored from an older copy")
+		return nil
+	}
+	return fmt.Errorf("the migration continued, and key policy is %q", f.readDestination("policy"))
+}
+
+func TestPutsOfARestoredAndCompactedSourceAreNotCopied(t *testing.T) {
+	err := checkRestoreIsDetected(t, func(f *fixture) {
+		f.writeSource(clientv3.OpPut("policy", "deny"))
+		require.NoError(f.t, f.migrate())
+	}, func(f *fixture) {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.compactSource(f.writeSource(clientv3.OpPut("policy", "allow")))
+	})
+	knownbug.ExpectFailure(t, "K270", err, `key policy is "allow"`)
+}
+
+func TestSourceRestoredDuringTheFirstCopyIsDetected(t *testing.T) {
+	err := checkRestoreIsDetected(t, func(f *fixture) {
+		// The large value completes the first chunk, and the oversized one stops the copy.
+		f.writeSource(clientv3.OpPut("policy", "deny"), clientv3.OpPut("rules", strings.Repeat("v", kv.MaxValueSize)))
+		f.writeSource(clientv3.OpPut("zone", strings.Repeat("v", kv.MaxValueSize+1)))
+		require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
+		require.Equal(f.t, "deny", f.readDestination("policy"))
+	}, func(*fixture) {})
+	knownbug.ExpectFailure(t, "K270", err, `key policy is ""`)
+}
