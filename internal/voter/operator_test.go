@@ -141,12 +141,17 @@ func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
 		// editSlot changes the saved replacement. If it is nil, none is saved, and the writer changes.
 		editSlot     func(*batch.Voter)
 		expectedCode codes.Code
+		// staleName, unless empty, holds the slot in the store when the call begins, which is behind the writer's log.
+		staleName string
 	}{
-		"same arguments":  {func(*batch.Voter) {}, codes.OK},
-		"another region":  {func(slot *batch.Voter) { slot.Region = "other" }, codes.Aborted},
-		"another address": {func(slot *batch.Voter) { slot.Address = "127.0.0.1:1" }, codes.Aborted},
-		"another slot":    {func(slot *batch.Voter) { slot.PreviousName = "other" }, codes.Aborted},
-		"writer change":   {nil, codes.Unavailable},
+		"same arguments":  {func(*batch.Voter) {}, codes.OK, ""},
+		"another region":  {func(slot *batch.Voter) { slot.Region = "other" }, codes.Aborted, ""},
+		"another address": {func(slot *batch.Voter) { slot.Address = "127.0.0.1:1" }, codes.Aborted, ""},
+		"another slot":    {func(slot *batch.Voter) { slot.PreviousName = "other" }, codes.Aborted, ""},
+		"writer change":   {nil, codes.Unavailable, ""},
+
+		"store lacks the old name":               {func(*batch.Voter) {}, codes.OK, "earlier"},
+		"store has an earlier equal replacement": {func(slot *batch.Voter) { slot.Region = "other" }, codes.Aborted, "d"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, consensus.DefaultLimits)
@@ -156,6 +161,14 @@ func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
 			observed, err := store.Open(store.Options{FS: faultfs.NewMemory(1), Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
 			require.NoError(t, err)
 			voters := slices.Clone(writer.store.GetHead().Membership.Voters)
+			index := slices.IndexFunc(voters, func(member batch.Voter) bool { return member.Name == old.config.Name })
+			journal := batchtest.NewJournal()
+			if test.staleName != "" {
+				staleVoters := slices.Clone(voters)
+				staleVoters[index] = batch.Voter{Name: test.staleName, Region: slot.Region, Address: slot.Address, PreviousName: old.config.Name}
+				require.NoError(t, observed.Apply(journal.Seal(&batch.Membership{Voters: staleVoters})))
+				testnode.WaitUntil(t, "the store is behind the log", func() bool { return writer.voter.GetStatus().Last.Index > observed.GetHead().Index })
+			}
 			request := &peerpb.ReplaceVoterRequest{OldName: old.config.Name, Replacement: &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address}}
 			results := make(chan error, 1)
 			go func() {
@@ -169,12 +182,16 @@ func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
 				_, err := callAdmin(writer, peerpb.AdminClient.HandOver, &peerpb.HandOverRequest{Successor: followers[1].config.Name})
 				require.NoError(t, err)
 			} else {
-				index := slices.IndexFunc(voters, func(member batch.Voter) bool { return member.Name == old.config.Name })
 				voters[index] = batch.Voter{Name: slot.Name, Region: slot.Region, Address: slot.Address, PreviousName: old.config.Name}
 				test.editSlot(&voters[index])
 			}
-			require.NoError(t, observed.Apply(batchtest.NewJournal().Seal(&batch.Membership{Voters: voters})))
-			testnode.WaitUntil(t, "the call has ended", func() bool { return len(results) > 0 })
+			require.NoError(t, observed.Apply(journal.Seal(&batch.Membership{Voters: voters})))
+			testnode.WaitUntil(t, "the call has ended", func() bool {
+				for lastIndex := writer.voter.GetStatus().Last.Index; observed.GetHead().Index < lastIndex; {
+					require.NoError(t, observed.Apply(journal.Seal(nil)))
+				}
+				return len(results) > 0
+			})
 			result := status.Convert(<-results)
 			require.Equal(t, test.expectedCode, result.Code(), result.Message())
 			require.Empty(t, result.Details(), "a redirect would deny that the call took effect")

@@ -87,22 +87,27 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 			return nil, err
 		}
 	}
+	// The writer checked the request against its log. An earlier head may not have OldName yet.
+	last := s.Voter.GetStatus().Last
 	head, err := s.waitForHead(ctx, func(head *store.Head) bool {
+		if head.Index < last.Index {
+			return false
+		}
 		// The writer drops the request while the other slots have no quorum. A refusal may pass.
 		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot), consensus.ErrNotWriter)
 	})
 	switch {
 	case err != nil:
 		return nil, err
-	case head.Membership.HasVoter(request.OldName):
-		// It has no redirect, which would deny any effect: the next writer may save a record that this one has ordered.
-		return nil, status.Errorf(codes.Unavailable, "the writer changed during the replacement of %s", request.OldName)
-	case !slices.ContainsFunc(head.Membership.Voters, func(member batch.Voter) bool {
+	case !head.Membership.HasVoter(request.OldName) && slices.ContainsFunc(head.Membership.Voters, func(member batch.Voter) bool {
 		return member.PreviousName == request.OldName && config.Slot{Name: member.Name, Region: member.Region, Address: member.Address} == slot
 	}):
-		return nil, status.Errorf(codes.Aborted, "a concurrent change has replaced %s, but not by %s in %s at %s", request.OldName, slot.Name, slot.Region, slot.Address)
+		return &peerpb.ReplaceVoterResponse{}, nil
+	case head.Membership.HasVoter(request.OldName) || head.Epoch > last.Epoch: // A later epoch may exclude the record that added OldName.
+		// It has no redirect, which would deny any effect: the next writer may save a record that this one has ordered.
+		return nil, status.Errorf(codes.Unavailable, "the writer changed during the replacement of %s", request.OldName)
 	}
-	return &peerpb.ReplaceVoterResponse{}, nil
+	return nil, status.Errorf(codes.Aborted, "a concurrent change has replaced %s, but not by %s in %s at %s", request.OldName, slot.Name, slot.Region, slot.Address)
 }
 
 func isReplaced(view consensus.Status, oldName string, replacement config.Slot) (hasReplacement bool) {
