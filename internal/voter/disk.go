@@ -45,7 +45,7 @@ func (o DiskOptions) getLogOptions() wal.Options {
 type Disk struct {
 	log   *wal.Log
 	store *store.Store
-	// loggedVersion and syncedVersion are the highest format versions in the log and in the store's files.
+	// loggedVersion and syncedVersion are the highest format versions in the log since OpenDisk and in the store's files.
 	loggedVersion, syncedVersion uint32
 }
 
@@ -92,7 +92,7 @@ func OpenDisk(options DiskOptions) (*Disk, consensus.Recovered, error) {
 }
 
 // updateFormatVersion makes a release that cannot parse batches refuse the data directory, before they enter the log.
-// The log's identity has their version only until the store's files do, because release 0.3.0 refuses it despite parsing them.
+// The log's identity has their version only until the store's files do, because earlier builds of format version 3 refuse it despite parsing them.
 func (d *Disk) updateFormatVersion(batches []batch.Batch) error {
 	for _, b := range batches {
 		d.loggedVersion = max(d.loggedVersion, b.GetFormatVersion())

@@ -113,7 +113,7 @@ func TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckI
 		fs.SetHook(func(faultfs.Operation, string) error { return nil })
 		require.NoError(t, fs.CutPower(faultfs.OutcomeRandom))
 		if err == nil {
-			require.EqualValues(t, wal.FormatVersion, readIdentityVersion(fs), "release 0.3.0 must open the log after the upgrade")
+			require.EqualValues(t, wal.FormatVersion, readIdentityVersion(fs), "earlier builds of format version 3 must open the log after the upgrade")
 		}
 
 		options = openOptions(fs)

@@ -11,9 +11,11 @@ The log's recovery took a batch of an unknown version for damage.
 **Fix.** Before a batch of a later version than the store's files enters the log, the log's `identity` takes that version, which every release checks.
 Once the batch is applied, the voter syncs the store and returns `identity` to version 1. Recovery also refuses an intact batch that it cannot parse.
 
-**Rejected.** A permanent version in `identity` would keep 0.3.0 from opening a cluster of format version 3. A sync of the store alone leaves the time between the append and the apply.
+**Rejected.** A permanent version in `identity` would keep earlier builds of format version 3 from opening a cluster of format version 3. A sync of the store alone leaves the time between the append and the apply.
 
-**Cost.** One sync of the store and two replacements of `identity` on each voter, at an upgrade and at a cluster's first batch. 0.3.0 refuses a log that was stopped between those two, and changes nothing.
+**Cost.** One sync of the store and two replacements of `identity` on each voter, at an upgrade and at a cluster's first batch. Earlier builds of format version 3 refuse a log that was stopped between those two, and change nothing.
+If the next epoch excludes the upgrade's batch, that voter's `identity` keeps the version until the voter next starts or an upgrade is saved.
+Until then, those builds and earlier releases refuse its directory although the cluster was not upgraded. One start of the current build clears it.
 
 **Tests.** `voter.TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt` and `wal.TestLogOfALaterReleaseIsRefusedAndUnchanged`, each with a mutation.
 

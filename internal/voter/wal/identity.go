@@ -44,7 +44,8 @@ type identityRecord struct {
 }
 
 // SetFormatVersion durably stores version in the identity file, so that a release that cannot parse batches of
-// that version refuses the log. Releases up to 0.3.0 accept only FormatVersion, and discard a log with such a batch as damaged.
+// that version refuses the log. Releases up to 0.2.0 and earlier builds of format version 3
+// accept only FormatVersion, and discard a log with such a batch as damaged.
 func (l *Log) SetFormatVersion(version uint32) error {
 	if l.failure == nil && version != l.formatVersion {
 		l.formatVersion = version
