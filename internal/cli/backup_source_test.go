@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
@@ -289,4 +291,16 @@ func TestStaleBackupWaitsForASlowEndpointsCursor(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	output := runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--timeout", "1m", "-o", "json", "--endpoint", endpoints)
 	require.Contains(t, output, `"cursor":6,`)
+}
+
+func TestBackupDoesNotContinueWithAnUnrelatedCluster(t *testing.T) {
+	endpoints := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 5, isPartitioned: true}, "first"}) + "," +
+		serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 6}, "second"})
+	arguments := []string{"backup", filepath.Join(t.TempDir(), "backup"), "--endpoint", endpoints, "--tls-ca=", "--tls-cert=", "--tls-key="}
+	var output strings.Builder
+	var err error
+	if Run(arguments, nil, &output, &output) == exitSuccess {
+		err = errors.New("the backup is that of the second cluster")
+	}
+	knownbug.ExpectFailure(t, "K281", err, "second cluster")
 }

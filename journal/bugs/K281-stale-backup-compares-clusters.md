@@ -11,3 +11,7 @@
 **Cost.** After a restore, an old replica must be omitted from `--endpoint` for a stale backup.
 
 **Test.** `cli.TestStaleBackupComparesNoCursorsOfDifferentClusters`, with a mutation. The case with real processes failed before the fix, and passes after it.
+
+**Still open.** Another tester showed that a backup takes a live node of another listed cluster once the first cluster has lost its quorum, and replaces the previous file. `--cluster-id` prevents that.
+Refusing different clusters for every backup stopped it with real processes, but was undone: `cli.TestBackupAndExportAreCurrentUnlessStaleIsAllowed` requires that a backup
+passes over an old replica to the restored cluster, and the command does not tell the two cases apart. `cli.TestBackupDoesNotContinueWithAnUnrelatedCluster` is expected to fail.

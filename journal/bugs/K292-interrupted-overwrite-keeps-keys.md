@@ -8,6 +8,8 @@
 
 **Fix.** A run with `--overwrite` overwrites in each attempt until its copy is whole. Later interruptions undo no change, as before.
 
+A later run without the flag still keeps those keys, as the manual now says. Requiring the flag was rejected: an operator who stops a mistaken `--overwrite` could then continue only by deleting them.
+
 **Cost.** While a client writes such a key more often than an attempt takes, the command repeats its attempts and reports each. It reports no lag meanwhile.
 
 **Test.** `cli/migration.TestOverwriteContinuesAfterAWriteInTidemark`, with a mutation. With real processes none of the 20 keys remained.
