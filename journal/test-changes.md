@@ -73,3 +73,9 @@ Model testers who did not write these changes read them, and found no test weake
 | `TestArchiveStaysWithinItsSizeAndLeavesSpaceFree` expects `ErrNotArchived` instead of `ErrExpired` | The earlier expectation was K280. Three other checks still require `ErrExpired` |
 | `TestFileLevelCopyOfADataDirectoryServesNoStaleStart` starts its members as a node does | The same assertions |
 | `TestMigrationFollowsResumesAndKeepsOtherKeys` expects a compacted delete to stop the migration | The earlier expectation was K270. It asserts both the copied put and the stop |
+
+## The simulator's record of echoes
+
+Seed 410020518 stopped the lease clock 1.7 ms longer than the simulator allowed. A follower had taken the restarted writer for a duplicate for 300 ms, and kept echoing its previous process.
+The writer rightly saw no quorum. The simulator counted each alternation of the two echoes as a new one, and so saw a working majority. It now counts only an echo of the writer's own process.
+The first guess was a flag left over from the writer's previous epoch. The system is unchanged.

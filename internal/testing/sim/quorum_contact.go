@@ -23,13 +23,14 @@ type contactHistory struct {
 	hasLostQuorum, mayHaveLostQuorum bool
 }
 
-// senderContact holds the runningTime of the last report, of the last one with a new echo, and at which its log last grew or lacked no shipped batch.
+// senderContact holds the runningTime of the last report, of the last one with a new echo of this process, and at which its log last grew or lacked no shipped batch.
 type senderContact struct {
 	report                             *consensus.Report
 	reportTime, echoTime, progressTime time.Duration
 }
 
-func (h *contactHistory) recordReport(report *consensus.Report) {
+// recordReport takes the recipient's latest report as own, or nil before its first.
+func (h *contactHistory) recordReport(report, own *consensus.Report) {
 	if h.senders == nil {
 		h.senders, h.lastSenders = map[batch.Incarnation]*senderContact{}, map[string]batch.Incarnation{}
 	}
@@ -42,7 +43,7 @@ func (h *contactHistory) recordReport(report *consensus.Report) {
 	if sender.reportTime = h.runningTime; report.Timestamp < sender.report.Timestamp {
 		return
 	}
-	if report.Echo != sender.report.Echo && !report.Echo.IsDuplicate {
+	if report.Echo != sender.report.Echo && !report.Echo.IsDuplicate && own != nil && report.Echo.Incarnation == own.Incarnation {
 		sender.echoTime = h.runningTime
 	}
 	if report.Last.Index > sender.report.Last.Index && report.Last.Epoch == report.Epoch && !report.CatchingUp {
@@ -99,7 +100,7 @@ func (p *process) classifySaveGap() {
 
 func (p *process) receiveConsensusMessage(message consensus.Message) {
 	if report, isReport := message.(*consensus.Report); isReport {
-		p.voter.contacts.recordReport(report)
+		p.voter.contacts.recordReport(report, p.voter.report)
 	}
 	p.voter.core.Receive(message)
 }
