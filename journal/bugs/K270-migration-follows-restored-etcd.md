@@ -12,6 +12,12 @@
 
 **Test.** `cli/migration.TestMigrationFollowsResumesAndKeepsOtherKeys`, with a mutation. With real processes, etcd 3.7 was restored from before a create, an update and a delete in turn. Each time the command stopped, and Tidemark was unchanged.
 
-**Still open.** If the restored etcd has put every key that differs, those puts are copied; real processes show that too. They look exactly like ordinary puts in a compacted period,
-so a fix would require `--overwrite` for all of those. An unfinished first copy or `--overwrite` records no revision of etcd, and continues from a restored one.
-`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` and `cli/migration.TestSourceRestoredDuringTheFirstCopyIsDetected` are expected to fail.
+**Second fix.** An unfinished first copy or `--overwrite` recorded no revision of etcd, and continued from a restored one. The progress now has etcd's revision at the last attempt, and a run stops if etcd is below it.
+A first copy also records the revision of its first attempt, and stops at a copied key that differs although etcd has not changed it since. Earlier builds ignore both fields.
+The tests are `cli/migration.TestSourceRestoredDuringTheFirstCopyIsDetected` and `cli/migration.TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected`, each with a mutation.
+
+**Still open.** If the restored etcd has compacted the copied revision and put every key that differs, those puts are copied; real processes show that too. No check can tell: etcd keeps its cluster ID,
+and an etcd that was never restored reaches the same keys, values and revisions by ordinary puts. A fix would require `--overwrite` for all of those.
+If etcd regains the revision of an unfinished copy, a key that it lost or put again looks like an ordinary change, and an unfinished `--overwrite` has no check of keys.
+Until etcd compacts that revision, its history could show those cases, but the chunk logs do not record the revision that each was read at. That was not tried.
+`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` and `cli/migration.TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted` are expected to fail.

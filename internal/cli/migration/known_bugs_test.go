@@ -46,13 +46,32 @@ func TestPutsOfARestoredAndCompactedSourceAreNotCopied(t *testing.T) {
 	knownbug.ExpectFailure(t, "K270", err, `key policy is "allow"`)
 }
 
+// copyFirstChunk leaves a first copy of etcd's revision 3 unfinished.
+func copyFirstChunk(f *fixture) {
+	// The large value completes the first chunk, and the oversized one stops the copy.
+	f.writeSource(clientv3.OpPut("policy", "deny"), clientv3.OpPut("rules", strings.Repeat("v", kv.MaxValueSize)))
+	f.writeSource(clientv3.OpPut("zone", strings.Repeat("v", kv.MaxValueSize+1)))
+	require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
+	require.Equal(f.t, "deny", f.readDestination("policy"))
+}
+
 func TestSourceRestoredDuringTheFirstCopyIsDetected(t *testing.T) {
-	err := checkRestoreIsDetected(t, func(f *fixture) {
-		// The large value completes the first chunk, and the oversized one stops the copy.
-		f.writeSource(clientv3.OpPut("policy", "deny"), clientv3.OpPut("rules", strings.Repeat("v", kv.MaxValueSize)))
-		f.writeSource(clientv3.OpPut("zone", strings.Repeat("v", kv.MaxValueSize+1)))
-		require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
-		require.Equal(f.t, "deny", f.readDestination("policy"))
-	}, func(*fixture) {})
+	require.NoError(t, checkRestoreIsDetected(t, copyFirstChunk, func(*fixture) {}))
+}
+
+func TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected(t *testing.T) {
+	require.NoError(t, checkRestoreIsDetected(t, copyFirstChunk, func(f *fixture) {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.writeSource(clientv3.OpPut("zone", "1"))
+		f.writeSource(clientv3.OpPut("zone", "2"))
+	}))
+}
+
+func TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted(t *testing.T) {
+	err := checkRestoreIsDetected(t, copyFirstChunk, func(f *fixture) {
+		for range 3 {
+			f.writeSource(clientv3.OpPut("zone", "1"))
+		}
+	})
 	knownbug.ExpectFailure(t, "K270", err, `key policy is ""`)
 }

@@ -145,6 +145,8 @@ func (m *Migration) checkReplaceable(pair Pair, expectedVersion uint64) error {
 		return conflictError{pair.Key}
 	case pair.IsInSource() && int64(pair.Source.Version) <= m.state.Revision:
 		return m.newRestoredError(fmt.Sprintf("key %.256q is back at revision %d", pair.Key, pair.Source.Version))
+	case pair.IsInSource() && expectedVersion != 0 && int64(pair.Source.Version) <= m.state.FirstAttemptRevision:
+		return newUnfinishedCopyError(m.state.FirstAttemptRevision, fmt.Sprintf("key %.256q is back at revision %d", pair.Key, pair.Source.Version))
 	default:
 		return nil
 	}

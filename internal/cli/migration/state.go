@@ -34,6 +34,10 @@ type state struct {
 	Digest uint64 `json:"digest,string"`
 	// IsOverwriting is set from the start of a run with Overwrites until its copy is whole.
 	IsOverwriting bool `json:"overwriting,omitempty"`
+	// FirstAttemptRevision is etcd's revision at the first attempt of an unfinished first copy, or 0. No chunk is from an earlier one.
+	FirstAttemptRevision int64 `json:"first_attempt_revision,omitempty"`
+	// LastAttemptRevision is etcd's revision at the last attempt of an unfinished first copy or overwrite, or 0.
+	LastAttemptRevision int64 `json:"last_attempt_revision,omitempty"`
 	// ResumeCursor is Tidemark's cursor when the copy was last interrupted, or 0 once it has caught up since.
 	ResumeCursor uint64 `json:"resume_cursor,omitempty"`
 	// CopyCursor is the cursor of the write that recorded Revision, or 0 if that is the state's version.
@@ -115,6 +119,9 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 		if err := m.checkRevision(header); err != nil {
 			return nil, err
 		}
+		if header.Revision < m.state.LastAttemptRevision {
+			return nil, newUnfinishedCopyError(m.state.LastAttemptRevision, fmt.Sprint("it is at revision ", header.Revision))
+		}
 	}
 	m.state.ResumeCursor = cmp.Or(m.state.ResumeCursor, saved.Version)
 	m.state.CopyCursor = cmp.Or(m.state.CopyCursor, saved.Version)
@@ -122,10 +129,22 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 		m.state.ResumeCursor, m.state.CopyCursor = 0, 0
 	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
+	if overwrites { // etcd may have another history now.
+		m.state.FirstAttemptRevision = 0
+	} else if saved.Version == 0 {
+		m.state.FirstAttemptRevision = header.Revision
+	}
+	if m.state.Revision == 0 || m.state.IsOverwriting {
+		m.state.LastAttemptRevision = header.Revision
+	}
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
 	}
 	return m.listRecords(ctx, m.getChunkLogPrefix())
+}
+
+func newUnfinishedCopyError(revision int64, evidence string) error {
+	return fmt.Errorf("etcd was restored from an older copy after the copy of its revision %d began: %s; %s", revision, evidence, overwriteAdvice)
 }
 
 // readState refuses the state of an overlapping prefix, since this run would not know which keys that one had copied.
