@@ -116,13 +116,20 @@ func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc
 			timeout = max(timeout, f.timeout)
 		}
 		statuses := fetchStatusesWithTimeout(ctx, pool, endpoints, timeout)
-		if f.clusterID == "" && keepsGreatestCursor {
+		if f.clusterID == "" {
 			if err := checkSameCluster(endpoints, statuses); err != nil {
 				return err
 			}
 		}
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
 		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return cmp.Compare(getRank(getStatus(b)), getRank(getStatus(a))) })
+		isForeign := func(endpoint string) bool {
+			id := getStatus(endpoint).GetClusterId()
+			return f.clusterID != "" && id != "" && id != f.clusterID
+		}
+		if own := slices.DeleteFunc(slices.Clone(ranked), isForeign); len(own) > 0 { // Otherwise the first endpoint's refusal is the result.
+			ranked = own
+		}
 		for index, endpoint := range ranked {
 			if keepsGreatestCursor && getStatus(endpoint).GetCursor() < getStatus(ranked[0]).GetCursor() {
 				return fmt.Errorf("%s has the greatest cursor, %d, and supplied no backup; omit it from --endpoint to accept an older one: %s",
@@ -142,7 +149,7 @@ func checkSameCluster(endpoints []string, statuses []*api.NodeStatus) error {
 	first := slices.IndexFunc(statuses, func(nodeStatus *api.NodeStatus) bool { return nodeStatus.GetClusterId() != "" })
 	for index, nodeStatus := range statuses {
 		if id := nodeStatus.GetClusterId(); id != "" && id != statuses[first].ClusterId {
-			return fmt.Errorf("%s belongs to cluster %s and %s to cluster %s, so their cursors are not comparable; list the nodes of one cluster in --endpoint",
+			return fmt.Errorf("%s belongs to cluster %s and %s to cluster %s, so their cursors are not comparable; list the nodes of one cluster in --endpoint, or give --cluster-id",
 				endpoints[first], statuses[first].ClusterId, endpoints[index], id)
 		}
 	}

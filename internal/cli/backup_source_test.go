@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,9 +19,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 // fakeBackupSource is a node of format version 1 that reports itself as live.
@@ -293,14 +292,26 @@ func TestStaleBackupWaitsForASlowEndpointsCursor(t *testing.T) {
 	require.Contains(t, output, `"cursor":6,`)
 }
 
+func TestStaleBackupWaitsForAnEndpointBeyondOneConnectionAttempt(t *testing.T) {
+	t.Parallel()
+	const pauseDuration = 4 * time.Second // A connection attempt lasts 3 s.
+	listener, err := net.Listen("tcp", testnode.ReserveAddress(t))
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	api.RegisterTidemarkServer(server, fakeBackupSource{cursor: 6})
+	defer server.Stop()
+	time.AfterFunc(pauseDuration, func() { _ = server.Serve(listener) })
+	pool := transport.NewPool(transport.Network{Dialer: new(net.Dialer)})
+	defer pool.Close()
+	statuses := fetchStatusesWithTimeout(t.Context(), pool, []string{listener.Addr().String()}, time.Minute)
+	require.EqualValues(t, 6, statuses[0].GetCursor())
+}
+
 func TestBackupDoesNotContinueWithAnUnrelatedCluster(t *testing.T) {
-	endpoints := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 5, isPartitioned: true}, "first"}) + "," +
+	endpoints := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 5, isPartitioned: true}, "cluster"}) + "," +
 		serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 6}, "second"})
-	arguments := []string{"backup", filepath.Join(t.TempDir(), "backup"), "--endpoint", endpoints, "--tls-ca=", "--tls-cert=", "--tls-key="}
-	var output strings.Builder
-	var err error
-	if Run(arguments, nil, &output, &output) == exitSuccess {
-		err = errors.New("the backup is that of the second cluster")
-	}
-	knownbug.ExpectFailure(t, "K281", err, "second cluster")
+	path := filepath.Join(t.TempDir(), "backup")
+	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--endpoint", endpoints), "--cluster-id")
+	require.NoFileExists(t, path)
+	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--cluster-id", "cluster", "-o", "json", "--endpoint", endpoints), `"cursor":5,`)
 }

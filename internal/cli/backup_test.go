@@ -125,7 +125,9 @@ func TestBackupAndExportAreCurrentUnlessStaleIsAllowed(t *testing.T) {
 	live := startRestoredShell(t, backupPath)
 	cursor := live.runWrite("put a deny")
 	both := testShell{t: t, endpoint: stale.endpoint + "," + live.endpoint}
-	require.Contains(t, both.runCommand("backup -o json --timeout 3s "+backupPath, "", exitSuccess), fmt.Sprintf(`"cursor":%d,`, cursor))
+	require.Contains(t, both.runCommand("backup --timeout 3s "+backupPath, "", exitFailure), "--cluster-id")
+	clusterID := regexp.MustCompile(`"cluster_id":"(\w+)"`).FindStringSubmatch(live.runCommand("status -o json", "", exitSuccess))[1]
+	require.Contains(t, both.runCommand("backup -o json --timeout 3s --cluster-id "+clusterID+" "+backupPath, "", exitSuccess), fmt.Sprintf(`"cursor":%d,`, cursor))
 	expected, err := os.ReadFile(backupPath)
 	require.NoError(t, err)
 

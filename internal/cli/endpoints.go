@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -41,7 +43,12 @@ func fetchStatusesWithTimeout(ctx context.Context, pool *transport.Pool, endpoin
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			_ = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) (err error) {
-				statuses[index], err = api.NewTidemarkClient(connection).GetStatus(ctx, &api.GetStatusRequest{})
+				node, startTime := api.NewTidemarkClient(connection), time.Now()
+				statuses[index], err = node.GetStatus(ctx, &api.GetStatusRequest{})
+				// A connection attempt to a silent endpoint ends before timeout. One that is refused at once is not repeated.
+				if status.Code(err) == codes.Unavailable && time.Since(startTime) >= statusTimeout {
+					statuses[index], err = node.GetStatus(ctx, &api.GetStatusRequest{}, grpc.WaitForReady(true))
+				}
 				return err
 			})
 			if statuses[index] != nil {

@@ -12,6 +12,9 @@
 
 **Test.** `cli.TestStaleBackupComparesNoCursorsOfDifferentClusters`, with a mutation. The case with real processes failed before the fix, and passes after it.
 
-**Still open.** Another tester showed that a backup takes a live node of another listed cluster once the first cluster has lost its quorum, and replaces the previous file. `--cluster-id` prevents that.
-Refusing different clusters for every backup stopped it with real processes, but was undone: `cli.TestBackupAndExportAreCurrentUnlessStaleIsAllowed` requires that a backup
-passes over an old replica to the restored cluster, and the command does not tell the two cases apart. `cli.TestBackupDoesNotContinueWithAnUnrelatedCluster` is expected to fail.
+**Second fix.** Another tester showed that a backup took a live node of another listed cluster once the first cluster had lost its quorum, and replaced the previous file.
+A node's status does not tell a restored cluster from an unrelated one, so every backup now refuses endpoints of different clusters. With `--cluster-id` it skips those of the other clusters.
+The cost is that after a restore, every backup needs that flag or a list without the old replicas. `cli.TestBackupAndExportAreCurrentUnlessStaleIsAllowed` required the fallback,
+and now requires the refusal, and the same backup with the flag. `cli.TestBackupDoesNotContinueWithAnUnrelatedCluster` has a mutation. With real processes the command fails, and with the flag it copies the first cluster.
+
+**Limit.** An endpoint that reports no status is not compared. If only another cluster's nodes answer, only `--cluster-id` says that they are the wrong ones.

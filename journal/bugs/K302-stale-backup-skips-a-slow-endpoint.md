@@ -11,3 +11,6 @@
 **Cost.** A silent endpoint delays a stale backup by `--timeout` instead of 2 s. It is then still skipped, since an unreachable node must not prevent a recovery.
 
 **Test.** `cli.TestStaleBackupWaitsForASlowEndpointsCursor`, with a mutation. With real processes the backup now has that write.
+
+**Second fix.** Another tester paused that voter, and it was skipped after 3 s, when the connection attempt ended. A call that fails that late now waits for a connection until `--timeout`.
+A refused connection is still skipped at once. The test is `cli.TestStaleBackupWaitsForAnEndpointBeyondOneConnectionAttempt`. With real processes, a pause of 35 s no longer loses the write.

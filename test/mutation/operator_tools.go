@@ -65,6 +65,21 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestCompactionDuringTheWatchStopsTheMigrationOnlyIfADeleteIsOmitted",
 	},
 	{
+		"migration: finish a first copy from an etcd at an earlier revision",
+		[]edit{{"cli/migration/state.go", `header.Revision < m.state.LastAttemptRevision`, `false`}},
+		"cli/migration.TestSourceRestoredDuringTheFirstCopyIsDetected",
+	},
+	{
+		"migration: replace a key of an unfinished first copy by an older value",
+		[]edit{{"cli/migration/resume.go", `int64(pair.Source.Version) <= m.state.FirstAttemptRevision`, `false`}},
+		"cli/migration.TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected",
+	},
+	{
+		"backup: continue with another cluster",
+		[]edit{{"cli/backup.go", `if f.clusterID == "" {`, `if f.clusterID == "" && keepsGreatestCursor {`}},
+		"cli.TestBackupDoesNotContinueWithAnUnrelatedCluster",
+	},
+	{
 		"backup: compare the cursors of different clusters",
 		[]edit{{"cli/backup.go", `id != "" && id != statuses[first].ClusterId`, `false && id != statuses[first].ClusterId`}},
 		"cli.TestStaleBackupComparesNoCursorsOfDifferentClusters",
