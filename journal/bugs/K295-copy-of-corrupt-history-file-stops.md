@@ -13,3 +13,6 @@
 **Test.** `archive.TestCopyReplacesACorruptFileWhole`.
 
 **Real processes.** With the same workload, the one copy has 79 transactions.
+
+**Second fix.** Another tester showed that a file written during a catch-up can span the whole outage, so its copy still stopped at the limit of duration. That copy now has no such limit,
+and expires as a whole, as the original would have. The test is `archive.TestCopyReplacesACorruptFileOfAnyDuration`.

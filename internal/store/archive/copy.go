@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 		if target.isLastID {
 			copier.maxFileSize = lastFileLimitFactor*copier.maxFileSize + copier.copyLimit
 			copier.maxIndexSize *= lastFileLimitFactor
-			copier.maxFileDuration *= lastFileLimitFactor
+			copier.maxFileDuration = math.MaxInt64 // A file that was written during a catch-up can span any duration.
 		}
 		if err := a.copyFile(ctx, &copier, target); err != nil {
 			minCursor, failure = target.lastCursor, fmt.Errorf("copy the changes after cursor %d: %w", target.afterCursor, err)

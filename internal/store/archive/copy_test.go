@@ -226,6 +226,32 @@ func TestCopyReplacesACorruptFileWhole(t *testing.T) {
 		_, _ = cryptorand.Read(value)
 		f.put(fmt.Sprint("key ", index%64), string(value))
 	}
+	f.requireCorruptFileIsCopiedWhole()
+}
+
+// A voter that catches up archives many batches before it checks the duration of the file.
+func TestCopyReplacesACorruptFileOfAnyDuration(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxAge: 1000 * time.Hour})
+	for range 3 {
+		for range 4 * lastFileLimitFactor {
+			f.advanceTime(f.archive.getMaxFileDuration() * 2 / 3)
+			f.appendTransaction("publisher", batchtest.Write{Key: "key", Value: []byte("value")})
+			f.sealBatch()
+		}
+		f.runMaintenance()
+	}
+	require.Len(t, f.archive.files, 3)
+	for range 4 { // The store trims the changes of those files.
+		f.advanceTime(2 * time.Minute)
+		f.put("key", strings.Repeat("v", 32<<10))
+	}
+	require.GreaterOrEqual(t, f.store.GetHead().TrimCursor, f.archive.files[1].lastCursor)
+	f.requireCorruptFileIsCopiedWhole()
+}
+
+// requireCorruptFileIsCopiedWhole corrupts the footer of the second file.
+func (f *fixture) requireCorruptFileIsCopiedWhole() {
+	t := f.t
 	peer, corrupt := f.newPeer(), f.archive.files[1].getName().String()
 	require.NoError(t, f.archive.Close())
 	require.NoError(t, f.store.Close())
