@@ -13,4 +13,4 @@
 **Test.** `cli.TestStaleBackupWaitsForASlowEndpointsCursor`, with a mutation. With real processes the backup now has that write.
 
 **Second fix.** Another tester paused that voter, and it was skipped after 3 s, when the connection attempt ended. A call that fails that late now waits for a connection until `--timeout`.
-A refused connection is still skipped at once. The test is `cli.TestStaleBackupWaitsForAnEndpointBeyondOneConnectionAttempt`. With real processes, a pause of 35 s no longer loses the write.
+A refused connection is still skipped at once, and an endpoint whose every handshake takes over 3 s at `--timeout`. The test is `cli.TestStaleBackupWaitsForAnEndpointBeyondOneConnectionAttempt`. With real processes, a pause of 35 s no longer loses the write.
