@@ -2,16 +2,17 @@
 
 Independent model testers showed K6, K7, K20, K28 and K44-K148 on f9fbdff with 135 cases on real processes. Each has a control without the trigger.
 
-## Results on 021e275
+## Results
 
-All 135 controls and 133 cases pass, with 13 at a time on 8 cores of a busy machine. Two missed a time bound. Both had passed on 61202ad, and the load is only the suspected cause.
-
-| Case | Expected | Observed |
+| Run | Commit | Result |
 |---|---|---|
-| K136, outbound partition | `no leader` within 2 s | 2.02 s in one of eight trials; see K230 |
-| K148, voter | 100 MB copied within 5 s | 7.2 s |
+| The cases, 10 at a time on 11 cores of a busy machine | 0ede85d | 135 of 135 pass |
+| The controls, 9 at a time on 9 cores | 854e9e2 | 135 of 135 pass |
+| The scripts of K35 to K39, on 9 cores | 854e9e2 | 36 of 37 pass. The large deletes changed the writer in one of four rounds, which is K37 |
 
-Voters with 30 GB were ready 25 s after their start. An empty voter joined them in 279 s under 20,000 writes/s, with one snapshot and no refused write, and its 2,019,388 records were right.
+An earlier run, on 021e275 with 13 at a time on 8 cores, missed two time bounds. K136's `no leader` took 2.02 s in one of eight trials, which K230 then fixed, and K148's copy took 7.2 s instead of 5.
+
+On 021e275, voters with 30 GB were ready 25 s after their start. An empty voter joined them in 279 s under 20,000 writes/s, with one snapshot and no refused write, and its 2,019,388 records were right.
 
 ## Adapted cases
 

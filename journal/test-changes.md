@@ -79,3 +79,6 @@ Model testers who did not write these changes read them, and found no test weake
 Seed 410020518 stopped the lease clock 1.7 ms longer than the simulator allowed. A follower had taken the restarted writer for a duplicate for 300 ms, and kept echoing its previous process.
 The writer rightly saw no quorum. The simulator counted each alternation of the two echoes as a new one, and so saw a working majority. It now counts only an echo of the writer's own process.
 The first guess was a flag left over from the writer's previous epoch. The system is unchanged.
+A model tester who did not write the change replayed the seed, and agreed. At its suggestion the check no longer requires that the follower's latest report has such an echo, which is stricter.
+
+`TestBackupAndExportAreCurrentUnlessStaleIsAllowed` required that a backup moves to the restored cluster among its endpoints, which was K281. It now requires the refusal, and the same cursor with `--cluster-id`. That tester found it as strict.

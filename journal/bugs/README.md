@@ -298,3 +298,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K296](K296-import-hides-unknown-outcome.md): an import reports a refusal although another transaction's outcome is unknown
 - [K297](K297-repeated-waits-exhaust-the-quota.md): the Go client's repeats of `WaitFleet` fill its own quota of waiting reads
 - [K298](K298-refused-read-sleeps-after-recovery.md): a refused read sleeps for seconds after its node has recovered
+- [K299](K299-replace-voter-reads-an-earlier-membership.md): `replace-voter` reports that a concurrent change won, and then takes effect
+- [K300](K300-stale-backup-needs-the-writer-for-leases.md): `backup --allow-stale` fails on a live replica that cannot reach the writer
+- [K301](K301-backup-syncs-another-directory.md): `backup link/../FILE` syncs the wrong directory
+- [K302](K302-stale-backup-skips-a-slow-endpoint.md): `backup --allow-stale` skips the most advanced endpoint if it is slow
+- [K303](K303-handover-loop-with-slow-disks.md): with four slow disks and one healthy remote voter, the writer changes every 5 s (open)

@@ -90,7 +90,7 @@ func (p *process) classifySaveGap() {
 		if h.runningTime > min(sender.echoTime+maxSaveGap, sender.progressTime+2*maxSaveGap) {
 			continue
 		}
-		if r := sender.report; r.Admitted && !r.Failed && !r.CatchingUp && r.Epoch == own.Epoch && r.Last.Epoch == own.Epoch && r.Echo.Incarnation == own.Incarnation {
+		if r := sender.report; r.Admitted && !r.Failed && !r.CatchingUp && r.Epoch == own.Epoch && r.Last.Epoch == own.Epoch {
 			workingCount++
 		}
 	}
