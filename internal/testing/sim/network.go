@@ -121,6 +121,15 @@ func (s *simulation) drawMessageDelay(route link) time.Duration {
 	return s.drawDuration(delay*3/4, delay)
 }
 
+// canReachPeer reports whether peer is running, and no partition or outage blocks a call to it or its response.
+func (p *process) canReachPeer(peer *machine) bool {
+	blocksCall := func(o *outage) bool {
+		return o.minBatchSize == 0 && (o.links[link{p.machine, peer}] || o.links[link{peer, p.machine}])
+	}
+	return peer.process != nil && p.sim.now >= peer.process.pausedUntil &&
+		p.isPartitioned == peer.isPartitioned && !slices.ContainsFunc(p.sim.outages, blocksCall)
+}
+
 // callPeer is a remote procedure call: serve runs on peer, and returns the
 // function that handles its response in p. Either that or onTimeout runs, once.
 func (p *process) callPeer(peer *machine, serve func(server *process) (handle func()), onTimeout func()) {

@@ -238,6 +238,18 @@ func (p *process) reopenDisk() {
 	})
 }
 
+// drawCatchUpSource usually returns the machine at addresses[0]. Production takes a later one only if that fails,
+// so once no message is lost at random, an unreachable source must not delay a reachable addresses[0].
+func (p *process) drawCatchUpSource(addresses []string) *machine {
+	s := p.sim
+	best := s.findMachine(addresses[0])
+	source := drawElement(s.random, best, best, s.findMachine(drawElement(s.random, addresses...)))
+	if !s.hasFaults && p.canReachPeer(best) && !p.canReachPeer(source) {
+		return best
+	}
+	return source
+}
+
 func (p *process) startCatchUp() {
 	s, v := p.sim, p.voter
 	v.isRecovering, v.needsCatchUp = true, false
@@ -245,13 +257,12 @@ func (p *process) startCatchUp() {
 		v.isRecovering = false
 		v.core.CompleteCatchUp()
 	}
-	// The best source is usually taken. Production takes a later one if that does not answer.
 	addresses := v.core.ListCatchUpSources()
 	if len(addresses) == 0 {
 		p.scheduleStep(retryDelay, finish)
 		return
 	}
-	source := s.findMachine(drawElement(s.random, addresses[0], addresses[0], drawElement(s.random, addresses...)))
+	source := p.drawCatchUpSource(addresses)
 	p.catchUpSource = source
 	s.writeTrace("%s catches up from %s", p.name, source)
 	sourceProcess, hasPulled := source.process, false
