@@ -13,7 +13,7 @@ var historyMutations = []mutation{
 	{
 		"history: trim changes that are not archived durably",
 		[]edit{{archiveFile, "pinnedCursor = a.builder.afterCursor", "pinnedCursor = a.cursor"}},
-		"store/archive.TestQueriesMatchTheModelAcrossCrashesAndRestarts",
+		"store/archive.TestExpiredChangesOfAnUnfinishedFileSurviveACrash",
 	},
 	{
 		"history: leave a file unfinished whose changes the store has trimmed",

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,23 @@ func TestPassingReadErrorTrimsNoUnarchivedChange(t *testing.T) {
 	f.fs.Heal()
 	f.runStore()
 	require.Zero(t, f.store.GetHead().TrimIndex)
+}
+
+// The crash precedes the next call of Maintain, which would finish a file whose changes the store has trimmed.
+func TestExpiredChangesOfAnUnfinishedFileSurviveACrash(t *testing.T) {
+	f, _ := newFixtureWithUnfinishedFile(t)
+	f.advanceTime(2 * time.Minute) // This exceeds the store's MaxAge.
+	f.runStore()
+	for range 100 { // These exceed CheckpointInterval, and a checkpoint makes a trim durable.
+		f.writeRandomBatch()
+		f.runStore()
+	}
+	require.Zero(t, f.archive.GetStats().DiskBytes, "the file must be unfinished")
+
+	require.NoError(t, f.fs.CutPower(faultfs.OutcomeVanish))
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
 }
