@@ -30,7 +30,7 @@ var etcdMutations = []mutation{
 	{
 		"etcd: take every key for a copy after a compaction",
 		[]edit{{migrationResumeFile, "if digest != m.state.Digest {\n\t\treturn nil, fmt.Errorf(", "if false {\n\t\treturn nil, fmt.Errorf("}},
-		"cli/migration.TestMigrationFollowsResumesAndKeepsOtherKeys",
+		"cli/migration.TestResumeAfterCompactionDoesNotRecreateADeletedKey",
 	},
 	{
 		"etcd: accept other records at the copied revision",

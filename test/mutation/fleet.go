@@ -241,7 +241,7 @@ var fleetMutations = []mutation{
 	{
 		"fleet: measure a bound on the wall clock",
 		[]edit{{memberFile, "int64(m.options.Clock.GetElapsed() - age)", "m.options.Clock.GetWallTime().UnixNano() - int64(age)"}},
-		fleetSimulation,
+		"replica/roster.TestWallClockStepDoesNotAffectFencing",
 	},
 	{
 		"fleet: report a node as serving before it is listed",

@@ -133,6 +133,18 @@ func TestResumedMigrationKeepsAKeyThatHadALeaseInEtcd(t *testing.T) {
 	}
 }
 
+// Without the copied revision, only the digest distinguishes a key that was deleted in Tidemark from a new key in etcd.
+func TestResumeAfterCompactionDoesNotRecreateADeletedKey(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("policy", "allow"))
+	require.NoError(t, f.migrate())
+	f.writeDestination(client.NewDelete("policy"))
+	f.compactSource(f.writeSource(clientv3.OpPut("policy", "allow again")))
+	err := f.migrate()
+	require.Empty(t, f.readDestination("policy"))
+	require.ErrorContains(t, err, "keys were changed in Tidemark, and etcd has compacted")
+}
+
 // The oversized value ends the revision after its first chunks were saved.
 func TestInterruptedLargeRevisionIsFinishedByTheNextRun(t *testing.T) {
 	f := startFixture(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
@@ -146,6 +147,31 @@ func TestMemberWithASlowClockIsFencedBeforeItCountsAsFenced(t *testing.T) {
 	}
 	require.True(t, member.IsFenced(j.head))
 	require.Equal(t, Result{Fenced: []string{"a"}, Regions: []RegionResult{{Region: testRegion, FencedCount: 1}}}, confirmation.GetResult(Settings{}, waiterTime))
+}
+
+// skewedClock adds wallOffset to the wall time, and leaves the elapsed time unchanged.
+type skewedClock struct {
+	clock.Clock
+	wallOffset time.Duration
+}
+
+func (c *skewedClock) GetWallTime() time.Time { return c.Clock.GetWallTime().Add(c.wallOffset) }
+
+func TestWallClockStepDoesNotAffectFencing(t *testing.T) {
+	const bound = time.Minute
+	j := newTestJournal(t)
+	j.setBound(bound)
+	member, memberClock := j.newMember("a"), &skewedClock{Clock: &j.clock}
+	member.options.Clock = memberClock
+	require.False(t, j.registerMember(member).IsFenced(j.head))
+
+	j.clock.Advance(bound + time.Second)
+	memberClock.wallOffset = -bound
+	require.True(t, member.IsFenced(j.head), "the proof is older than bound, and the wall clock stepped back")
+
+	j.proofTime = j.clock.GetElapsed()
+	memberClock.wallOffset = 2 * bound
+	require.False(t, member.IsFenced(j.head), "the proof is current, and the wall clock stepped forward")
 }
 
 func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
