@@ -82,3 +82,18 @@ The first guess was a flag left over from the writer's previous epoch. The syste
 A model tester who did not write the change replayed the seed, and agreed. At its suggestion the check no longer requires that the follower's latest report has such an echo, which is stricter.
 
 `TestBackupAndExportAreCurrentUnlessStaleIsAllowed` required that a backup moves to the restored cluster among its endpoints, which was K281. It now requires the refusal, and the same cursor with `--cluster-id`. That tester found it as strict.
+
+## The simulator's catch-up source
+
+A model reviewer who did not write K304's change replayed its seed, and accepted it. The bound is unchanged, and a ranking that puts an unreachable source first still costs time.
+After the random faults end, the simulator no longer has a reachable best source that fails while the next is unreachable.
+
+## Mutations that were no longer caught
+
+A run of all 477 on daddcc4 left five uncaught. Each now has a direct test. No product code and no mutation's edit changed.
+
+| Mutation | Why its test passed |
+|---|---|
+| Trim changes that are not archived durably | The archive finishes a file once the store has trimmed past its start, and the model test's seeds crashed only after that |
+| Take every key for a copy after a compaction | By reading, K270's guard has a message that the test accepted too |
+| Measure a bound on the wall clock | By reading, the 200 fleet seeds no longer step a clock just at a bound |

@@ -303,3 +303,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K301](K301-backup-syncs-another-directory.md): `backup link/../FILE` syncs the wrong directory
 - [K302](K302-stale-backup-skips-a-slow-endpoint.md): `backup --allow-stale` skips the most advanced endpoint if it is slow
 - [K303](K303-handover-loop-with-slow-disks.md): with four slow disks and one healthy remote voter, the writer changes every 5 s (open)
+- [K304](K304-simulator-skips-the-best-catch-up-source.md): the simulator skips the best catch-up source, and reports an outage
