@@ -236,6 +236,11 @@ func TestDivergedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
 	settings := c.newStaleReplicaSettings()
 	replica, stopReplica := c.startOpenedNode(node.OpenReplica(settings, c.environment))
 	waitUntilServing(t, replica)
+	// The file is written asynchronously after the registration. Without it, no restart serves stale, diverged or not.
+	testnode.WaitUntil(t, "the replica has written confirmed-index", func() bool {
+		_, err := os.Stat(filepath.Join(settings.DataDirectory, "confirmed-index"))
+		return err == nil
+	})
 	require.NoError(t, stopReplica())
 	restartVoters(func(settings *config.Voter) { settings.DataDirectory += "-copy" })
 

@@ -72,7 +72,7 @@ var storeMutations = []mutation{
 	{
 		"store: write to a directory that has replaced the data directory",
 		[]edit{{"platform/vfs/directory_guard.go", "if !os.SameFile(", "if false && !os.SameFile("}},
-		"node.TestNodeWritesNoFileToADirectoryThatReplacesItsOwn",
+		"platform/vfs.TestGuardRefusesEveryOperationInAReplacedDirectory",
 	},
 	{
 		"store: remain the writer without the request IDs",
