@@ -90,10 +90,12 @@ After the random faults end, the simulator no longer has a reachable best source
 
 ## Mutations that were no longer caught
 
-A run of all 477 on daddcc4 left five uncaught. Each now has a direct test. No product code and no mutation's edit changed.
+A run of all 477 on daddcc4 left five uncaught. Each is caught now. No product code and no mutation's edit changed.
 
 | Mutation | Why its test passed |
 |---|---|
 | Trim changes that are not archived durably | The archive finishes a file once the store has trimmed past its start, and the model test's seeds crashed only after that |
 | Take every key for a copy after a compaction | By reading, K270's guard has a message that the test accepted too |
 | Measure a bound on the wall clock | By reading, the 200 fleet seeds no longer step a clock just at a bound |
+| Forget a divergence in a restart | The test often stopped the replica before it had written `confirmed-index`. It now waits for that file |
+| Write to a directory that has replaced the data directory | By reading, K249's check of each sync returns the same error. The mutation names the guard's own test |
