@@ -89,6 +89,16 @@ var consensusMutations = []mutation{
 		[]edit{{"voter/consensus/peers.go", "maxEchoTimeout", "ElectionTimeout"}},
 		"voter/consensus.TestDelaysInBothDirectionsCauseNoElection",
 	},
+	{
+		"liveness: ignore disk latency in the election timeout after a handover",
+		[]edit{{"voter/consensus/machine.go", "m.follower.getHandoverVoteTimeout()", "0"}},
+		"voter/consensus.TestHandoverToARemoteVoterIsNotRepeatedWhileTheOtherDisksAreSlow",
+	},
+	{
+		"liveness: use the slowest disk in the election timeout after a handover",
+		[]edit{{"voter/consensus/handover.go", "voteDuration < timeout", "voteDuration > timeout"}},
+		"voter/consensus.TestSuccessorThatStopsIsReplacedWhileDisksAreSlow",
+	},
 	{"liveness: count voters that receive no batches", []edit{{writerFile, "&& isReceiving", "&& (isReceiving || true)"}}, lastingFaultTest},
 	{
 		"liveness: take a slow link for a broken one",

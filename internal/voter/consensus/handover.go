@@ -108,6 +108,23 @@ func (w *Writer) announceHandover(handover Handover) {
 	w.handover, w.handoverTime, w.isDraining = handover, w.now, true
 }
 
+// getHandoverVoteTimeout returns the time that the fastest quorum needs for durable votes, at most hungDiskTimeout.
+// It is 0 unless the epoch follows a handover. If the successor's election timed out, a slow voter could win the next and hand over again.
+func (f *follower) getHandoverVoteTimeout() (timeout time.Duration) {
+	if f.writerReport.Handover.Successor == "" || f.writerReport.Epoch+1 != f.state.Epoch {
+		return 0
+	}
+	for _, p := range f.peers.all {
+		latency := p.report.DiskLatency
+		isWithinLatency := func(other *peer) bool { return f.peers.isPresent(other) && other.report.DiskLatency <= latency }
+		voteDuration := voteNetworkDelay + voteSyncCount*latency
+		if (timeout == 0 || voteDuration < timeout) && f.peers.hasAdmittedQuorum(isWithinLatency) {
+			timeout = voteDuration
+		}
+	}
+	return min(timeout, hungDiskTimeout)
+}
+
 // planHandover returns the handover that is due. It has no successor if none is.
 func (w *Writer) planHandover() Handover {
 	name := w.self.name

@@ -1,25 +1,51 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
+// delayDiskTasks makes the disk tasks of the named voters take taskDuration. It must be called before each step.
+func (c *testCluster) delayDiskTasks(names string, taskDuration time.Duration) {
+	for _, v := range c.getVoters(names) {
+		v.isDiskStalled = v.task == nil || v.machine.now < v.machine.disk.startTime+taskDuration
+	}
+}
+
 func TestHandoverToARemoteVoterIsNotRepeatedWhileTheOtherDisksAreSlow(t *testing.T) {
-	const taskDuration, maxEpochCount = 700 * time.Millisecond, 5
-	c := newWideAreaCluster(t)
-	for range time.Minute / stepDuration {
-		for _, v := range c.getVoters("ABCD") {
-			v.isDiskStalled = v.task == nil || v.machine.now < v.machine.disk.startTime+taskDuration
-		}
-		c.runStep()
+	for taskDuration := 300 * time.Millisecond; taskDuration <= 1300*time.Millisecond; taskDuration += 200 * time.Millisecond {
+		t.Run(taskDuration.String(), func(t *testing.T) {
+			c := newWideAreaCluster(t)
+			for range time.Minute / stepDuration {
+				c.delayDiskTasks("ABCD", taskDuration)
+				c.runStep()
+			}
+			require.EqualValues(t, 2, c.getMachine("E").state.Epoch)
+			require.NotNil(t, c.findWriter("E"))
+		})
 	}
-	var err error
-	if len(c.writers) > maxEpochCount {
-		err = fmt.Errorf("%d epochs had a writer in one minute", len(c.writers))
+}
+
+func TestSuccessorThatStopsIsReplacedWhileDisksAreSlow(t *testing.T) {
+	for slowNames, maxOutage := range map[string]time.Duration{"A": 2 * time.Second, "ABCD": 10 * time.Second} {
+		t.Run(slowNames, func(t *testing.T) {
+			const taskDuration = 700 * time.Millisecond
+			c := newSettledCluster(t)
+			var successor string
+			c.waitUntil("the successor is a candidate", func() bool {
+				c.delayDiskTasks(slowNames, taskDuration)
+				successor = c.getMachine("A").self.report.Handover.Successor
+				return successor != "" && c.getMachine(successor).getRole() == RoleCandidate
+			})
+			c.stopVoters(successor)
+			stopTime := c.now
+			c.waitUntil("another voter is the writer", func() bool {
+				c.delayDiskTasks(slowNames, taskDuration)
+				return c.findWriter("ABCDE") != nil
+			})
+			require.LessOrEqual(t, c.now-stopTime, maxOutage)
+		})
 	}
-	knownbug.ExpectFailure(t, "K303", err, "epochs had a writer")
 }

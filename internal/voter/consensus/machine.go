@@ -293,7 +293,7 @@ func (m *StateMachine) getElectionTimeout() time.Duration {
 		lastBatchEpoch = max(lastBatchEpoch, p.report.Last.Epoch)
 	}
 	failedCount := m.state.Epoch - min(lastBatchEpoch+1, m.state.Epoch)
-	return ElectionTimeout << min(failedCount, 4)
+	return max(ElectionTimeout<<min(failedCount, 4), m.follower.getHandoverVoteTimeout())
 }
 
 // followWriter records a message from the writer of the current epoch.

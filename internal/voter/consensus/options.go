@@ -49,6 +49,10 @@ const (
 
 	// handoverTimeout is how long a writer waits for its successor's election to begin.
 	handoverTimeout = time.Second
+	// voteSyncCount is how many syncs can precede the report of a vote: the outstanding task's, the state's, and that of the batches in the same task.
+	voteSyncCount = 3
+	// voteNetworkDelay exceeds the round trip of a request for votes.
+	voteNetworkDelay = 300 * time.Millisecond
 	// maxSuccessorLag is the slowest acknowledgement that still qualifies a voter as successor.
 	maxSuccessorLag = 500 * time.Millisecond
 	// successorTrialDuration is how long a voter must keep up before a handover that only improves latency.
