@@ -49,6 +49,28 @@ func TestIdleWatchIsToldItsRevisionBeforeAStaleNodeEndsIt(t *testing.T) {
 	require.ErrorContains(t, err, "this node is stale")
 }
 
+func TestWatchWithoutAStartRevisionResumesAfterItsCreation(t *testing.T) {
+	t.Parallel()
+	node, client, ctx := startClient(t)
+	revision := node.Put(t, "key", "before the watch")
+	watch := client.Watch(ctx, "key")
+	node.Liveness.SetFault("test", "upstream lost")
+	response := <-watch
+	require.Empty(t, response.Events)
+	require.True(t, response.IsProgressNotify())
+	require.EqualValues(t, revision, response.Header.Revision)
+}
+
+func TestIdleWatchIsToldItsRevisionBeforeANodeStops(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	node.Put(t, "key", "before the watch")
+	stream := openWatchStream(t, node, &pb.WatchCreateRequest{Key: []byte("key")})
+	node.StopService()
+	_, err := stream.Recv()
+	knownbug.ExpectFailure(t, "K309", err, "it is stopping")
+}
+
 func TestWatchCanStartAtTheOldestReadableRevision(t *testing.T) {
 	t.Parallel()
 	node := testnode.Start(t, testnode.Options{HasArchive: true, Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}})

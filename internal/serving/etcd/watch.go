@@ -155,6 +155,10 @@ func (s *watchStream) createWatcher(request *pb.WatchCreateRequest) error {
 		w.completeCursor = max(uint64(request.StartRevision)-1, batch.Genesis.Cursor)
 	}
 	w.reportedCursor = w.completeCursor
+	if request.StartRevision == 0 {
+		// clientv3 resumes such a watch at the revision of the created response, and not after it. The genesis has no events.
+		w.reportedCursor = max(w.completeCursor-1, batch.Genesis.Cursor)
+	}
 	if request.WatchId == 0 {
 		w.id = s.allocateID()
 	}

@@ -45,7 +45,7 @@ type watcher struct {
 	// historyCursor is the node's cursor at the creation of a watch whose client takes large responses, and otherwise 0.
 	// The events through it are joined, since programs written for etcd expect a short history in one response.
 	historyCursor uint64
-	// Every event through completeCursor was sent. reportedCursor is the revision in the header of the last response.
+	// Every event through completeCursor was sent. The client would resume the watch after reportedCursor.
 	completeCursor, reportedCursor uint64
 	// idleSince is zero until the first poll without events after a response.
 	idleSince time.Time
