@@ -35,6 +35,7 @@ A fix therefore needs state that a restore does not revert, such as a hardware c
 
 A second model checked this argument, and found no gap for a block-level restore. It also holds for a copy that was taken after a clean stop, since a node that stayed stopped has the same disk.
 Encrypting the store with a key that each confirmation replaces does not help: (A) needs that key on the disk.
+A third model reader checked refusals: refusing each cut-off start, or each after a reboot, gives up (A). No complete fix is left to try; the copy in `/dev/shm` below would cover only one boot.
 
 ## File-level copies
 The argument does not apply to `cp`, `tar` or `rsync`, which give each file a new birth time. `confirmed-index` is a new file at each write, and now holds its own birth time.
@@ -54,7 +55,7 @@ The first version refused to start if it could not store the ID. The next tester
 Such a process now keeps its ID in memory and never changes the invalid file, so its successor takes a new ID too. That costs one more entry that expires, and a start that needs the writer.
 
 That tester also followed the manual's removal step while the node was stopped. Both entries have its name, so both were removed, and the copy could then serve an old rule.
-The command attests that every silent entry of a name is gone. The manual now says so, and requires the node to be live. Selecting one entry would need a new option.
+The command now refuses that ([K306](K306-removal-takes-the-entry-of-a-copy.md)).
 
 An undetected copy still takes over the entry. For a volume snapshot the argument above applies with the roles swapped: the copy cannot tell that it is not the original.
 The manual now says to empty `confirmed-index` instead of deleting it. An absent file is no sign of a copy: a revocation and a crash during the first start leave none either, and each would then leave an expired entry.

@@ -219,6 +219,11 @@ var fleetMutations = []mutation{
 		fleetSimulation,
 	},
 	{
+		"fleet: remove the entry of a stopped copy",
+		[]edit{{removalFile, `rowCounts[row.Name] > 1`, `false`}},
+		"replica/roster.TestRemovalKeepsTheEntryOfAStoppedCopy",
+	},
+	{
 		"fleet: count a report for the members of another certificate",
 		[]edit{{positionsFile, "if head.FormatVersion < batch.FormatVersion3 {", "if head.FormatVersion <= batch.LatestFormatVersion {"}},
 		fleetSimulation,

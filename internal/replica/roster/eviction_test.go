@@ -246,3 +246,31 @@ func TestRemovalSelectsOnlyWhatItMay(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalKeepsTheEntryOfAStoppedCopy(t *testing.T) {
+	j := newTestJournal(t)
+	registerDirectory := func(location Location) *Member {
+		member := j.startMember(location, faultfs.NewMemory(0), true)
+		member.options.Entry.Name = "node"
+		return j.registerMember(member)
+	}
+	registerDirectory("original")
+	copied := registerDirectory("copy")
+	j.runWriter(time.Minute, copied)
+	j.runWriter(5 * time.Second)
+	request := &peerpb.RemoveMembersRequest{Names: []string{"node"}, IsDataErased: true}
+	_, err := j.planRemoval(request)
+	require.ErrorContains(t, err, "has 2 entries")
+
+	removal := Removal{RemoveMembersRequest: request, Liveness: j.startConfirmation(), IsRunning: map[processKey]bool{getProcessKey(copied.options.Entry.RosterEntry): true}}
+	plan, err := j.positions.PlanRemoval(removal, j.clock.GetElapsed(), j.random)
+	require.NoError(t, err)
+	require.Len(t, plan.RemovedNames, 1, "while the copy runs")
+
+	for silentFor, expectedCount := range map[time.Duration]int{time.Minute: 1, time.Millisecond: 2} {
+		request.SilentForNanos = int64(silentFor)
+		plan, err := j.planRemoval(request)
+		require.NoError(t, err)
+		require.Len(t, plan.RemovedNames, expectedCount, "silent for %v", silentFor)
+	}
+}

@@ -98,5 +98,26 @@ func (t *PositionTable) selectRows(removal Removal, now time.Duration) (rows []r
 			return nil, fmt.Errorf("node %q is running; it leaves the roster when it is stopped", name)
 		}
 	}
-	return rows, nil
+	return rows, removal.checkAttestation(rows, runningNames)
+}
+
+// checkAttestation refuses IsDataErased for a name that has several rows with ServesStale and no running process, unless
+// SilentForNanos selects among them. The latest row may belong to a copy of the erased directory.
+func (r Removal) checkAttestation(rows []removedRow, runningNames []string) error {
+	if !r.IsDataErased || r.SilentForNanos != 0 {
+		return nil
+	}
+	rowCounts := map[string]int{}
+	for _, row := range rows {
+		if row.ServesStale && row.MergedCount == 0 {
+			rowCounts[row.Name]++
+		}
+	}
+	for _, row := range rows {
+		if rowCounts[row.Name] > 1 && row.MaxStalenessNanos == 0 && !row.IsRemoved && !slices.Contains(runningNames, row.Name) {
+			return fmt.Errorf("node %q is not running and has %d entries with --serve-stale, so one may belong to a data directory that still exists; "+
+				"start the node first, or select the entries with --silent-for (1ms selects all)", row.Name, rowCounts[row.Name])
+		}
+	}
+	return nil
 }
