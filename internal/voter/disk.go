@@ -47,6 +47,8 @@ type Disk struct {
 	store *store.Store
 	// loggedVersion and syncedVersion are the highest format versions in the log since OpenDisk and in the store's files.
 	loggedVersion, syncedVersion uint32
+	// upgradeIndex is the index of the log's first batch above syncedVersion, while loggedVersion exceeds that.
+	upgradeIndex uint64
 }
 
 // FormatDisk declares that the voter belongs to a new cluster, and so has lost
@@ -95,6 +97,9 @@ func OpenDisk(options DiskOptions) (*Disk, consensus.Recovered, error) {
 // The log's identity has their version only until the store's files do, because earlier builds of format version 3 refuse it despite parsing them.
 func (d *Disk) updateFormatVersion(batches []batch.Batch) error {
 	for _, b := range batches {
+		if d.loggedVersion <= d.syncedVersion {
+			d.upgradeIndex = b.GetIndex()
+		}
 		d.loggedVersion = max(d.loggedVersion, b.GetFormatVersion())
 	}
 	if d.loggedVersion > d.syncedVersion {
@@ -157,6 +162,9 @@ func (d *Disk) Execute(task *consensus.DiskTask) error {
 		if err := d.log.Truncate(*task.TruncateAfter); err != nil {
 			return err
 		}
+	}
+	if task.Reset != nil || d.log.GetSynced().Index < d.upgradeIndex { // No batch above syncedVersion remains in the log.
+		d.loggedVersion = min(d.loggedVersion, d.syncedVersion)
 	}
 	d.log.Trim(task.TrimThrough)
 	if err := d.updateFormatVersion(task.Batches); err != nil {

@@ -73,18 +73,6 @@ func TestAdmissionProofOnlyExtendsTheEncodedState(t *testing.T) {
 
 // Earlier releases refuse an identity file with another version than 1, or a batch of an unknown version in the store.
 func TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt(t *testing.T) {
-	openOptions := func(fs *faultfs.Memory) DiskOptions {
-		s, err := store.Open(store.Options{FS: fs, Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
-		require.NoError(t, err)
-		return DiskOptions{FS: fs, Store: s, Config: &config.Voter{Cluster: "test", Common: config.Common{Name: "a", DataDirectory: "/data"}}}
-	}
-	readIdentityVersion := func(fs *faultfs.Memory) (version uint32) {
-		data, err := vfs.ReadFile(fs, "/data/wal/identity")
-		require.NoError(t, err)
-		_, err = fmt.Sscanf(string(data), `{"format_version":%d,`, &version)
-		require.NoError(t, err)
-		return version
-	}
 	journal := batchtest.NewVersion1Journal()
 	batches := []batch.Batch{journal.BuildBatch(batchtest.Write{Key: "before", Value: []byte("value")})}
 	for _, version := range []uint32{batch.FormatVersion2, batch.FormatVersion3} {
@@ -93,7 +81,7 @@ func TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckI
 	}
 	for failedCallIndex := 0; ; failedCallIndex++ {
 		fs := faultfs.NewMemory(uint64(failedCallIndex))
-		options := openOptions(fs)
+		options := openOptions(t, fs)
 		require.NoError(t, FormatDisk(options))
 		disk, _, err := OpenDisk(options)
 		require.NoError(t, err)
@@ -113,21 +101,60 @@ func TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckI
 		fs.SetHook(func(faultfs.Operation, string) error { return nil })
 		require.NoError(t, fs.CutPower(faultfs.OutcomeRandom))
 		if err == nil {
-			require.EqualValues(t, wal.FormatVersion, readIdentityVersion(fs), "earlier builds of format version 3 must open the log after the upgrade")
+			require.EqualValues(t, wal.FormatVersion, readIdentityVersion(t, fs), "earlier builds of format version 3 must open the log after the upgrade")
 		}
 
-		options = openOptions(fs)
-		checkedVersion := max(readIdentityVersion(fs), options.Store.GetHead().FormatVersion)
+		options = openOptions(t, fs)
+		checkedVersion := max(readIdentityVersion(t, fs), options.Store.GetHead().FormatVersion)
 		_, recovered, openErr := OpenDisk(options)
 		require.NoError(t, openErr)
 		require.False(t, recovered.State.LostData)
 		for _, b := range recovered.Batches {
 			require.LessOrEqual(t, b.GetFormatVersion(), checkedVersion, "failed call %d", failedCallIndex)
-			require.LessOrEqual(t, b.GetFormatVersion(), max(readIdentityVersion(fs), options.Store.GetHead().FormatVersion), "after the recovery")
+			require.LessOrEqual(t, b.GetFormatVersion(), max(readIdentityVersion(t, fs), options.Store.GetHead().FormatVersion), "after the recovery")
 		}
 		if err == nil {
 			require.Len(t, recovered.Batches, len(batches))
 			return
 		}
+	}
+}
+
+func openOptions(t *testing.T, fs *faultfs.Memory) DiskOptions {
+	s, err := store.Open(store.Options{FS: fs, Directory: "/store", Clock: &clock.Manual{}, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	return DiskOptions{FS: fs, Store: s, Config: &config.Voter{Cluster: "test", Common: config.Common{Name: "a", DataDirectory: "/data"}}}
+}
+
+func readIdentityVersion(t *testing.T, fs *faultfs.Memory) (version uint32) {
+	data, err := vfs.ReadFile(fs, "/data/wal/identity")
+	require.NoError(t, err)
+	_, err = fmt.Sscanf(string(data), `{"format_version":%d,`, &version)
+	require.NoError(t, err)
+	return version
+}
+
+func TestIdentityHasTheVersionOfAnUnsavedUpgradeOnlyWhileTheLogHasItsBatch(t *testing.T) {
+	journal := batchtest.NewVersion1Journal()
+	saved := journal.BuildBatch(batchtest.Write{Key: "before", Value: []byte("value")})
+	journal.Upgrade(batch.FormatVersion3)
+	unsaved := []batch.Batch{journal.Seal(nil), journal.Seal(nil)}
+	for name, task := range map[string]*consensus.DiskTask{
+		"truncation": {TruncateAfter: new(saved.GetIndex())},
+		"reset":      {Reset: new(saved.GetPosition())},
+	} {
+		fs := faultfs.NewMemory(0)
+		options := openOptions(t, fs)
+		require.NoError(t, FormatDisk(options))
+		disk, _, err := OpenDisk(options)
+		require.NoError(t, err)
+		require.NoError(t, disk.Execute(&consensus.DiskTask{Batches: []batch.Batch{saved}}))
+		require.NoError(t, options.Store.Apply(saved))
+		require.NoError(t, disk.Execute(&consensus.DiskTask{}))
+		require.NoError(t, disk.Execute(&consensus.DiskTask{Batches: unsaved}))
+		require.NoError(t, disk.Execute(&consensus.DiskTask{TruncateAfter: new(unsaved[0].GetIndex())}))
+		require.EqualValues(t, batch.FormatVersion3, readIdentityVersion(t, fs), name)
+		require.NoError(t, disk.Execute(task))
+		require.EqualValues(t, wal.FormatVersion, readIdentityVersion(t, fs), name)
 	}
 }

@@ -14,9 +14,11 @@ Once the batch is applied, the voter syncs the store and returns `identity` to v
 **Rejected.** A permanent version in `identity` would keep earlier builds of format version 3 from opening a cluster of format version 3. A sync of the store alone leaves the time between the append and the apply.
 
 **Cost.** One sync of the store and two replacements of `identity` on each voter, at an upgrade and at a cluster's first batch. Earlier builds of format version 3 refuse a log that was stopped between those two, and change nothing.
-If the next epoch excludes the upgrade's batch, that voter's `identity` keeps the version until the voter next starts or an upgrade is saved.
-Until then, those builds and earlier releases refuse its directory although the cluster was not upgraded. One start of the current build clears it.
 
 **Tests.** `voter.TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt` and `wal.TestLogOfALaterReleaseIsRefusedAndUnchanged`, each with a mutation.
 
 **Real processes.** 0.2.0 and 0.1.0 exit with status 1 on every voter, and the current release then has every key.
+
+**Second fix.** If the next epoch excluded the upgrade's batch, `identity` kept version 3, and 0.2.0 refused that voter although the cluster was not upgraded. It now returns to version 1 once the log has durably
+discarded every batch of a later version than the store's files. `voter.TestIdentityHasTheVersionOfAnUnsavedUpgradeOnlyWhileTheLogHasItsBatch` has a mutation in each direction.
+With real processes, the other voters were killed while the writer logged the upgrade, and then elected another writer. Before the fix 0.2.0 exited with status 1 on the first writer. Now it starts, reports no lost data and has the last write.

@@ -50,6 +50,16 @@ var lostDataMutations = []mutation{
 		"voter.TestPowerLossAtAnyStepOfAnUpgradeLeavesItsVersionWhereEarlierReleasesCheckIt",
 	},
 	{
+		"lost data: clear the version of an unsaved upgrade that the log still has",
+		[]edit{{"voter/disk.go", `Index < d.upgradeIndex`, `Index <= d.upgradeIndex`}},
+		"voter.TestIdentityHasTheVersionOfAnUnsavedUpgradeOnlyWhileTheLogHasItsBatch",
+	},
+	{
+		"lost data: keep the version of an unsaved upgrade after its truncation",
+		[]edit{{"voter/disk.go", `min(d.loggedVersion, d.syncedVersion)`, `max(d.loggedVersion, d.syncedVersion)`}},
+		"voter.TestIdentityHasTheVersionOfAnUnsavedUpgradeOnlyWhileTheLogHasItsBatch",
+	},
+	{
 		"lost data: take a batch of a later release for damage",
 		[]edit{{"voter/wal/payload.go", "errors.Is(err, wire.ErrUnsupported)", "errors.Is(err, wire.ErrUnsupported) && false"}},
 		"voter/wal.TestLogOfALaterReleaseIsRefusedAndUnchanged",

@@ -33,7 +33,7 @@ import (
 //	141    16  hash of the payload's last batch if it was shipped, else zero
 //	157     v  state size, then the state
 //	        8  number of the segment that holds the next frame
-//	        8  durable size of that segment; 0 before release 0.3.0
+//	        8  durable size of that segment; 0 in releases 0.1.0 and 0.2.0
 const (
 	headerMagic    = "TMWALFRM"
 	headerSize     = 512
