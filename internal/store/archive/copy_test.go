@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newPeer returns another voter that has archived all of f's batches.
@@ -226,7 +227,7 @@ func TestCopyReplacesACorruptFileWhole(t *testing.T) {
 		_, _ = cryptorand.Read(value)
 		f.put(fmt.Sprint("key ", index%64), string(value))
 	}
-	f.requireCorruptFileIsCopiedWhole()
+	require.NoError(t, f.checkCorruptFileIsCopiedWhole(1))
 }
 
 // A voter that catches up archives many batches before it checks the duration of the file.
@@ -246,13 +247,22 @@ func TestCopyReplacesACorruptFileOfAnyDuration(t *testing.T) {
 		f.put("key", strings.Repeat("v", 32<<10))
 	}
 	require.GreaterOrEqual(t, f.store.GetHead().TrimCursor, f.archive.files[1].lastCursor)
-	f.requireCorruptFileIsCopiedWhole()
+	require.NoError(t, f.checkCorruptFileIsCopiedWhole(1))
 }
 
-// requireCorruptFileIsCopiedWhole corrupts the footer of the second file.
-func (f *fixture) requireCorruptFileIsCopiedWhole() {
+func TestCopyReplacesACorruptOldestFile(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	for len(f.archive.files) < 2 || f.store.GetHead().TrimCursor < f.archive.files[1].lastCursor {
+		f.advanceTime(2 * time.Minute)
+		f.put("key", strings.Repeat("v", 32<<10))
+	}
+	knownbug.ExpectFailure(t, "K307", f.checkCorruptFileIsCopiedWhole(0), ErrNotArchived.Error())
+}
+
+// checkCorruptFileIsCopiedWhole corrupts the footer of the file at fileIndex, and returns the error of a query of all changes after CopyGaps.
+func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 	t := f.t
-	peer, corrupt := f.newPeer(), f.archive.files[1].getName().String()
+	peer, corrupt := f.newPeer(), f.archive.files[fileIndex].getName().String()
 	require.NoError(t, f.archive.Close())
 	require.NoError(t, f.store.Close())
 	paths := f.fs.ListFiles()
@@ -270,6 +280,8 @@ func (f *fixture) requireCorruptFileIsCopiedWhole() {
 		return peer.readPage(ctx, query)
 	}))
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
-	require.NoError(t, err)
-	require.Equal(t, f.changes, changes)
+	if err == nil {
+		require.Equal(t, f.changes, changes)
+	}
+	return err
 }
