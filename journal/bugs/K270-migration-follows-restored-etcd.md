@@ -16,8 +16,12 @@
 A first copy also records the revision of its first attempt, and stops at a copied key that differs although etcd has not changed it since. Earlier builds ignore both fields.
 The tests are `cli/migration.TestSourceRestoredDuringTheFirstCopyIsDetected` and `cli/migration.TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected`, each with a mutation.
 
+**Third fix.** If etcd regained the revision of an unfinished copy, a key that it had lost looked like an ordinary delete. A second model reader noted that the chunk logs need no revision: the progress can list the revision and cursor of each attempt,
+and a copy's version then identifies its attempt. Before a run undoes a put or delete of a chunk, it reads that key at the attempt's revision, and stops if it differs.
+That costs one serial read of etcd for each copied key that has changed since. The progress keeps the latest 4,096 attempts.
+The tests are `cli/migration.TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted`, with a mutation, and the three after it. With real processes the key was deleted before the fix, and the command now stops.
+
 **Still open.** If the restored etcd has compacted the copied revision and put every key that differs, those puts are copied; real processes show that too. No check can tell: etcd keeps its cluster ID,
 and an etcd that was never restored reaches the same keys, values and revisions by ordinary puts. A fix would require `--overwrite` for all of those.
-If etcd regains the revision of an unfinished copy, a key that it lost or put again looks like an ordinary change, and an unfinished `--overwrite` has no check of keys.
-Until etcd compacts that revision, its history could show those cases, but the chunk logs do not record the revision that each was read at. That was not tried.
-`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` and `cli/migration.TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted` are expected to fail.
+The same holds for an unfinished copy once etcd has compacted an attempt's revision, or an earlier build has dropped the list of attempts.
+`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` is expected to fail. The second reader agrees that only refusing every changed key after a compaction is left, which would turn each such resume into a non-atomic `--overwrite`.

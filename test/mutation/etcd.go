@@ -24,7 +24,7 @@ var etcdMutations = []mutation{
 	},
 	{
 		"etcd: forget the chunks of an interrupted copy",
-		[]edit{{migrationResumeFile, "earlier.versions.applyChunkLogs(chunkLogs)", "nil"}},
+		[]edit{{migrationResumeFile, "earlier.versions.applyChunkLogs(chunkLogs, earlier.deleteCursors)", "nil"}},
 		"cli/migration.TestInterruptedCopyResumesAndNamesTheKeyAtFault",
 	},
 	{

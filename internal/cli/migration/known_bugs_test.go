@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -68,10 +69,72 @@ func TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected(t *testing.T) {
 }
 
 func TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted(t *testing.T) {
-	err := checkRestoreIsDetected(t, copyFirstChunk, func(f *fixture) {
-		for range 3 {
-			f.writeSource(clientv3.OpPut("zone", "1"))
-		}
-	})
-	knownbug.ExpectFailure(t, "K270", err, `key policy is ""`)
+	require.NoError(t, checkRestoreIsDetected(t, copyFirstChunk, advanceSourceRevision))
+}
+
+// advanceSourceRevision brings an empty etcd beyond the revision of copyFirstChunk.
+func advanceSourceRevision(f *fixture) {
+	for range 3 {
+		f.writeSource(clientv3.OpPut("zone", "1"))
+	}
+}
+
+// overwriteFirstChunk is copyFirstChunk followed by an unfinished overwrite, which copies that chunk again.
+func overwriteFirstChunk(f *fixture) {
+	copyFirstChunk(f)
+	f.writeDestination(client.NewDelete("policy"), client.NewDelete("rules"))
+	m := f.newMigration()
+	m.Overwrites = true
+	require.ErrorIs(f.t, f.runMigration(m), errExceedsLimits)
+	require.Equal(f.t, "deny", f.readDestination("policy"))
+}
+
+func TestKeyLostByASourceRestoredDuringAnOverwriteIsNotDeleted(t *testing.T) {
+	require.NoError(t, checkRestoreIsDetected(t, overwriteFirstChunk, advanceSourceRevision))
+}
+
+func TestDeleteLostByASourceRestoredDuringTheFirstCopyIsNotUndone(t *testing.T) {
+	require.NoError(t, checkRestoreIsDetected(t, copyPolicyDelete, func(f *fixture) {
+		f.writeSource(clientv3.OpPut("policy", "deny"))
+		advanceSourceRevision(f)
+		f.writeDestination(client.NewPut("rules", []byte("equal"))) // Only the key policy differs from its copy.
+		f.writeSource(clientv3.OpPut("rules", "equal"))
+	}))
+}
+
+// copyPolicyDelete is copyFirstChunk followed by a second unfinished attempt, which deletes a key.
+func copyPolicyDelete(f *fixture) {
+	copyFirstChunk(f)
+	f.writeSource(clientv3.OpDelete("policy"), clientv3.OpPut("rules", strings.Repeat("w", kv.MaxValueSize)))
+	require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
+	require.Empty(f.t, f.readDestination("policy"))
+}
+
+func TestOrdinaryChangesDuringAnUnfinishedCopyAreNoRestore(t *testing.T) {
+	for name, interruptCopy := range map[string]func(*fixture){
+		"further attempts": func(f *fixture) {
+			f.writeSource(clientv3.OpPut("rules", strings.Repeat("w", kv.MaxValueSize)))
+			for index := range 3 {
+				f.writeSource(clientv3.OpPut("policy", fmt.Sprint(index)))
+				require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
+			}
+		},
+		"delete":     copyPolicyDelete,
+		"compaction": func(f *fixture) { f.compactSource(f.writeSource(clientv3.OpPut("policy", "allow"))) },
+		"overwrite": func(f *fixture) {
+			f.writeSource(clientv3.OpPut("policy", "allow"))
+			m := f.newMigration()
+			m.Overwrites = true
+			require.ErrorIs(f.t, f.runMigration(m), errExceedsLimits)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			copyFirstChunk(f)
+			interruptCopy(f)
+			f.writeSource(clientv3.OpPut("policy", "final"), clientv3.OpDelete("rules"), clientv3.OpDelete("zone"))
+			require.NoError(t, f.migrate())
+			require.Empty(t, f.listDifferentKeys())
+		})
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -50,8 +49,8 @@ type Migration struct {
 	conflicts conflictLog
 	// hasChunkLogs means that the next revision is partly saved, so saveInChunks must finish it.
 	hasChunkLogs bool
-	// hasUnmarkedChunkLogs means that some of those logs lack chunkLogMarker.
-	hasUnmarkedChunkLogs bool
+	// unmarkedLogDeletes has a delete for each of those logs that lacks chunkLogMarker.
+	unmarkedLogDeletes []client.Operation
 	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
 	mayMissDeletes bool
 }
@@ -89,7 +88,7 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 	if err := m.loadConflictLog(ctx); err != nil {
 		return err
 	}
-	m.hasChunkLogs, m.hasUnmarkedChunkLogs = len(chunkLogs) > 0, slices.ContainsFunc(chunkLogs, m.isUnmarkedChunkLog)
+	m.hasChunkLogs, m.unmarkedLogDeletes = len(chunkLogs) > 0, m.listUnmarkedLogDeletes(chunkLogs)
 	var earlier *earlierCopy
 	if !overwrites {
 		earlier, err = m.recoverVersions(ctx, chunkLogs)

@@ -1,14 +1,17 @@
 package migration
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/dosmark/tidemark/client"
 )
@@ -19,6 +22,8 @@ const lostVersion = math.MaxUint64
 // earlierCopy is what earlier attempts have left in Tidemark.
 type earlierCopy struct {
 	versions versionMap
+	// deleteCursors has the keys that a chunk log lists as deleted.
+	deleteCursors versionMap
 	// digest is at the state's revision, or nil if etcd has compacted that.
 	digest *sourceDigest
 }
@@ -38,7 +43,7 @@ func (m *Migration) getExpectedVersion(record client.Record) uint64 {
 
 // recoverVersions finds the keys that earlier attempts copied, and their versions.
 func (m *Migration) recoverVersions(ctx context.Context, chunkLogs []client.Record) (*earlierCopy, error) {
-	earlier := &earlierCopy{versions: versionMap{}}
+	earlier := &earlierCopy{versions: versionMap{}, deleteCursors: versionMap{}}
 	var err error
 	if m.state.Revision != 0 {
 		earlier.versions, earlier.digest, err = m.compareWithCopiedRevision(ctx)
@@ -49,7 +54,7 @@ func (m *Migration) recoverVersions(ctx context.Context, chunkLogs []client.Reco
 	if err != nil {
 		return nil, err
 	}
-	return earlier, earlier.versions.applyChunkLogs(chunkLogs)
+	return earlier, earlier.versions.applyChunkLogs(chunkLogs, earlier.deleteCursors)
 }
 
 func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, *sourceDigest, error) {
@@ -99,6 +104,9 @@ func (m *Migration) listChanges(ctx context.Context, snapshot *Snapshot, earlier
 			isCopy := true
 			if err == nil && earlier != nil {
 				isCopy, err = m.classifyPair(pair, earlier)
+				if err == nil && isCopy {
+					err = m.checkCopiedChange(ctx, pair, earlier)
+				}
 			}
 			if err != nil && !yield(client.Operation{}, err) {
 				return
@@ -150,4 +158,31 @@ func (m *Migration) checkReplaceable(pair Pair, expectedVersion uint64) error {
 	default:
 		return nil
 	}
+}
+
+// checkCopiedChange returns an error if pair would undo a change that an unfinished copy has saved, and that etcd's history lacks.
+func (m *Migration) checkCopiedChange(ctx context.Context, pair Pair, earlier *earlierCopy) error {
+	cursor := cmp.Or(pair.Destination.Version, earlier.deleteCursors[hashKey(pair.Key)])
+	if cursor == 0 || pair.IsEqual() {
+		return nil
+	}
+	nextIndex := slices.IndexFunc(m.state.Attempts, func(attempt copyAttempt) bool { return cmp.Or(attempt.Cursor, m.stateVersion) > cursor })
+	if nextIndex <= 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
+	defer cancel()
+	revision := m.state.Attempts[nextIndex-1].Revision
+	response, err := m.Source.Get(ctx, pair.Key, clientv3.WithRev(revision))
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		m.state.Attempts = m.state.Attempts[nextIndex:]
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read etcd's key %.256q at revision %d: %w", pair.Key, revision, err)
+	}
+	wasInSource := len(response.Kvs) > 0 && response.Kvs[0].Lease == 0
+	if wasInSource != (pair.Destination.Version != 0) || wasInSource && !bytes.Equal(response.Kvs[0].Value, pair.Destination.Value) {
+		return newUnfinishedCopyError(revision, fmt.Sprintf("key %.256q at that revision differs from its copy", pair.Key))
+	}
+	return nil
 }

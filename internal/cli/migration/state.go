@@ -22,6 +22,16 @@ import (
 // maxChangeCount leaves one operation and one condition of a transaction for the progress.
 const maxChangeCount = kv.MaxOperationCount - 1
 
+// maxRecordedAttemptCount bounds state.Attempts.
+const maxRecordedAttemptCount = 4096
+
+// copyAttempt says that the chunks after Cursor, up to the next attempt's, were read at Revision.
+type copyAttempt struct {
+	Revision int64 `json:"revision"`
+	// Cursor is that of the attempt's write of the state, or 0 if that is the state's version.
+	Cursor uint64 `json:"cursor,omitempty"`
+}
+
 // state is the value of the key StatePrefix + the escaped Prefix.
 //
 // Changes that need several transactions leave it as it is until the last one. Each of the others
@@ -38,6 +48,8 @@ type state struct {
 	FirstAttemptRevision int64 `json:"first_attempt_revision,omitempty"`
 	// LastAttemptRevision is etcd's revision at the last attempt of an unfinished first copy or overwrite, or 0.
 	LastAttemptRevision int64 `json:"last_attempt_revision,omitempty"`
+	// Attempts is the latest attempts of an unfinished first copy or overwrite, oldest first. Earlier builds drop it.
+	Attempts []copyAttempt `json:"attempts,omitempty"`
 	// ResumeCursor is Tidemark's cursor when the copy was last interrupted, or 0 once it has caught up since.
 	ResumeCursor uint64 `json:"resume_cursor,omitempty"`
 	// CopyCursor is the cursor of the write that recorded Revision, or 0 if that is the state's version.
@@ -59,9 +71,14 @@ func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape
 
 func (m *Migration) getChunkLogPrefix() string { return m.getStateKey() + "/" }
 
-func (m *Migration) isUnmarkedChunkLog(record client.Record) bool {
-	name := strings.TrimPrefix(record.Key, m.getChunkLogPrefix())
-	return len(name) == unmarkedNameLength && chunkLogNamePattern.MatchString(name)
+func (m *Migration) listUnmarkedLogDeletes(records []client.Record) (deletes []client.Operation) {
+	for _, record := range records {
+		name, isChunkLog := strings.CutPrefix(record.Key, m.getChunkLogPrefix())
+		if len(name) == unmarkedNameLength && isChunkLog && chunkLogNamePattern.MatchString(name) {
+			deletes = append(deletes, client.NewDelete(record.Key))
+		}
+	}
+	return deletes
 }
 
 // CheckStatePrefix returns an error if etcd has a key to copy under StatePrefix at revision, or now if that is 0.
@@ -130,17 +147,27 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if overwrites { // etcd may have another history now.
-		m.state.FirstAttemptRevision = 0
+		m.state.FirstAttemptRevision, m.state.Attempts = 0, nil
 	} else if saved.Version == 0 {
 		m.state.FirstAttemptRevision = header.Revision
 	}
 	if m.state.Revision == 0 || m.state.IsOverwriting {
 		m.state.LastAttemptRevision = header.Revision
+		m.state.recordAttempt(header.Revision, saved.Version)
 	}
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
 	}
 	return m.listRecords(ctx, m.getChunkLogPrefix())
+}
+
+// recordAttempt appends an attempt at revision. savedVersion is the version that the previous attempt gave the state.
+func (s *state) recordAttempt(revision int64, savedVersion uint64) {
+	if count := len(s.Attempts); count > 0 {
+		s.Attempts[count-1].Cursor = savedVersion
+		s.Attempts = s.Attempts[max(0, count+1-maxRecordedAttemptCount):]
+	}
+	s.Attempts = append(s.Attempts, copyAttempt{Revision: revision})
 }
 
 func newUnfinishedCopyError(revision int64, evidence string) error {
@@ -153,11 +180,15 @@ func (m *Migration) readState(ctx context.Context, allowsOverlap bool) (saved cl
 	if err != nil {
 		return client.Record{}, err
 	}
-	for _, record := range records { // saveInChunks can delete every key under the prefix of the chunk logs.
+	for _, record := range records { // Every key under the prefix of the chunk logs is read as one.
 		name, isChunkLog := strings.CutPrefix(record.Key, m.getChunkLogPrefix())
 		if isChunkLog && (!chunkLogNamePattern.MatchString(name) || len(record.Value)%chunkLogEntrySize != 0) {
 			return client.Record{}, fmt.Errorf("key %.256q does not hold the progress of a migration; choose a --state-prefix that has no other keys", record.Key)
 		}
+	}
+	if logCount := len(m.listUnmarkedLogDeletes(records)); logCount >= maxChangeCount {
+		return client.Record{}, fmt.Errorf("an earlier build left %d keys under %q, and one transaction can delete only %d of them; finish the copy with that build",
+			logCount, m.getChunkLogPrefix(), maxChangeCount-1)
 	}
 	var overlapError error
 	for _, record := range records {
@@ -205,11 +236,9 @@ func (m *Migration) saveInChunks(ctx context.Context, changes iter.Seq2[client.O
 	if err != nil {
 		return err
 	}
-	if m.hasUnmarkedChunkLogs {
-		logPrefix = m.getChunkLogPrefix()
-	}
-	m.hasChunkLogs, m.hasUnmarkedChunkLogs = false, false
-	return m.saveAtomically(ctx, nil, revision, client.NewDeletePrefix(logPrefix))
+	cleanup := append([]client.Operation{client.NewDeletePrefix(logPrefix)}, m.unmarkedLogDeletes...)
+	m.hasChunkLogs, m.unmarkedLogDeletes = false, nil
+	return m.saveAtomically(ctx, nil, revision, cleanup...)
 }
 
 func (m *Migration) saveState(ctx context.Context, changes []client.Operation, next state, cleanup ...client.Operation) error {

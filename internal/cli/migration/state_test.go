@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -43,5 +42,21 @@ func TestKeyCreatedWhileAnEarlierReleasesCopyIsFinishedIsNotDeleted(t *testing.T
 	f.writeSource(clientv3.OpPut("a", "1"))
 	change := client.NewPut("a", []byte("1"))
 	f.writeDestination(change, client.NewPut(f.newMigration().getChunkLogPrefix()+rand.Text(), encodeChunkLog([]client.Operation{change})))
-	knownbug.ExpectFailure(t, "K272", f.checkKeyCreatedDuringCopy(), "was deleted")
+	require.NoError(t, f.checkKeyCreatedDuringCopy())
+}
+
+func TestEarlierReleasesChunkLogsMustFitOneTransaction(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("a", "1"))
+	logs, logPrefix := make([]client.Operation, maxChangeCount), f.newMigration().getChunkLogPrefix()
+	for index := range logs {
+		logs[index] = client.NewPut(logPrefix+rand.Text(), encodeChunkLog([]client.Operation{client.NewDelete("b")}))
+	}
+	f.writeDestination(logs...)
+	require.ErrorContains(t, f.migrate(), "finish the copy with that build")
+	require.Empty(t, f.readDestination("a"))
+
+	f.writeDestination(client.NewDelete(logs[0].Key))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.readDestination(logs[1].Key))
 }

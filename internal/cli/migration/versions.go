@@ -81,8 +81,8 @@ func encodeChunkLog(chunk []client.Operation) (value []byte) {
 	return value
 }
 
-// applyChunkLogs relies on a log having the same version as the keys that it lists.
-func (m versionMap) applyChunkLogs(logs []client.Record) error {
+// applyChunkLogs relies on a log having the same version as the keys that it lists. It adds the cursor of each delete to deleteCursors.
+func (m versionMap) applyChunkLogs(logs []client.Record, deleteCursors versionMap) error {
 	slices.SortFunc(logs, func(a, b client.Record) int { return cmp.Compare(a.Version, b.Version) })
 	for _, log := range logs {
 		if len(log.Value)%chunkLogEntrySize != 0 {
@@ -91,6 +91,7 @@ func (m versionMap) applyChunkLogs(logs []client.Record) error {
 		for entry := range slices.Chunk(log.Value, chunkLogEntrySize) {
 			if api.OperationType(entry[chunkLogEntrySize-1]) == api.OperationType_OPERATION_TYPE_DELETE {
 				delete(m, keyHash(entry))
+				deleteCursors[keyHash(entry)] = log.Version
 			} else {
 				m[keyHash(entry)] = log.Version
 			}
