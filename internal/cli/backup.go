@@ -54,7 +54,7 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		var summary backup.Summary
 		progress := newProgressLine(command.ErrOrStderr(), "copying", 0)
 		omitsProof := false
-		copyFromEndpoint := func(pool *transport.Pool, connection *grpc.ClientConn) error {
+		copyFromEndpoint := func(pool *transport.Pool, connection *grpc.ClientConn, isClusterAmbiguous bool) error {
 			source := backup.Source{
 				Node: api.NewTidemarkClient(connection), ClusterID: flags.clusterID, OmitsProof: omitsProof, IgnoresStalenessBound: *allowsStale,
 				Timeout: flags.timeout, Progress: progress.showCount,
@@ -64,6 +64,9 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 			}
 			writeBackup := func(output io.Writer) (err error) {
 				summary, err = source.Write(command.Context(), output)
+				if err == nil && isClusterAmbiguous && arguments[0] != "-" {
+					return checkPreviousCluster(arguments[0], summary.Header.GetClusterId())
+				}
 				return err
 			}
 			if arguments[0] == "-" {
@@ -109,12 +112,15 @@ func rankByLiveness(nodeStatus *api.NodeStatus) uint64 {
 
 // callFreshestEndpoint calls call with each endpoint, by rank and then in the given order, until one is available.
 // If keepsGreatestCursor, it fails rather than continue with an endpoint whose cursor is below that of an unavailable one.
-func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(*transport.Pool, *grpc.ClientConn) error) error {
-	return f.runWithPool(func(pool *transport.Pool, endpoints []string) (err error) {
-		timeout := statusTimeout
-		if keepsGreatestCursor { // An endpoint without a status is skipped, although its cursor may be the greatest.
-			timeout = max(timeout, f.timeout)
-		}
+// isClusterAmbiguous means that --cluster-id is unset and an endpoint has reported no cluster ID.
+func (f *clientFlags) callFreshestEndpoint(
+	ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(_ *transport.Pool, _ *grpc.ClientConn, isClusterAmbiguous bool) error,
+) error {
+	timeout := statusTimeout
+	if keepsGreatestCursor { // An endpoint without a status is skipped, although its cursor may be the greatest.
+		timeout = max(timeout, f.timeout)
+	}
+	return f.runWithConnectTimeout(timeout, func(pool *transport.Pool, endpoints []string) (err error) {
 		statuses := fetchStatusesWithTimeout(ctx, pool, endpoints, timeout)
 		if f.clusterID == "" {
 			if err := checkSameCluster(endpoints, statuses); err != nil {
@@ -130,12 +136,13 @@ func (f *clientFlags) callFreshestEndpoint(ctx context.Context, getRank rankFunc
 		if own := slices.DeleteFunc(slices.Clone(ranked), isForeign); len(own) > 0 { // Otherwise the first endpoint's refusal is the result.
 			ranked = own
 		}
+		isClusterAmbiguous := f.clusterID == "" && slices.ContainsFunc(statuses, func(nodeStatus *api.NodeStatus) bool { return nodeStatus.GetClusterId() == "" })
 		for index, endpoint := range ranked {
 			if keepsGreatestCursor && getStatus(endpoint).GetCursor() < getStatus(ranked[0]).GetCursor() {
 				return fmt.Errorf("%s has the greatest cursor, %d, and supplied no backup; omit it from --endpoint to accept an older one: %s",
 					ranked[index-1], getStatus(ranked[0]).GetCursor(), rpc.DescribeError(err))
 			}
-			err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error { return call(pool, connection) })
+			err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error { return call(pool, connection, isClusterAmbiguous) })
 			if !backup.IsUnavailable(err) {
 				break
 			}
@@ -151,6 +158,18 @@ func checkSameCluster(endpoints []string, statuses []*api.NodeStatus) error {
 		if id := nodeStatus.GetClusterId(); id != "" && id != statuses[first].ClusterId {
 			return fmt.Errorf("%s belongs to cluster %s and %s to cluster %s, so their cursors are not comparable; list the nodes of one cluster in --endpoint, or give --cluster-id",
 				endpoints[first], statuses[first].ClusterId, endpoints[index], id)
+		}
+	}
+	return nil
+}
+
+// checkPreviousCluster returns an error if path holds a readable backup of another cluster than clusterID.
+func checkPreviousCluster(path, clusterID string) error {
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		if previousID, err := backup.ReadClusterID(file); err == nil && previousID != clusterID {
+			return fmt.Errorf("%s holds a backup of cluster %s and is unchanged, because the source belongs to cluster %s and not every endpoint reported its cluster; "+
+				"give --cluster-id, or name another FILE", path, previousID, clusterID)
 		}
 	}
 	return nil

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
@@ -54,10 +56,10 @@ func serveFakeNode(t *testing.T, node api.TidemarkServer) (address string) {
 }
 
 // serveFakeService serves without TLS until the test ends.
-func serveFakeService(t *testing.T, service *grpc.ServiceDesc, implementation any) (address string) {
+func serveFakeService(t *testing.T, service *grpc.ServiceDesc, implementation any, options ...grpc.ServerOption) (address string) {
 	listener, err := net.Listen("tcp", testnode.ReserveAddress(t))
 	require.NoError(t, err)
-	server := grpc.NewServer()
+	server := grpc.NewServer(options...)
 	server.RegisterService(service, implementation)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -314,4 +316,51 @@ func TestBackupDoesNotContinueWithAnUnrelatedCluster(t *testing.T) {
 	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--endpoint", endpoints), "--cluster-id")
 	require.NoFileExists(t, path)
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--cluster-id", "cluster", "-o", "json", "--endpoint", endpoints), `"cursor":5,`)
+}
+
+// foreignSource reports clusterID in its pages too.
+type foreignSource struct{ clusterMember }
+
+func (s foreignSource) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+	page, err := s.clusterMember.List(ctx, request)
+	if err == nil {
+		page.Header.ClusterId = s.clusterID
+	}
+	return page, err
+}
+
+func TestBackupKeepsTheFileOfAClusterWhoseEndpointIsDown(t *testing.T) {
+	path, stopped := filepath.Join(t.TempDir(), "backup"), serveFakeNode(t, api.UnimplementedTidemarkServer{})
+	original := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 5}, "cluster"})
+	foreign := serveFakeNode(t, foreignSource{clusterMember{fakeBackupSource{cursor: 6}, "second"}})
+	for range 2 {
+		runWithoutTLS(t, exitSuccess, "backup", path, "--endpoint", stopped+","+original)
+	}
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--endpoint", stopped+","+foreign), "--cluster-id")
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	runWithoutTLS(t, exitSuccess, "backup", path, "--cluster-id", "second", "--endpoint", stopped+","+foreign)
+	runWithoutTLS(t, exitSuccess, "backup", path, "--endpoint", original) // Every endpoint reports the same cluster, as after a restore.
+}
+
+// slowHandshakeCredentials delays each handshake of a server beyond the default connect timeout of 3 s.
+type slowHandshakeCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c slowHandshakeCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	time.Sleep(3500 * time.Millisecond)
+	return c.TransportCredentials.ServerHandshake(connection)
+}
+
+func TestStaleBackupWaitsForASlowHandshake(t *testing.T) {
+	t.Parallel()
+	slow := serveFakeService(t, &api.Tidemark_ServiceDesc, fakeBackupSource{cursor: 6, isPartitioned: true}, grpc.Creds(slowHandshakeCredentials{insecure.NewCredentials()}))
+	endpoints := serveFakeNode(t, fakeBackupSource{cursor: 5, isPartitioned: true}) + "," + slow
+	output := runWithoutTLS(t, exitSuccess, "backup", "-", "--allow-stale", "--timeout", "30s", "-o", "json", "--endpoint", endpoints)
+	require.Contains(t, output, `"cursor":6,`)
 }

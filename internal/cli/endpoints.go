@@ -18,10 +18,16 @@ const statusTimeout = 2 * time.Second
 
 // runWithPool calls run with the selected endpoints, and a pool for connections to them.
 func (f *clientFlags) runWithPool(run func(pool *transport.Pool, endpoints []string) error) error {
+	return f.runWithConnectTimeout(0, run)
+}
+
+// runWithConnectTimeout is runWithPool with timeout as transport.Network.ConnectTimeout.
+func (f *clientFlags) runWithConnectTimeout(timeout time.Duration, run func(pool *transport.Pool, endpoints []string) error) error {
 	network, endpoints, err := f.resolveTarget()
 	if err != nil {
 		return err
 	}
+	network.ConnectTimeout = timeout
 	pool := transport.NewPool(network)
 	defer pool.Close()
 	return run(pool, endpoints)

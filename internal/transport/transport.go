@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -32,12 +33,15 @@ type Network struct {
 	Endpoint *datagram.Endpoint
 	// WrapCredentials, if set, sees the handshake of every connection.
 	WrapCredentials func(credentials.TransportCredentials) credentials.TransportCredentials
+	// ConnectTimeout is the argument of rpc.WithConnectTimeout.
+	ConnectTimeout time.Duration
 }
 
 // Connect returns a client with a TCP connection of its own, which it opens on
 // first use and reopens after a failure. The caller closes it.
 func (n Network) Connect(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return rpc.NewClient(address, n.Dialer.DialContext, maxResponseSize, append([]grpc.DialOption{grpc.WithTransportCredentials(n.newCredentials())}, options...)...)
+	defaults := []grpc.DialOption{grpc.WithTransportCredentials(n.newCredentials()), rpc.WithConnectTimeout(n.ConnectTimeout)}
+	return rpc.NewClient(address, n.Dialer.DialContext, maxResponseSize, append(defaults, options...)...)
 }
 
 func (n Network) newCredentials() credentials.TransportCredentials {

@@ -17,4 +17,9 @@ A node's status does not tell a restored cluster from an unrelated one, so every
 The cost is that after a restore, every backup needs that flag or a list without the old replicas. `cli.TestBackupAndExportAreCurrentUnlessStaleIsAllowed` required the fallback,
 and now requires the refusal, and the same backup with the flag. `cli.TestBackupDoesNotContinueWithAnUnrelatedCluster` has a mutation. With real processes the command fails, and with the flag it copies the first cluster.
 
-**Limit.** An endpoint that reports no status is not compared. If only another cluster's nodes answer, only `--cluster-id` says that they are the wrong ones.
+**Third fix.** A model reader of the manual's caveats showed that the file was still replaced if the first cluster's endpoint was down. While an endpoint reports no cluster and `--cluster-id` is unset,
+the command now refuses to replace a backup of another cluster. It finds that out after the copy. Refusing always would stop every scheduled backup after a restore; now that happens only while an endpoint is down.
+`cli.TestBackupKeepsTheFileOfAClusterWhoseEndpointIsDown` has a mutation. With real processes the file was replaced before the fix, and is unchanged after it.
+
+**Not a bug.** A new file or standard output still takes the cluster of the endpoints that answer, and the summary names it. Nothing is replaced, and no input says that the operator meant another cluster.
+Refusing would stop every backup while one endpoint is down.

@@ -85,13 +85,28 @@ var operatorToolMutations = []mutation{
 		"cli.TestStaleBackupComparesNoCursorsOfDifferentClusters",
 	},
 	{
+		"backup: replace the file of a cluster whose endpoint is down",
+		[]edit{{"cli/backup.go", `previousID != clusterID`, `false`}},
+		"cli.TestBackupKeepsTheFileOfAClusterWhoseEndpointIsDown",
+	},
+	{
+		"backup: skip an endpoint with a slow handshake",
+		[]edit{{"cli/endpoints.go", `network.ConnectTimeout = timeout`, `network.ConnectTimeout = 0`}},
+		"cli.TestStaleBackupWaitsForASlowHandshake",
+	},
+	{
+		"migration: finish a copy whose values etcd never had",
+		[]edit{{"cli/migration/resume.go", `err = m.checkCopiedChange(ctx, pair, earlier)`, `err = nil`}},
+		"cli/migration.TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted",
+	},
+	{
 		"migration: delete a key that was created beside the chunk logs",
-		[]edit{{"cli/migration/state.go", `if m.hasUnmarkedChunkLogs {`, `if true {`}},
+		[]edit{{"cli/migration/state.go", `client.NewDeletePrefix(logPrefix)`, `client.NewDeletePrefix(m.getChunkLogPrefix())`}},
 		"cli/migration.TestKeyCreatedUnderTheStatePrefixDuringACopyIsNotDeleted",
 	},
 	{
 		"migration: keep the chunk logs of an earlier release",
-		[]edit{{"cli/migration/state.go", `if m.hasUnmarkedChunkLogs {`, `if false {`}},
+		[]edit{{"cli/migration/state.go", `m.unmarkedLogDeletes...)`, `m.unmarkedLogDeletes[:0]...)`}},
 		"cli/migration.TestKeyCreatedWhileAnEarlierReleasesCopyIsFinishedIsNotDeleted",
 	},
 	{

@@ -87,6 +87,17 @@ func Open(file io.ReaderAt) (*Backup, error) {
 	return b, err
 }
 
+// ReadClusterID returns the cluster ID in the first page of file, without verifying the other pages.
+func ReadClusterID(file io.ReaderAt) (string, error) {
+	frames, _, err := newFrameReader(file)
+	if err != nil {
+		return "", err
+	}
+	var page api.ListResponse
+	err = frames.readFrame(&page)
+	return page.Header.GetClusterId(), err
+}
+
 // checkHeader returns an error unless header shows the same state as the pages of the final section so far.
 func (b *Backup) checkHeader(header *api.Header) error {
 	if b.Header != nil && (header.GetClusterId() != b.Header.ClusterId || header.GetCursor() != b.Header.Cursor) {

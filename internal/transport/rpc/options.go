@@ -35,6 +35,8 @@ const (
 	// retransmission interval during a partition, so a connection that outlives
 	// one stays silent for about as long again. A new connection does not.
 	unacknowledgedTimeout = 2 * time.Second
+
+	minConnectTimeout = 3 * time.Second
 )
 
 // NewClient returns a client that opens its TCP connection with dial on first use, and again after a failure. The caller closes it.
@@ -56,12 +58,17 @@ func NewClient(
 		grpc.WithWriteBufferSize(ioBufferSize),
 		experimental.WithBufferPool(buffers),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: unacknowledgedTimeout}),
-		// gRPC's default backoff reaches 2 minutes, which would keep a restarted node out for that long.
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
-		}),
+		WithConnectTimeout(minConnectTimeout),
 	}, options...)...)
+}
+
+// WithConnectTimeout limits each connection attempt, with its handshakes, to the greater of timeout and minConnectTimeout.
+func WithConnectTimeout(timeout time.Duration) grpc.DialOption {
+	return grpc.WithConnectParams(grpc.ConnectParams{
+		// gRPC's default backoff reaches 2 minutes, which would keep a restarted node out for that long.
+		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+		MinConnectTimeout: max(timeout, minConnectTimeout),
+	})
 }
 
 // NewServer returns a server with the settings that match NewClient.
