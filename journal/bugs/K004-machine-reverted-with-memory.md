@@ -17,3 +17,5 @@ where they must elect a writer. Only the wall clock differs, and it may step by 
 The closed connections also occur in a partition. A jump of a hardware clock is no evidence, because a hypervisor may restore that clock too, and a pause, which must cost no admission, shows the same jump.
 Requiring every voter in each write would work as well as requiring all in elections, and both stop writes when one region is lost.
 With the counter, a snapshot between its check and the sending of a cycle's messages is harmless: those messages repeat what was true at the snapshot, and the next cycle halts.
+
+**Third reading.** Another model reader looked for a refusal. B would have to require an admission after every lost connection or pause, so the crash of A would stop writes while B and C are intact. No fix is left to try.

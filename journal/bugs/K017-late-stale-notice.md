@@ -35,3 +35,6 @@ The same trials took 1.50 to 1.58 s. A shorter fixed timeout would have to be un
 **Open.** A replica that lags or is deep in a distant tree may be live until 1.9 s after its last proof. A client cannot time out in less than the 500 ms between two responses, so if that replica is paused the notice can take 2.5 s.
 `client.TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused` is expected to fail. More frequent responses from such replicas were not tried: they add load where CPU time is short.
 The time that a response spends in transit adds to the timer. etcd's clients have no such timer, and an HTTP watch does not get the field.
+
+**Second reading.** A model reader found one fix left to try for the Go client: a node sends its next response before `stale_after_ms` ends, and says so in a new field, so that the client can drop its 600 ms.
+That changes the protocol, and leaves 100 ms for transit and scheduling before a healthy watch is marked stale. No server change can help the etcd clients of a paused node.

@@ -34,6 +34,7 @@ that is ahead of the clock would defeat the flag, whose purpose is to replace a 
 A second model checked this argument, and found no gap. It covers the clocks' permitted skew of 5 s too, but there the second restore would have to follow the first within 10 s.
 Three further measures fail. A replica of the earlier cluster knows its cursors, but a restore cannot wait for one. Random ranges would make a repeated version unlikely, but not a lower one.
 Refusing an etcd watch far above the current revision would expose some cases, but etcd allows such a watch, and no threshold separates it from a resumed one.
+A third model reader checked a required `--start-cursor`, which only moves the same unknown to the operator, and a mark in the backup file, which an earlier backup lacks. No fix is left to try.
 
 ## Test
 `voter/consensus.TestRestoredClusterStartsAtTheMedianCursor`, with a mutation, `TestNearestCursorWinsIfTheMedianVoterHasFailed`,

@@ -30,6 +30,8 @@ Two refused writes of one shape leave the same journal, and a new writer has onl
 | Executing the new write at the first cursor | It cannot separate two writes that have the same refusal, and needs the leases of that cursor, which the store does not keep |
 | Sending the writer's fingerprints to the other voters | It needs a second replicated log, and a restart of all voters would still lose it |
 
+A further model reader checked the refusals: answering `request_id_reused` or `unknown` whenever the keyed fingerprint is gone denies a true retry its first outcome. No fix is left to try within format version 3.
+
 ## Cost
 Up to about 10 MB on the writer, and one map insertion for each refused write. One lookup in the index for each condition of a repeated, refused write that the writer no longer has.
 Whoever can write under a client's name and knows its request ID can test one guess of the refused write with each request, as it can for a saved one.

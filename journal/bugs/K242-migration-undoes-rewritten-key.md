@@ -27,6 +27,9 @@ Two partial designs were also rejected on paper:
 - The cursors of the migration's own recent writes in its progress. Every write would repeat that list, which grows with the lag, and a limit on it leaves the same gap.
 - A digest of the copies' versions. It shows that some key was put but not which, and no longer matches once any conflict has been resolved.
 
+A second model reader found that the objection to the history rules out only a complete fix. Before a run replaces a key, it could ask whether the transaction at that key's version also wrote the progress, as `listDeletedKeys` does, and stop if not.
+That is left to try, and is not small: it needs a durable record of the keys that a comparison found equal, and must stop or guess wherever the history is trimmed.
+
 ## Cost
 One more field in the progress, which earlier releases ignore. A program that writes the same values to both sides can now stop the migration with a conflict.
 
