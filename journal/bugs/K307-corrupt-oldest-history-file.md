@@ -1,12 +1,13 @@
 # K307: a voter does not copy its oldest history file after it is corrupt
 
-**Found by** a model reader of the manual's caveats, as a remainder of [K177](K177-read-error-drops-history.md). It was reproduced only in the test.
+**Found by** a model reader of the manual's caveats, as a remainder of [K177](K177-read-error-drops-history.md).
 
-**How it shows.** The voter removes the file at its start, and never copies those changes. Its queries go to the other voters, so no answer is wrong, but that history has one copy fewer until it expires.
+**How it showed.** The voter removed the file at its start, and never copied those changes. Its queries went to the other voters, but that history had one copy fewer.
 
-**Cause.** A gap begins where the previous file ends. The start of the oldest file was only in its own footer, so the loss looks like expiry.
+**Cause.** A gap begins where the previous file ends. The start of the oldest file was only in its own footer, so the loss looked like expiry.
 
-**Still open.** Starting that gap at the cluster's first cursor passes the test, and was not kept. It works only while another voter has the cluster's first change, or the first after a purge, so not after an upgrade or the first expiry.
-There it would also block the copy of a later gap before the oldest file, which now succeeds. A fix needs the other voters to report their oldest cursor, or a durable record of the voter's own.
+**Fix.** That gap now begins at the first cursor. By itself this works only while another voter has the cluster's first change, so it depends on the fix of K315.
 
-**Test.** `archive.TestCopyReplacesACorruptOldestFile` is expected to fail.
+**Limit.** As in K177, a restart before the first file is copied ends the copy.
+
+**Test.** `archive.TestCopyReplacesACorruptOldestFile`, with a mutation. With real processes, the oldest file was truncated on each voter in turn. `revert` failed before the fix, and succeeds after it.

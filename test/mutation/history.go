@@ -26,6 +26,21 @@ var historyMutations = []mutation{
 		"store/archive.TestPurgeDuringACopyRemovesItsFile",
 	},
 	{
+		"history: fail a whole page for one corrupt value",
+		[]edit{{"store/archive/read.go", `r.page.Next != (Position{})`, `false`}},
+		"store/archive.TestQueryCombinesArchivesWithDifferentCorruptValues",
+	},
+	{
+		"history: copy only from the first cursor",
+		[]edit{{"store/archive/copy.go", `if target.isOldest &&`, `if false &&`}},
+		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",
+	},
+	{
+		"history: take a corrupt oldest file for expired",
+		[]edit{{"store/archive/archive.go", `a.startCursor = batch.Genesis.Cursor`, `_ = a.startCursor`}},
+		"store/archive.TestCopyReplacesACorruptOldestFile",
+	},
+	{
 		"history: keep changes that the store has lost",
 		[]edit{{archiveFile, "file.clusterID != recoveredHead.ClusterID, file.lastCursor > recoveredHead.Cursor, ", ""}},
 		"store/archive.TestChangesThatTheStoreHasLostAreNotKept",

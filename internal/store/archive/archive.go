@@ -82,7 +82,7 @@ type Archive struct {
 	// builder is nil, or continues through cursor.
 	builder               *fileBuilder
 	cursor, expiredCursor uint64
-	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, or trimmed before Open.
+	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, were trimmed before Open, or are in no other archive.
 	startCursor uint64
 	// maxSize is the latest result of enforceRetention.
 	maxSize int64
@@ -208,6 +208,9 @@ func (a *Archive) loadFiles() error {
 			}
 		case errors.Is(err, segment.ErrCorrupt) || vfs.IsUnreadable(err):
 			a.options.Logger.Warn("removing a history file that is corrupt", "file", name.String(), "error", err)
+			if len(a.files) == 0 {
+				a.startCursor = batch.Genesis.Cursor // The file's afterCursor is unknown.
+			}
 			err = a.directory.Remove(name)
 		case err != nil:
 		// A forced quorum can replace changes that the store has lost. Otherwise they are archived again.

@@ -31,6 +31,8 @@ type gap struct {
 	fileID uint32
 	// isLastID is true if no other ID is unused before the next file, as after the removal of a corrupt one.
 	isLastID bool
+	// isOldest is true if no file precedes the gap.
+	isOldest bool
 }
 
 // RunCopies calls CopyGaps until ctx ends.
@@ -66,9 +68,38 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 			copier.maxFileDuration = math.MaxInt64 // A file that was written during a catch-up can span any duration.
 		}
 		if err := a.copyFile(ctx, &copier, target); err != nil {
+			if target.isOldest && errors.Is(err, ErrNotArchived) && a.advanceStartCursor(ctx, readPage, target) {
+				continue
+			}
 			minCursor, failure = target.lastCursor, fmt.Errorf("copy the changes after cursor %d: %w", target.afterCursor, err)
 		}
 	}
+}
+
+// advanceStartCursor moves startCursor to the start of the consecutive changes that readPage has at the end of target.
+// It returns false, and changes nothing, if those are all or none of target.
+func (a *Archive) advanceStartCursor(ctx context.Context, readPage ReadPageFunc, target gap) bool {
+	// No change matches Until, so a page passes all consecutive files of an archive without reading them.
+	query := Query{
+		Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(target.afterCursor), End: NewPositionAfter(target.lastCursor),
+		IsDescending: true, Until: time.Unix(0, 1),
+	}
+	for !query.IsFinished() {
+		page, err := readPage(ctx, query)
+		if err == nil {
+			query.Advance(page)
+			continue
+		}
+		cursor := query.GetNextCursor()
+		if !errors.Is(err, ErrNotArchived) || cursor == target.lastCursor {
+			return false
+		}
+		a.mutex.Lock()
+		a.startCursor = max(a.startCursor, cursor)
+		a.mutex.Unlock()
+		return true
+	}
+	return false
 }
 
 // findGap returns the first gap from minCursor on that has an unused file ID. The caller holds the mutex.
@@ -84,7 +115,7 @@ func (a *Archive) findGap(minCursor uint64) (_ gap, isFound bool) {
 	for _, next := range append(slices.Clip(a.files), end) {
 		found := gap{afterCursor: max(previous.lastCursor, a.expiredCursor), lastCursor: next.afterCursor, fileID: previous.id + 1, isLastID: previous.id+2 == next.id}
 		if previous.id == 0 {
-			found.afterCursor = max(found.afterCursor, a.startCursor)
+			found.afterCursor, found.isOldest = max(found.afterCursor, a.startCursor), true
 		}
 		if minCursor <= found.afterCursor && found.afterCursor < found.lastCursor && found.fileID < next.id {
 			return found, true

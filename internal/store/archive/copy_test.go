@@ -256,7 +256,7 @@ func TestCopyReplacesACorruptOldestFile(t *testing.T) {
 		f.advanceTime(2 * time.Minute)
 		f.put("key", strings.Repeat("v", 32<<10))
 	}
-	knownbug.ExpectFailure(t, "K307", f.checkCorruptFileIsCopiedWhole(0), ErrNotArchived.Error())
+	require.NoError(t, f.checkCorruptFileIsCopiedWhole(0))
 }
 
 // checkCorruptFileIsCopiedWhole corrupts the footer of the file at fileIndex, and returns the error of a query of all changes after CopyGaps.
@@ -284,4 +284,76 @@ func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 		require.Equal(t, f.changes, changes)
 	}
 	return err
+}
+
+// The peer's archive begins after the first cursor, as after a restore, an upgrade or an expiry.
+func TestNewVoterCopiesFromThePeersOldestChange(t *testing.T) {
+	peer, f := newFixture(t, 1, Options{}), newFixture(t, 2, Options{})
+	peer.writeGap(3)
+	startCursor := peer.journal.GetCursor()
+	for index := range 3 {
+		peer.put("key", fmt.Sprint(index))
+		require.NoError(t, peer.archive.flushFile())
+	}
+	f.journal = peer.journal
+	for _, b := range peer.batches {
+		require.NoError(t, f.store.Apply(b))
+	}
+	f.trimUnarchivedChanges()
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	query := peer.newQuery(allKeys, startCursor)
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Equal(t, peer.listExpected(query), changes)
+}
+
+// corruptValue flips a bit of value in the history file that holds it.
+func (f *fixture) corruptValue(value string) {
+	require.NoError(f.t, f.archive.flushFile())
+	for _, path := range f.fs.ListFiles() {
+		content, err := vfs.ReadFile(f.fs, path)
+		require.NoError(f.t, err)
+		if offset := bytes.Index(content, []byte(value)); offset >= 0 && strings.HasSuffix(path, ".history") {
+			require.NoError(f.t, f.fs.FlipBit(path, 8*uint64(offset)))
+			return
+		}
+	}
+	f.t.Fatalf("no history file has value %q", value)
+}
+
+func TestQueryCombinesArchivesWithDifferentCorruptValues(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("a", "first value")
+	f.put("b", "second value")
+	peer := f.newPeer()
+	f.corruptValue("first value")
+	peer.corruptValue("second value")
+	for _, isDescending := range []bool{false, true} {
+		query := f.newQuery(allKeys, 1)
+		query.IsDescending = isDescending
+		expected := f.listExpected(query)
+		var changes []Change
+		for !query.IsFinished() {
+			page, err := f.archive.ReadPage(query)
+			if err != nil {
+				page, err = peer.archive.ReadPage(query)
+			}
+			require.NoError(t, err)
+			changes = append(changes, page.Changes...)
+			query.Advance(page)
+		}
+		require.Equal(t, expected, changes)
+	}
+}
+
+func TestCorruptValueIsCopiedAgain(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("a", "first value")
+	f.corruptValue("first value")
+	_, err := f.readAll(f.newQuery(allKeys, 1))
+	require.Error(t, err)
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	_, err = f.readAll(f.newQuery(allKeys, 1))
+	knownbug.ExpectFailure(t, "K314", err, "does not match its checksum")
 }

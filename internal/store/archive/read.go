@@ -10,14 +10,16 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
 // maxPageReadSize bounds the disk reads of one page, so that queries take turns.
 const maxPageReadSize = 48 << 20
 
 // ReadPage returns the first page of query, which must not be finished. A page
-// ends before a gap or the newest change, where the next one fails with ErrNotArchived.
+// ends before a gap or the newest change, where the next one fails with ErrNotArchived. It also ends before corrupt data.
 func (a *Archive) ReadPage(query Query) (Page, error) {
 	page, err := a.readPublished(query)
 	if errors.Is(err, store.ErrTrimmed) || errors.Is(err, fs.ErrNotExist) {
@@ -65,6 +67,9 @@ func (a *Archive) readPublished(query Query) (Page, error) {
 	}
 	for ; file != nil && !r.query.IsFinished() && !r.isFull(); file = r.findFile(r.query.GetNextCursor()) {
 		if err := r.readFile(file); err != nil {
+			if r.page.Next != (Position{}) && (errors.Is(err, segment.ErrCorrupt) || vfs.IsUnreadable(err)) {
+				break // The next page fails, and another archive can supply it without the changes so far.
+			}
 			return Page{}, err
 		}
 		if r.hasPassedSince(file) {
