@@ -44,6 +44,25 @@ to anyone. They now hold a bound socket that does not listen (`internal/testing/
 
 The checker's values were all random, so no test with real processes stored a compressed value. A third are now compressible.
 
+## A joiner's watch with `-full`
+
+`TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt -full` failed on 8 cores of a busy machine: 60 s after the workload ended, a watch was at cursor 397,624 of 481,714, and not stale.
+Its node had joined an isolated region from a snapshot. The checker watches from the start of the run, so once the region reconnected, that node had to replay the whole run from a voter's archive.
+
+A page holds about 3,640 cursors of this workload. Over a round trip of 190 ms it takes 0.32 s, which is the [documented rate](../docs/history.md#watches-that-were-away), and 0.4 to 1.1 s while the CPUs are busy.
+Three runs on four cores traced the watch:
+
+| Run | Replay | Result |
+|---|---|---|
+| The test's own workload | 180,053 cursors in 16 s | Passed |
+| More writes before the second isolation | 604,998 cursors in 59 s, of which 16 s came before the workload ended | Passed |
+| The same, with ten busy loops after the last fault | 539,606 of 567,462 cursors in 59 s. It advanced until the deadline, with at most 1.3 s between pages | The same failure |
+
+So the watch is slow, not stuck. For the original run that is an inference, because it has no trace. It needed 132 pages and received 109, and a wait of 1 s for its last page would have marked the watch stale.
+
+Nothing was changed, and the test can fail again. At that rate, 60 s suffice for about 680,000 cursors, so a machine that saves more can fail with idle CPUs too.
+A later start of the watch, or a deadline that moves with its progress, would weaken the check. A faster replay would remove the failure: the node asks for one page at a time, and chose a voter at 190 ms although another was at 120 ms.
+
 ## One package at a time
 
 `go test -p 1 ./...` changes no bound, workload or seed. It only keeps 40 packages, some of which use every core, from
