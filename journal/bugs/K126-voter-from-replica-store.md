@@ -26,6 +26,6 @@ A successor that has just begun a catch-up declines the handover.
 
 **Rejected.** Forbidding its candidacy would stop a cluster in which it has the longest log.
 
-**Cost.** One handover, and 1 s more if the successor lacks the IDs too. While no follower qualifies, the writer answers `unknown` as before. A voter that copies its index from such a store inherits the incomplete tables.
+**Cost.** One handover, and 1 s more if the successor lacks the IDs too. While no follower qualifies, the writer answers `unknown` as before. A voter that copies its index from such a store inherits the incomplete tables (K312).
 
 **Tests.** `consensus.TestVoterWithoutRequestIDsIsTheLastCandidate`, and `TestWriterWithoutRequestIDsHandsOverBeforeItsFirstWrite` with a mutation. No case with real processes forces this election.

@@ -18,3 +18,13 @@ func TestBlankVoterCatchesUpOnlyFromTheWritersCluster(t *testing.T) {
 	blank.Receive(new(c.getMachine("A").self.report))
 	require.Equal(t, []string{"A:1"}, blank.ListCatchUpSources())
 }
+
+func TestCatchUpPrefersAnAdmittedVoterToANeighborThatMayLackRequestIDs(t *testing.T) {
+	c := newQuietCluster(t, 5)
+	c.blockLinks("DA DB DE")
+	c.advanceTime(2 * ElectionTimeout)
+	machine := c.getMachine("D")
+	require.Equal(t, "C:1", machine.ListCatchUpSources()[0])
+	machine.peers.findPeer("C").report.Admitted = false
+	require.Equal(t, []string{"A:1", "B:1", "E:1", "C:1"}, machine.ListCatchUpSources())
+}
