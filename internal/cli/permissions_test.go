@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,6 +89,14 @@ func TestOnlyOneOfConcurrentEditsIsApplied(t *testing.T) {
 		commandLines = append(commandLines, "admin permissions apply "+path)
 	}
 	require.Equal(t, map[int]int{exitSuccess: 1, exitRefused: len(commandLines) - 1}, shell.runConcurrently(commandLines))
+}
+
+func TestConcurrentFilesWithoutABaseVersionAreAllApplied(t *testing.T) {
+	shell, _ := startSecuredShell(t)
+	path := filepath.Join(t.TempDir(), "permissions.toml")
+	require.NoError(t, os.WriteFile(path, []byte(everyClientGrants), 0o600))
+	commandLines := slices.Repeat([]string{"admin permissions apply " + path}, 3)
+	require.Equal(t, map[int]int{exitSuccess: len(commandLines)}, shell.runConcurrently(commandLines))
 }
 
 // runConcurrently returns the number of commands with each exit status.

@@ -31,8 +31,18 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: apply an edit of outdated grants",
-		[]edit{{"model/access/version.go", "version != baseVersion &&", "false &&"}},
+		[]edit{{"model/access/version.go", "version != *baseVersion &&", "false &&"}},
 		"cli.TestApplyRefusesAnEditOfOutdatedGrants",
+	},
+	{
+		"access: accept a delayed replacement after the grants were changed back",
+		[]edit{{"model/access/version.go", "rand.Text()", "rand.Text()[:0] + g.GetVersion()"}},
+		"model/access.TestDelayedReplacementFailsAfterTheGrantsAreChangedBack",
+	},
+	{
+		"access: accept a delayed change of a fleet setting",
+		[]edit{{"replica/roster/admin.go", "change.setRow(row.Table, row.Key, row.Value)", "change.Changes = peerpb.EncodeStateRows(row)"}},
+		"replica/roster.TestDelayedAttemptUndoesNoLaterSetting",
 	},
 	{
 		"access: check the base version only before the writer orders the change",

@@ -62,6 +62,19 @@ func (s adminServer) saveUpdate(ctx context.Context, update *peerpb.StateUpdate)
 	return convertSaveError(err)
 }
 
+// saveSetting saves update only if its rows are unchanged since the call, so that a delayed attempt of a command undoes no later change.
+func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate) error {
+	if _, err := s.agent.options.SaveRequest(ctx, Request{}); err != nil { // An empty request is a read barrier.
+		return convertSaveError(err)
+	}
+	change := newUpdate(s.agent.options.Store.GetHead().State)
+	for _, row := range peerpb.DecodeStateRows(update.Changes) {
+		change.setRow(row.Table, row.Key, row.Value)
+	}
+	change.Expected = append(change.Expected, update.Expected...)
+	return s.saveUpdate(ctx, change.StateUpdate)
+}
+
 // RemoveMembers first asks the fleet to report, to find the members that are running.
 func (s adminServer) RemoveMembers(ctx context.Context, request *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
 	if request.SilentForNanos < 0 || len(request.Names) == 0 && request.SilentForNanos == 0 {
@@ -106,7 +119,7 @@ func (s adminServer) SetMemberTimeout(ctx context.Context, request *peerpb.SetMe
 	if err := s.checkNode(batch.FormatVersion2); err != nil {
 		return nil, err
 	}
-	return &peerpb.SetMemberTimeoutResponse{}, s.saveUpdate(ctx, NewMemberTimeoutUpdate(timeout))
+	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()))
 }
 
 func (s adminServer) AllowRejoin(ctx context.Context, request *peerpb.AllowRejoinRequest) (*peerpb.AllowRejoinResponse, error) {
@@ -150,7 +163,7 @@ func (s adminServer) SetPrefixStaleness(ctx context.Context, bound *peerpb.Prefi
 
 // saveBound saves update, and gives the members time to adopt it.
 func (s adminServer) saveBound(ctx context.Context, update *peerpb.StateUpdate) (*peerpb.SetMaxStalenessResponse, error) {
-	if err := s.saveUpdate(ctx, update); err != nil {
+	if err := s.saveSetting(ctx, update); err != nil {
 		return nil, err
 	}
 	a := s.agent

@@ -184,6 +184,29 @@ func TestEachCommandNamesItsCallerToTheWriter(t *testing.T) {
 	requireCaller(v.admin.AllowRejoin(ctx, &peerpb.AllowRejoinRequest{ClusterId: batch.ClusterID{0xff}.String()}))
 }
 
+func TestDelayedAttemptUndoesNoLaterSetting(t *testing.T) {
+	v := startTestVoter(t, batchtest.NewJournal())
+	var attempts []Request
+	v.admin.agent.options.SaveRequest = func(ctx context.Context, request Request) (uint64, error) {
+		if request.StateUpdate != nil {
+			attempts = append(attempts, request)
+		}
+		return v.saveRequest(ctx, request)
+	}
+	for _, duration := range []time.Duration{time.Minute, time.Hour, time.Minute} {
+		_, err := v.admin.SetMaxStaleness(t.Context(), &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(duration)})
+		require.NoError(t, err)
+		_, err = v.admin.SetMemberTimeout(t.Context(), &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(duration)})
+		require.NoError(t, err)
+	}
+	require.Len(t, attempts, 6)
+	for _, attempt := range attempts {
+		_, err := v.saveRequest(t.Context(), attempt)
+		require.ErrorIs(t, err, ErrRefused)
+	}
+	require.Equal(t, Settings{MaxStaleness: time.Minute, MemberTimeout: time.Minute}, GetSettings(v.store.GetHead().State))
+}
+
 func TestStopRemovesAnEntryThatTheStoreHasNotReceived(t *testing.T) {
 	v := startTestVoter(t, batchtest.NewJournal())
 	running, stop := context.WithCancel(t.Context())

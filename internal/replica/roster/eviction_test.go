@@ -130,7 +130,7 @@ func TestSomeEntriesNeverExpire(t *testing.T) {
 	for name, prepare := range map[string]func(*testJournal){
 		"placeholder": func(j *testJournal) { j.applyUpdate(peerpb.NewStateUpdate(peerpb.NewPlaceholderRow("a"))) },
 		"no timeout": func(j *testJournal) {
-			j.applyUpdate(NewMemberTimeoutUpdate(0))
+			j.applyUpdate(NewMemberTimeoutUpdate(0, 1))
 			j.registerMember(j.newMember("a"))
 		},
 		"format version 2": func(j *testJournal) {

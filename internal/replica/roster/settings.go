@@ -121,9 +121,9 @@ func NewMaxStalenessUpdate(bound time.Duration, nonce uint64) *peerpb.StateUpdat
 	return peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Settings, Key: maxStalenessKey, Value: fmt.Sprintf("%v %x", bound, nonce)})
 }
 
-// NewMemberTimeoutUpdate sets Settings.MemberTimeout. No safety rule depends on it.
-func NewMemberTimeoutUpdate(timeout time.Duration) *peerpb.StateUpdate {
-	return peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Settings, Key: memberTimeoutKey, Value: timeout.String()})
+// NewMemberTimeoutUpdate sets Settings.MemberTimeout. No safety rule depends on it. nonce must be random.
+func NewMemberTimeoutUpdate(timeout time.Duration, nonce uint64) *peerpb.StateUpdate {
+	return peerpb.NewStateUpdate(clusterstate.Change{Table: clusterstate.Settings, Key: memberTimeoutKey, Value: fmt.Sprintf("%v %x", timeout, nonce)})
 }
 
 // NewPrefixBoundUpdate sets the bound of one prefix, or removes it if that is 0. nonce is as in NewMaxStalenessUpdate.

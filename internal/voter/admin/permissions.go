@@ -61,14 +61,15 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	if err := s.waitForLatestPolicy(ctx); err != nil {
 		return nil, err
 	}
-	if request.BaseVersion != nil {
-		expected, err := grants.NewReplacementCondition(s.Store.GetHead().State, *request.BaseVersion)
-		if err != nil {
-			return nil, s.convertError(err)
-		}
-		update.Expected = peerpb.EncodeStateRows(expected)
+	expected, err := grants.NewReplacementCondition(s.Store.GetHead().State, request.BaseVersion)
+	if err != nil {
+		return nil, s.convertError(err)
 	}
+	update.Expected = peerpb.EncodeStateRows(expected)
 	err = s.saveRequest(ctx, forward.Request{StateUpdate: update})
+	if request.BaseVersion == nil && errors.Is(err, s.convertError(errConcurrentChange)) {
+		err = newRedirectError(errConcurrentChange, nil) // Only the caller may repeat it, because it may have abandoned this attempt.
+	}
 	s.Logger.Info("administrator applies permissions", "name", auth.GetClient(ctx).Name, "grant_count", len(grants.ListGrants()), "error", err)
 	return &peerpb.PolicyChange{Cursor: s.Store.GetHead().Cursor}, err
 }
