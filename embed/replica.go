@@ -66,16 +66,19 @@ func Start(ctx context.Context, options Options) (*Replica, error) {
 		},
 	}
 	logs := logqueue.New(cmp.Or(options.Logger, slog.Default()).Handler())
+	var successorClusterID []byte
 	for {
-		replica, err := startReplica(ctx, settings, logs)
-		if !errors.Is(err, node.ErrRejoining) {
+		replica, err := startReplica(ctx, settings, logs, successorClusterID)
+		rejoining, isRejoining := errors.AsType[*node.RejoiningError](err)
+		if !isRejoining {
 			return replica, err
 		}
+		successorClusterID = rejoining.SuccessorClusterID
 	}
 }
 
-func startReplica(ctx context.Context, settings *config.Replica, logs *logqueue.Queue) (*Replica, error) {
-	opened, err := node.OpenReplica(settings, node.Environment{Logger: logs.NewLogger()})
+func startReplica(ctx context.Context, settings *config.Replica, logs *logqueue.Queue, successorClusterID []byte) (*Replica, error) {
+	opened, err := node.OpenReplica(settings, node.Environment{Logger: logs.NewLogger(), SuccessorClusterID: successorClusterID})
 	if err != nil {
 		logs.Flush()
 		return nil, err

@@ -30,19 +30,25 @@ func (c *securedCluster) restoreVoters() {
 	}
 }
 
-func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
-	c := startSecuredCluster(t)
-	c.replica.stopNode()
+// startReplicaProcess returns the address of a new replica process, and the options of an embedded replica with the same seeds.
+func (c *securedCluster) startReplicaProcess(seeds []string) (string, embed.Options) {
+	t := c.t
 	files, address := c.authority.GetFiles(auth.RoleReplica, "fleet"), testnode.ReserveAddress(t)
 	process := newCommand(t.Context(), t, slices.Concat(listTLSFlags(files), []string{
-		"replica", "--region", "sa-east", "--data-dir", t.TempDir(), "--join", c.slots[0].Address, "--listen", address,
+		"replica", "--region", "sa-east", "--data-dir", t.TempDir(), "--join", strings.Join(seeds, ","), "--listen", address,
 	})...)
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.
-	options := embed.Options{
-		DataDirectory: t.TempDir(), Region: "sa-east", Join: []string{c.slots[0].Address},
+	return address, embed.Options{
+		DataDirectory: t.TempDir(), Region: "sa-east", Join: seeds,
 		TLSCAFile: files.CAFile, TLSCertificateFile: files.CertificateFile, TLSKeyFile: files.KeyFile,
 	}
+}
+
+func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.replica.stopNode()
+	address, options := c.startReplicaProcess([]string{c.slots[0].Address})
 	embedded, err := embed.Start(testnode.NewContext(t), options)
 	require.NoError(t, err)
 	c.runScript(exitSuccess, "tidemark put a restored; tidemark backup backup; tidemark put a lost --wait-fleet; tidemark get a --endpoint "+address)
@@ -74,4 +80,35 @@ func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "restored", string(result.Value))
 	require.Contains(t, c.runScript(exitSuccess, "tidemark fleet wait"), "5 of 5 nodes")
+}
+
+func TestOldReplicasRejoinThroughAMinorityOfTheirVoterAddresses(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.replica.stopNode()
+	seeds := []string{c.slots[0].Address, c.slots[1].Address, c.slots[2].Address}
+	address, options := c.startReplicaProcess(seeds)
+	embedded, err := embed.Start(testnode.NewContext(t), options)
+	require.NoError(t, err)
+	c.runScript(exitSuccess, "tidemark put a restored; tidemark backup backup; tidemark put a lost --wait-fleet; tidemark get a --endpoint "+address)
+	require.NoError(t, embedded.Close())
+	oldID := c.voters[0].node.GetService().GetHeader().ClusterID
+
+	for index := 1; index < len(c.voters); index++ {
+		c.slots[index].Address = testnode.ReserveAddress(t)
+		c.voters[index].settings.Listen = c.slots[index].Address
+	}
+	c.restoreVoters()
+	c.startHosts(c.voters...)
+	c.runScript(exitSuccess, "tidemark fleet rejoin "+oldID)
+	testnode.WaitUntil(t, "the old replica refuses reads before the approval", func() bool {
+		return !strings.Contains(c.runScript(exitSuccess, "tidemark get a -o json --timeout 1s --endpoint "+address+" || true"), `"lost"`)
+	})
+	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
+	require.Contains(t, c.runScript(exitSuccess, "tidemark get a --linearizable --timeout 1m --endpoint "+address), "restored")
+	embedded, err = embed.Start(testnode.NewContext(t), options)
+	require.NoError(t, err)
+	defer embedded.Close()
+	result, err := embedded.Get(t.Context(), "a", nil)
+	require.NoError(t, err)
+	require.Equal(t, "restored", string(result.Value))
 }

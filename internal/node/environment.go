@@ -28,6 +28,8 @@ type Environment struct {
 	AdminHandlers map[string]http.Handler
 	// ProfileHandler, if set, serves /debug/pprof/. Importing net/http/pprof here would add it to the default mux of a program with an embedded replica.
 	ProfileHandler http.Handler
+	// SuccessorClusterID is that of the RejoiningError after which a replica is opened again, or nil.
+	SuccessorClusterID []byte
 }
 
 func (e Environment) applyDefaults() Environment {

@@ -14,6 +14,13 @@ import (
 // replaced cluster. The caller opens the replica again, which then joins the new cluster.
 var ErrRejoining = errors.New("the replica has discarded the data of its former cluster, as an administrator allowed")
 
+// RejoiningError wraps ErrRejoining with the ID of the cluster that allowed the rejoin.
+type RejoiningError struct{ SuccessorClusterID []byte }
+
+func (e *RejoiningError) Error() string { return ErrRejoining.Error() }
+
+func (e *RejoiningError) Unwrap() error { return ErrRejoining }
+
 // RunReplica opens and runs a replica, and does so again after ErrRejoining.
 func RunReplica(ctx context.Context, settings *config.Replica, environment Environment) error {
 	for {
@@ -21,20 +28,24 @@ func RunReplica(ctx context.Context, settings *config.Replica, environment Envir
 		if err != nil {
 			return err
 		}
-		if err := opened.Run(ctx); !errors.Is(err, ErrRejoining) {
+		err = opened.Run(ctx)
+		rejoining, isRejoining := errors.AsType[*RejoiningError](err)
+		if !isRejoining {
 			return err
 		}
+		environment.SuccessorClusterID = rejoining.SuccessorClusterID
 	}
 }
 
-// waitForRejoin returns ErrRejoining, or replaced if ctx ends first. The node must have stopped serving.
+// waitForRejoin returns a *RejoiningError, or replaced if ctx ends first. The node must have stopped serving.
 func (n *Node) waitForRejoin(ctx context.Context, replaced *replica.ReplacedError) error {
 	n.logger.Error("node stops serving", "error", replaced)
-	if !n.replica.WaitForRejoin(ctx, replaced) {
+	successorClusterID := n.replica.WaitForRejoin(ctx, replaced)
+	if successorClusterID == nil {
 		return replaced
 	}
 	n.logger.Warn("node discards its data and joins the new cluster")
-	return ErrRejoining
+	return &RejoiningError{SuccessorClusterID: successorClusterID}
 }
 
 // discardStore renames the store first, so that a crash cannot leave a part of it. The node must have released its resources.

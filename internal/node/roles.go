@@ -128,7 +128,10 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 	if err := resolveDataDirectory(&n.settings); err != nil {
 		return nil, err
 	}
-	if err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, Seeds: settings.Join, CopyRateLimit: settings.CopyRateLimit}); err != nil {
+	replication := replica.Options{
+		ClusterName: settings.Cluster, Seeds: settings.Join, SuccessorClusterID: environment.SuccessorClusterID, CopyRateLimit: settings.CopyRateLimit,
+	}
+	if err := n.acquireResources(n.guardDataDirectory(environment), replication); err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}
 	return n, nil

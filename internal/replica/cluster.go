@@ -11,6 +11,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -95,7 +96,7 @@ func (n *Replicator) selectCluster(ctx context.Context) {
 			}
 		}
 		selected, err := selectSeed(answers, n.options.ClusterName)
-		if selected != nil && n.options.ClusterName == "" {
+		if selected != nil && n.options.ClusterName == "" && !bytes.Equal(selected.ClusterId, n.options.SuccessorClusterID) {
 			err = checkSeedMajority(n.options.Seeds, answers, selected)
 		}
 		if selected != nil && err == nil {
@@ -206,7 +207,8 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 		addresses = append(addresses, voter.Address)
 	}
 	var foreign *peerpb.NodeStatus
-	var seedCount, voterCount int
+	var foreignResults []probeResult
+	var seedCount, voterCount, ownVoterCount int
 	for result := range n.probeAddresses(ctx, addresses) {
 		status := result.status // A node that does not answer proves nothing.
 		switch isOwn := bytes.Equal(status.GetClusterId(), head.ClusterID[:]); {
@@ -214,15 +216,36 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 			return fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName)
 		case isOwn && status.IsLive():
 			return nil
+		case isOwn && result.index >= len(n.options.Seeds):
+			ownVoterCount++
 		case !n.hasOtherClusterID(status):
 		case result.index >= len(n.options.Seeds):
 			foreign, voterCount = status, voterCount+1
+			foreignResults = append(foreignResults, result)
 		case !areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName):
 			foreign, seedCount = status, seedCount+1
+			foreignResults = append(foreignResults, result)
 		}
 	}
-	if seedCount < len(n.options.Seeds) && 2*voterCount <= len(addresses)-len(n.options.Seeds) {
+	oldClusterID, slotCount := head.ClusterID.String(), len(addresses)-len(n.options.Seeds)
+	if seedCount == len(n.options.Seeds) || 2*voterCount > slotCount {
+		return &ReplacedError{oldClusterID: oldClusterID, successor: foreign}
+	}
+	// One voter suffices after "fleet rejoin". A restore drill may include that command, so evidence that the store's cluster still runs overrides it.
+	if n.options.Liveness.GetState().Live || 2*ownVoterCount > slotCount {
 		return nil
 	}
-	return &ReplacedError{oldClusterID: head.ClusterID.String(), successor: foreign}
+	voters := transport.NewPool(n.options.VoterNetwork)
+	defer voters.Close()
+	for _, result := range foreignResults {
+		// A seed's address may have left the store's cluster, so any voter of that cluster overrides a seed.
+		isOverridden := result.index < len(n.options.Seeds) && ownVoterCount > 0
+		if isOverridden || !allowsRejoin(result.status, oldClusterID) {
+			continue
+		}
+		if successor := probeSuccessor(ctx, voters, addresses[result.index], oldClusterID); successor != nil {
+			return &ReplacedError{oldClusterID: oldClusterID, successor: successor}
+		}
+	}
+	return nil
 }

@@ -28,9 +28,9 @@ func (e *ReplacedError) Unwrap() error { return store.ErrClusterMismatch }
 // GetReplacementChannel returns a channel that receives one error if the replica must stop serving because its cluster was replaced.
 func (n *Replicator) GetReplacementChannel() <-chan *ReplacedError { return n.replacement }
 
-// WaitForRejoin returns true once a voter of the new cluster has said that the replicas of the store's cluster may
-// discard their data, or false when ctx ends. Until then the data is kept: it may hold writes that the backup lacks.
-func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError) (isAllowed bool) {
+// WaitForRejoin returns the new cluster's ID once one of its voters has said that the replicas of the store's cluster may
+// discard their data, or nil when ctx ends. Until then the data is kept: it may hold writes that the backup lacks.
+func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError) (successorClusterID []byte) {
 	// A replica's certificate must not be enough to erase other replicas.
 	voters := transport.NewPool(n.options.VoterNetwork)
 	defer voters.Close()
@@ -39,13 +39,26 @@ func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError)
 		addresses = append(addresses, voter.Address)
 	}
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
-		probeContext, cancel := context.WithTimeout(ctx, remoteTimeout)
-		status, _ := ProbeAddress(probeContext, voters, addresses[attemptCount%len(addresses)], &peerpb.ProbeRequest{}) // Another address follows.
-		cancel()
-		if status.GetIsVoter() && slices.Contains(status.RejoiningClusterIds, replaced.oldClusterID) {
-			return true
+		if successor := probeSuccessor(ctx, voters, addresses[attemptCount%len(addresses)], replaced.oldClusterID); successor != nil {
+			return successor.ClusterId
 		}
 		clock.Sleep(ctx, clock.AddJitter(replacementCheckInterval))
 	}
-	return false
+	return nil
+}
+
+// probeSuccessor returns the status of the node at address if it allows the replicas of oldClusterID to rejoin, or nil.
+// voters must use Options.VoterNetwork.
+func probeSuccessor(ctx context.Context, voters *transport.Pool, address, oldClusterID string) *peerpb.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
+	defer cancel()
+	status, err := ProbeAddress(ctx, voters, address, &peerpb.ProbeRequest{})
+	if err != nil || !allowsRejoin(status, oldClusterID) {
+		return nil
+	}
+	return status
+}
+
+func allowsRejoin(status *peerpb.NodeStatus, oldClusterID string) bool {
+	return status.IsVoter && slices.Contains(status.RejoiningClusterIds, oldClusterID)
 }

@@ -2,16 +2,24 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // redirectingDialer maps an address to the one that is dialed in its place.
@@ -56,4 +64,98 @@ func TestReplicaOfASurvivingOldVoterFindsTheReplacement(t *testing.T) {
 	dialer.Store(seed.self.Address, restored.self.Address)
 	seed.stop()
 	c.waitUntil("the replica finds the replacement", func() bool { return len(replica.GetReplacementChannel()) > 0 })
+}
+
+type fixedStatusServer struct {
+	peerpb.UnimplementedInspectionServer
+	status *peerpb.NodeStatus
+}
+
+func (s fixedStatusServer) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+	return s.status, nil
+}
+
+// serveStatus returns an address that answers probes with status, or refuses connections if status is nil.
+func serveStatus(t *testing.T, status *peerpb.NodeStatus) string {
+	address := testnode.ReserveAddress(t)
+	if status == nil {
+		return address
+	}
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	server := transport.NewServer(nil)
+	peerpb.RegisterInspectionServer(server, fixedStatusServer{status: status})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return address
+}
+
+func TestOneVoterProvesAReplacementOnlyAfterFleetRejoin(t *testing.T) {
+	newVoterStatus := func(id batch.ClusterID, staleReason string, rejoiningIDs ...string) *peerpb.NodeStatus {
+		return &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: id[:], StaleReason: staleReason, RejoiningClusterIds: rejoiningIDs}
+	}
+	live, stale := newVoterStatus(batchtest.ClusterID, ""), newVoterStatus(batchtest.ClusterID, "no writer")
+	foreign := newVoterStatus(batch.ClusterID{9}, "", batch.ClusterID{8}.String())
+	successor := newVoterStatus(batch.ClusterID{9}, "", batchtest.ClusterID.String())
+	type voterStatuses [3]*peerpb.NodeStatus
+	cases := map[string]struct {
+		voters                                          voterStatuses
+		seed                                            *peerpb.NodeStatus
+		isLive, failsVoterHandshake, expectsReplacement bool
+	}{
+		"successor at a voter address":         {voters: voterStatuses{successor}, expectsReplacement: true},
+		"successor and a surviving old voter":  {voters: voterStatuses{successor, stale}, expectsReplacement: true},
+		"successor at a seed address":          {seed: successor, expectsReplacement: true},
+		"no fleet rejoin for this cluster":     {voters: voterStatuses{foreign}, seed: foreign},
+		"node that does not prove it is voter": {voters: voterStatuses{successor}, failsVoterHandshake: true},
+		"drill and a live voter":               {voters: voterStatuses{successor, live}},
+		"drill during a failover":              {voters: voterStatuses{successor, stale, stale}},
+		"drill at a seed address in partition": {voters: voterStatuses{stale}, seed: successor},
+		"drill and a live replica":             {voters: voterStatuses{successor}, isLive: true},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			unreachableAddress, voterDialer, membership := serveStatus(t, nil), new(redirectingDialer), new(batch.Membership)
+			for index, status := range testCase.voters {
+				address := serveStatus(t, status)
+				membership.Voters = append(membership.Voters, batch.Voter{Name: fmt.Sprint("voter-", index), Region: voterRegion, Address: address})
+				if testCase.failsVoterHandshake {
+					voterDialer.Store(address, unreachableAddress)
+				}
+			}
+			opened := (&testCluster{t: t}).openStore(faultfs.NewMemory(0), false)
+			defer opened.Close()
+			first := batchtest.NewJournal().StartEpoch(membership)
+			require.NoError(t, opened.Apply(first))
+			stoppedClock := new(clock.Manual)
+			tracker := liveness.NewTracker(stoppedClock)
+			if testCase.isLive {
+				tracker.ObserveBatch(first)
+			}
+			require.Equal(t, testCase.isLive, tracker.GetState().Live)
+			replica := New(Options{
+				Seeds: []string{serveStatus(t, testCase.seed), unreachableAddress}, Store: opened, Liveness: tracker, Clock: stoppedClock,
+				Network: transport.Network{Dialer: new(net.Dialer)}, VoterNetwork: transport.Network{Dialer: voterDialer},
+			})
+			defer replica.pool.Close()
+
+			if err := replica.checkClusterExists(t.Context()); testCase.expectsReplacement {
+				require.ErrorAs(t, err, new(*ReplacedError))
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestRejoiningReplicaNeedsNoSeedMajorityForItsSuccessorOnly(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, store.Retention{})
+	seeds := []string{c.voters[0].self.Address, serveStatus(t, nil), serveStatus(t, nil)}
+	startRejoiningReplica := func(successorID batch.ClusterID) *testNode {
+		return c.startReplica(func(options *Options) { options.Seeds, options.SuccessorClusterID = seeds, successorID[:] })
+	}
+	c.waitUntilLive(startRejoiningReplica(batchtest.ClusterID))
+	other := startRejoiningReplica(batch.ClusterID{9})
+	c.waitUntil("the reason names the missing majority", func() bool { return strings.Contains(other.getLiveness().Reason, "only 1 of 3 seeds") })
 }

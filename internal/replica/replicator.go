@@ -46,6 +46,8 @@ type Options struct {
 	ClusterName string
 	// Seeds are the addresses of any nodes of the cluster. A voter has none.
 	Seeds []string
+	// SuccessorClusterID, if set, is the cluster that let the replica discard its data. Joining it needs no majority of Seeds.
+	SuccessorClusterID []byte
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
 	CopyRateLimit int64
 

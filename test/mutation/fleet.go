@@ -363,4 +363,34 @@ var fleetMutations = []mutation{
 		[]edit{{"replica/cluster.go", "!isLive && now >= staleCheckTime", "staleCheckTime < 0"}},
 		"replica.TestReplicaOfASurvivingOldVoterFindsTheReplacement",
 	},
+	{
+		"fleet: ignore fleet rejoin at a minority of the addresses",
+		[]edit{{"replica/cluster.go", "isOverridden || !allowsRejoin(result.status, oldClusterID)", "isOverridden || result.status != nil"}},
+		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
+	},
+	{
+		"fleet: obey the fleet rejoin of a drill during a failover",
+		[]edit{{"replica/cluster.go", " || 2*ownVoterCount > slotCount", ""}},
+		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
+	},
+	{
+		"fleet: obey the fleet rejoin of a drill while live",
+		[]edit{{"replica/cluster.go", "n.options.Liveness.GetState().Live || ", ""}},
+		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
+	},
+	{
+		"fleet: obey the fleet rejoin of a seed although an old voter answers",
+		[]edit{{"replica/cluster.go", "ownVoterCount > 0", "ownVoterCount < 0"}},
+		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
+	},
+	{
+		"fleet: accept a replacement from a node that is no voter",
+		[]edit{{"replica/cluster.go", "NewPool(n.options.VoterNetwork)", "NewPool(n.options.Network)"}},
+		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
+	},
+	{
+		"fleet: rejoin any cluster without a majority of the seeds",
+		[]edit{{"replica/cluster.go", "!bytes.Equal(selected.ClusterId, n.options.SuccessorClusterID)", "n.options.SuccessorClusterID == nil"}},
+		"replica.TestRejoiningReplicaNeedsNoSeedMajorityForItsSuccessorOnly",
+	},
 }
