@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestRestoredClusterStartsAtTheMedianCursor(t *testing.T) {
@@ -37,4 +38,28 @@ func TestCrashAfterAdoptingALowerStartCursorLosesNoData(t *testing.T) {
 	c.startVoters("A")
 	c.advanceTime(ReportInterval)
 	require.True(t, c.getMachine("A").GetStatus().Intact)
+}
+
+func TestOldVoterDoesNotBlockARestoredCluster(t *testing.T) {
+	forceQuorum := func(runningNames string) error {
+		c := newCluster(t, 5)
+		c.stopVoters("ABCDE")
+		c.inFlight, c.mayDiverge = nil, true
+		for _, v := range c.getVoters("ABCD") {
+			v.disk = testDisk{Recovered: Recovered{Disk: c.newDiskID(), Base: batch.Genesis}, restored: batch.Position{Cursor: 500, Digest: 1}}
+		}
+		c.startVoters(runningNames)
+		return c.requestForcedQuorum("A")
+	}
+	require.NoError(t, forceQuorum("ABCD"))
+	knownbug.ExpectFailure(t, "K319", forceQuorum("ABCDE"), "every voter is running")
+}
+
+func TestLateVoterWithAGreaterStartCursorJoinsTheRestoredCluster(t *testing.T) {
+	c := newRestoredCluster(t, 500, 500, 9000)
+	c.startVoters("AB")
+	require.NoError(t, c.requestForcedQuorum("A"))
+	c.waitForAdmission("AB")
+	c.startVoters("C")
+	c.waitForAdmission("ABC")
 }
