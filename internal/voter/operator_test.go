@@ -135,6 +135,27 @@ func TestForceQuorumResumesWritesWithBareMajority(t *testing.T) {
 	c.waitForKeys(keys, c.nodes...)
 }
 
+func TestReplaceVoterWithAFormerNameCanBeRepeated(t *testing.T) {
+	c := startCluster(t, consensus.DefaultLimits)
+	writer, followers := c.splitRoles()
+	former, temporary := followers[0].getSlot(), c.addNode("d").getSlot()
+	followers[0].crashNode()
+	departure := &peerpb.ReplaceVoterRequest{OldName: former.Name, Replacement: &peerpb.VoterSlot{Name: temporary.Name, Region: temporary.Region, Address: temporary.Address}}
+	reuse := &peerpb.ReplaceVoterRequest{OldName: temporary.Name, Replacement: &peerpb.VoterSlot{Name: former.Name, Region: former.Region, Address: c.addNode("e").getSlot().Address}}
+	for _, request := range []*peerpb.ReplaceVoterRequest{departure, reuse} {
+		testnode.WaitUntil(t, "the other voters have a quorum, and replace "+request.OldName, func() bool {
+			_, err := callAdmin(writer, peerpb.AdminClient.ReplaceVoter, request)
+			return err == nil
+		})
+	}
+	_, err := callAdmin(writer, peerpb.AdminClient.ReplaceVoter, reuse)
+	require.NoError(t, err)
+	testnode.WaitUntil(t, "the missing voter is listed at its recorded address", func() bool {
+		response, err := callAdmin(writer, peerpb.AdminClient.ListVoters, &peerpb.ListVotersRequest{})
+		return err == nil && slices.ContainsFunc(response.Voters, func(slot *peerpb.VoterSlot) bool { return slot.Address == reuse.Replacement.Address })
+	})
+}
+
 // The server reads a store that only the test advances, so each case sets what the waiting call observes.
 func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -10,6 +10,11 @@ var refusalMutations = []mutation{
 		"serving/httpapi.TestOverloadedNodeDoesNotRefuseTheRepeatOfASavedWrite",
 	},
 	{
+		"refusals: compare a repeated replace-voter with the configured address",
+		[]edit{{"voter/admin/admin.go", "Address: slot.RecordedAddress", "Address: slot.Address"}},
+		"voter.TestReplaceVoterWithAFormerNameCanBeRepeated",
+	},
+	{
 		"refusals: ignore the writer's fingerprint of a refused write",
 		[]edit{{"voter/sequencer/request_id.go", "; isFound && first.Outcome", "; false && isFound && first.Outcome"}},
 		"voter/sequencer.TestReusedIDOfARefusedIncrementIsReported",

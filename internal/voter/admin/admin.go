@@ -53,6 +53,9 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 	view := s.Voter.GetStatus()
 	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.StaleReason}
 	for _, slot := range view.Voters {
+		if slot.State == consensus.StateMissing {
+			slot.Address = slot.RecordedAddress
+		}
 		response.Voters = append(response.Voters, &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State)})
 	}
 	return response, nil
@@ -116,7 +119,7 @@ func isReplaced(view consensus.Status, oldName string, replacement config.Slot) 
 			return false
 		}
 		hasReplacement = hasReplacement ||
-			slot.PreviousName == oldName && config.Slot{Name: slot.Name, Region: slot.Region, Address: slot.Address} == replacement
+			slot.PreviousName == oldName && config.Slot{Name: slot.Name, Region: slot.Region, Address: slot.RecordedAddress} == replacement
 	}
 	return hasReplacement && oldName != ""
 }

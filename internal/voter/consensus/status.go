@@ -29,6 +29,8 @@ const (
 type VoterStatus struct {
 	batch.Voter
 	State VoterState
+	// RecordedAddress is the membership's. Address is the last reported or configured one, which may be that of an earlier voter with this name.
+	RecordedAddress string
 }
 
 // Status is a snapshot of a StateMachine, for operators and tests.
@@ -68,8 +70,9 @@ func (m *StateMachine) GetStatus() Status {
 		status.Writer = writer.name
 	}
 	for _, voter := range m.peers.getVoters() {
+		recordedAddress := voter.Address
 		voter.Address = m.peers.findPeer(voter.Name).address
-		status.Voters = append(status.Voters, VoterStatus{Voter: voter, State: m.peers.getVoterState(voter)})
+		status.Voters = append(status.Voters, VoterStatus{Voter: voter, State: m.peers.getVoterState(voter), RecordedAddress: recordedAddress})
 	}
 	return status
 }
