@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/store/requests"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -67,6 +68,10 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 			source.RetainedRequests = nil
 		} else if !source.HasRequestIDs {
 			fmt.Fprintln(command.ErrOrStderr(), "the backup has no request IDs, so for 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
+		} else if expiry := max(source.RetainedRequests.IncompleteUntil, requests.GetUnretainedExpiry(source.Cluster.State)); expiry > source.Cluster.Uptime {
+			source.RetainedRequests.IncompleteUntil = expiry
+			fmt.Fprintln(command.ErrOrStderr(), "the backup lacks the request IDs from before an upgrade or an earlier restore, "+
+				"so for up to 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
 		}
 		if err := node.RestoreVoter(settings, source, cursor, reviewer); err != nil {
 			return err

@@ -67,6 +67,16 @@ var requestIDMutations = []mutation{
 		"voter/sequencer.TestExportOfRequestIDsEndsAtItsCursor",
 	},
 	{
+		"request IDs: record no expiry for those of format version 1",
+		[]edit{{"store/requests/retained.go", "uint64(uptime+RetentionDuration)", "uint64(uptime)"}},
+		"voter/sequencer.TestOnlyTheUpgradeFromFormatVersion1SetsTheUnretainedExpiry",
+	},
+	{
+		"request IDs: restore a backup without those of format version 1 as complete",
+		[]edit{{"cli/restore.go", "source.RetainedRequests.IncompleteUntil = expiry", ""}},
+		"cli.TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice",
+	},
+	{
 		"request IDs: report any close of a saved ID as saved",
 		[]edit{{requestIDFile, "first.Outcome != batch.OutcomeApplied && write.GetCloseRequest()", "write.GetCloseRequest()"}},
 		"voter/sequencer.TestCloseReportsSavedOnlyForTheSameTransaction",

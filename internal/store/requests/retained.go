@@ -1,17 +1,33 @@
 package requests
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/store/deque"
 )
 
 // RetentionDuration is the uptime for which a Retained table keeps an ID.
 const RetentionDuration = 24 * time.Hour
+
+const unretainedExpirySetting = "unretained-request-id-expiry"
+
+// NewUnretainedExpiryRow returns the setting for an upgrade at uptime from format version 1, whose IDs are in no Retained table.
+func NewUnretainedExpiryRow(uptime time.Duration) clusterstate.Change {
+	expiry := binary.AppendUvarint(nil, uint64(uptime+RetentionDuration))
+	return clusterstate.Change{Table: clusterstate.Settings, Key: unretainedExpirySetting, Value: string(expiry)}
+}
+
+// GetUnretainedExpiry returns the uptime until which a client may repeat an ID from format version 1, or 0.
+func GetUnretainedExpiry(state *clusterstate.State) time.Duration {
+	nanoseconds, _ := binary.Uvarint([]byte(state.GetRows(clusterstate.Settings).GetValue(unretainedExpirySetting)))
+	return time.Duration(nanoseconds)
+}
 
 // Retention says until which uptime an ID is kept, and against whose quota it counts.
 type Retention struct {

@@ -4,6 +4,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/store/requests"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -33,5 +34,6 @@ func (s *Sequencer) orderUpgrade(formatVersion uint32) {
 	hadRoster := s.builder.GetCluster().FormatVersion >= batch.FormatVersion2
 	if s.builder.Upgrade(formatVersion); !hadRoster && formatVersion >= batch.FormatVersion2 {
 		s.builder.ChangeState(peerpb.NewPlaceholderRow(peerpb.UpgradePlaceholderName))
+		s.builder.ChangeState(requests.NewUnretainedExpiryRow(s.builder.GetCluster().Uptime))
 	}
 }

@@ -177,6 +177,15 @@ func TestRetryAfterTheUpgradeFindsItsFirstAttempt(t *testing.T) {
 	}
 }
 
+func TestOnlyTheUpgradeFromFormatVersion1SetsTheUnretainedExpiry(t *testing.T) {
+	writer := newTestWriter(t)
+	for _, version := range []uint32{batch.FormatVersion2, batch.FormatVersion3, batch.FormatVersion3} {
+		writer.AdvanceTime(time.Hour, time.Unix(1, 0))
+		writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: version}})
+		require.Equal(t, time.Hour+requests.RetentionDuration, requests.GetUnretainedExpiry(writer.builder.GetCluster().State))
+	}
+}
+
 func TestExportOfRequestIDsEndsAtItsCursor(t *testing.T) {
 	writer := newUpgradedWriter(t)
 	earlier, later := writer.savePut("a", 1, 0), writer.savePut("a", 2, 0)

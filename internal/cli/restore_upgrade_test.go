@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"archive/zip"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+func TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice(t *testing.T) {
+	t.Parallel()
+	archive, err := zip.OpenReader("../../test/compatibility/testdata/0.1.0.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	cluster, err := testcluster.NewCluster(directory)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Start())
+	original := newTestShell(t, cluster)
+	const earlierWrite, laterWrite = "put policy allow --request-id earlier", "put policy deny --request-id later"
+	earlierCursor := original.runWrite(earlierWrite)
+	testnode.WaitUntil(t, "every voter answers, and the cluster is upgraded", func() bool {
+		return Run(original.buildArguments("admin upgrade"), nil, io.Discard, io.Discard) == exitSuccess
+	})
+	laterCursor := original.runWrite(laterWrite)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	original.runCommand("backup "+backupPath, "", exitSuccess)
+	require.Equal(t, earlierCursor, original.runWrite(earlierWrite))
+
+	restored := startRestoredShell(t, backupPath)
+	restored.runCommand(earlierWrite, "", exitUnknown)
+	require.Equal(t, laterCursor, restored.runWrite(laterWrite))
+	require.Contains(t, restored.runCommand("get policy --linearizable", "", exitSuccess), "deny")
+}
