@@ -25,6 +25,9 @@ Five voter processes, with one put after another for 100 s from the start of the
 
 **Tests.** `consensus.TestHandoverToARemoteVoterIsNotRepeatedWhileTheOtherDisksAreSlow` fails without the fix. `TestSuccessorThatStopsIsReplacedWhileDisksAreSlow` bounds the cost. Each has a mutation.
 
+**A gap in the first fix.** An independent model tester of it showed that a voter which sends but receives nothing counted toward the fastest quorum: 4 epochs and 19.9 s without a write.
+It now must be connected in both directions, and that case takes one epoch (`TestElectionAfterAHandoverExpectsNoVoteOfAVoterThatReceivesNothing`).
+
 **Cost.** If the successor stops during its election while every quorum has a slow disk, the next election begins later: the outage was 5.5 s instead of 3.8 s in the second test, at 700 ms for each disk task.
 
 **Limits.**
@@ -32,3 +35,5 @@ Five voter processes, with one put after another for 100 s from the start of the
 - The put that spans the one handover took 6.5 to 9.3 s at 350 to 500 ms, and timed out at 700 ms.
 - A disk that has only just become slow reports too low a latency, so the first election can still time out. That probably explains epoch 3 at 200 ms.
 - The loop remains possible during a rolling upgrade. It showed with a successor on a0f2878, and with two slow voters on f9fbdff, which reports no disk latency.
+  With two slow voters on a0f2878 and a new successor, it lasted for the whole 120 s of that tester's runs; before the fix it ended within 12 s.
+- Delays of 1.3 to 1.5 s still take 4 epochs and about 30 s, probably because of the limit of 5 s.

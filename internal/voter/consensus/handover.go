@@ -116,7 +116,7 @@ func (f *follower) getHandoverVoteTimeout() (timeout time.Duration) {
 	}
 	for _, p := range f.peers.all {
 		latency := p.report.DiskLatency
-		isWithinLatency := func(other *peer) bool { return f.peers.isPresent(other) && other.report.DiskLatency <= latency }
+		isWithinLatency := func(other *peer) bool { return f.peers.isConnected(other) && other.report.DiskLatency <= latency }
 		voteDuration := voteNetworkDelay + voteSyncCount*latency
 		if (timeout == 0 || voteDuration < timeout) && f.peers.hasAdmittedQuorum(isWithinLatency) {
 			timeout = voteDuration

@@ -28,6 +28,19 @@ func TestHandoverToARemoteVoterIsNotRepeatedWhileTheOtherDisksAreSlow(t *testing
 	}
 }
 
+func TestElectionAfterAHandoverExpectsNoVoteOfAVoterThatReceivesNothing(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	c.isQuiet = false
+	c.blockLinks("AB CB")
+	c.advanceTime(2 * ElectionTimeout)
+	for range time.Minute / stepDuration {
+		c.delayDiskTasks("A", 900*time.Millisecond)
+		c.runStep()
+	}
+	require.EqualValues(t, 2, c.getMachine("C").state.Epoch)
+	require.NotNil(t, c.findWriter("C"))
+}
+
 func TestSuccessorThatStopsIsReplacedWhileDisksAreSlow(t *testing.T) {
 	for slowNames, maxOutage := range map[string]time.Duration{"A": 2 * time.Second, "ABCD": 10 * time.Second} {
 		t.Run(slowNames, func(t *testing.T) {
