@@ -39,6 +39,9 @@ type Request struct {
 	Client identity.Client
 	// ID, if not empty, makes every attempt of Client return the result of the first.
 	ID string
+	// OmitsKeepLease is true if Transaction has conditions and was built for format version 1. An upgraded
+	// node may set KeepLease in the same write, which changes its fingerprint of format version 3.
+	OmitsKeepLease bool
 	// FingerprintKey is txn.GetFingerprintKey of the node's state. A Forwarder sets it.
 	FingerprintKey string
 	// IsFirstAttempt promises that no node has seen ID before.

@@ -233,6 +233,9 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		}
 		if pending := s.findRequest(entry.Sequence); pending != nil {
 			result := newRecordedResult(&pending.Request, &entry)
+			if entry.Outcome == batch.OutcomeIDReused && pending.OmitsKeepLease && saved.GetFormatVersion() >= batch.FormatVersion3 {
+				result.Outcome, result.Err = Unknown, ErrRequestExpired
+			}
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
 			}

@@ -111,6 +111,7 @@ func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.Wr
 		Request: forward.Request{
 			Transaction:       transaction,
 			UnsortedPush:      unsortedPush,
+			OmitsKeepLease:    len(request.Conditions) > 0 && !supportsLeases,
 			ID:                request.Options.GetRequestId(),
 			IsFirstAttempt:    request.Options.GetFirstAttempt(),
 			FirstAttemptEpoch: request.Options.GetFirstAttemptEpoch(),

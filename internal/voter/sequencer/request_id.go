@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -109,9 +111,20 @@ func (s *Sequencer) answerRetry(entry *batch.Entry, id batch.RequestID, first st
 		repeatResult(entry, first, !isFound || write.KeyedFingerprint == nil || fingerprint == *write.KeyedFingerprint)
 	case write.GetCloseRequest() && write.KeyedFingerprint == nil:
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
+	case s.isSameTransaction(id, first, write):
+		repeatResult(entry, first, true)
+	case len(write.GetTransaction().GetConditions()) > 0 && s.isSameTransaction(id, first, clearKeepLease(write)):
+		entry.Outcome = batch.OutcomeExpired // The first was this write through a node of format version 1, or a permanent put.
 	default:
-		repeatResult(entry, first, s.isSameTransaction(id, first, write))
+		entry.Outcome = batch.OutcomeIDReused
 	}
+}
+
+// clearKeepLease returns the transaction of write as a node forwards it before it has applied the upgrade from format version 1.
+func clearKeepLease(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
+	transaction := proto.CloneOf(write.GetTransaction())
+	txn.VisitOperations(transaction, func(operation *txn.Operation) { operation.KeepLease = false })
+	return &peerpb.ForwardedWrite{RequestId: write.RequestId, Kind: &peerpb.ForwardedWrite_Transaction{Transaction: transaction}}
 }
 
 // isSameTransaction can return true for two refused writes of one shape, unless s.state.refusals has the first.
