@@ -284,14 +284,16 @@ The last is seed 60036872, which fails. It has three voters, and its waits add u
 With a bound of 20 s the seed passes. We changed neither the bound nor the product. The first wait is the one to shorten: the two followers
 could elect a writer, and the stalled one cannot see that.
 
+The seed has passed since 3ed5565, but that shows no fix: it now draws other faults, and no disk hangs. The rule behind the first wait is unchanged.
+
 ## A fourth run
 
 `-seeds 100000 -first-seed 410000000` on 3e6f162 had no fork, lost write or wrong answer in 133,333 schedules. Two missed a bound on progress, both through the simulator's own behavior.
 An earlier start of the same range had shown [a wrong check of echoes](test-changes.md#the-simulators-record-of-echoes).
 
 - Seed 410053636 drew a catch-up source that the product would not have tried first ([K304](bugs/K304-simulator-skips-the-best-catch-up-source.md)).
-- Seed 410067576 still fails with `a move has not completed`. A fault held two voters down for 24.5 s, the operator waited 20 s before a required `force-quorum`, and old machines ran for 10.5 s.
+- Seed 410067576 failed with `a move has not completed`. A fault held two voters down for 24.5 s, the operator waited 20 s before a required `force-quorum`, and old machines ran for 10.5 s.
   All voters were admitted and live within the limit of 60 s, but the timer of 4 s in `bootOldMachines` had not ended.
 
 One repair of the second excluded the operator's 20 s from the limit. A model reviewer rejected it: with a `force-quorum` that had no effect for 25 s, the old check failed and the new one passed.
-It suggested exempting only that last timer, and checking the conditions again after it. That has not been tried.
+It suggested exempting only that last timer, and checking the conditions again after it. The check now does that ([K305](bugs/K305-simulator-waits-for-its-own-timer.md)).

@@ -79,6 +79,8 @@ type faultInjector struct {
 	replaced, replacement *machine
 	// isMoving is true while voters move to other machines.
 	isMoving bool
+	// moveEndTime is when the latest timer of bootOldMachines clears isMoving.
+	moveEndTime time.Duration
 	// reservedDuration is the total time for which moves have had to wait since the recovery began.
 	reservedDuration time.Duration
 	// forcedUntil is the end of a forced quorum's assumption that no disk is old.

@@ -110,5 +110,6 @@ func (s *simulation) bootOldMachines(old, unmoved []*machine) {
 	if side := slices.Concat(old, unmoved); s.drawChance(0.8) {
 		s.startOutage(func(route link) bool { return slices.Contains(side, route.from) != slices.Contains(side, route.to) })
 	}
+	s.faults.moveEndTime = s.now + maxFaultDuration
 	s.scheduleEvent(maxFaultDuration, func() { s.faults.isMoving = false })
 }

@@ -27,9 +27,8 @@ func (s *simulation) checkRecovery() {
 	}
 	startTime := s.now
 	savedBy := map[*machine]bool{}
-	for unmet := "no check yet"; unmet != ""; unmet = s.findUnmetCondition(savedBy) {
-		// A series of moves continues after the faults end, and each waits out a reservation.
-		timeout := recoveryTimeout + s.faults.reservedDuration
+	timeout, isTimerExempt := recoveryTimeout, false
+	for unmet := "no check yet"; unmet != ""; {
 		if s.now >= startTime+timeout {
 			s.reportViolation("no progress %v after the faults ended: %s", timeout, unmet)
 		}
@@ -38,14 +37,38 @@ func (s *simulation) checkRecovery() {
 			s.forceQuorumOnRequest()
 		}
 		s.runUntil(s.now + recoveryStep)
+		// A series of moves continues after the faults end, and each waits out a reservation.
+		timeout = recoveryTimeout + s.faults.reservedDuration
+		// The probe writes need one recoveryStep. If moveEndTime leaves less than that, they begin before it.
+		isTimerExempt = s.faults.moveEndTime > startTime+timeout-recoveryStep
+		if s.faults.isMoving && !isTimerExempt {
+			unmet = "a move has not completed"
+		} else {
+			unmet = s.findUnmetCondition(savedBy)
+		}
+	}
+	if isTimerExempt {
+		s.recheckRecovery(startTime + timeout + maxFaultDuration)
+	}
+}
+
+// recheckRecovery requires every condition again, with new writes, between moveEndTime and deadline.
+func (s *simulation) recheckRecovery(deadline time.Duration) {
+	s.writeTrace("recovered; the check repeats at %v", s.faults.moveEndTime)
+	for s.faults.isMoving {
+		s.runUntil(s.now + recoveryStep)
+	}
+	savedBy := map[*machine]bool{}
+	for unmet := s.findUnmetCondition(savedBy); unmet != ""; unmet = s.findUnmetCondition(savedBy) {
+		if s.now >= deadline {
+			s.reportViolation("no progress after the old machines booted: %s", unmet)
+		}
+		s.runUntil(s.now + recoveryStep)
 	}
 }
 
 // findUnmetCondition returns "" if the cluster has recovered. It submits the writes that savedBy records.
 func (s *simulation) findUnmetCondition(savedBy map[*machine]bool) (unmet string) {
-	if s.faults.isMoving {
-		return "a move has not completed"
-	}
 	for _, m := range s.machines {
 		if m.isRetired {
 			continue
