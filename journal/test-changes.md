@@ -99,3 +99,8 @@ A run of all 477 on daddcc4 left five uncaught. Each is caught now. No product c
 | Measure a bound on the wall clock | By reading, the 200 fleet seeds no longer step a clock just at a bound |
 | Forget a divergence in a restart | The test often stopped the replica before it had written `confirmed-index`. It now waits for that file |
 | Write to a directory that has replaced the data directory | By reading, K249's check of each sync returns the same error. The mutation names the guard's own test |
+
+## The simulator's last timer
+
+A model reviewer found the old check wrong ([K305](bugs/K305-simulator-waits-for-its-own-timer.md)), and its first replacement less strict: with all disks hung across the limit, 10 of 10 seeds passed.
+It accepted the replacement on condition of two windows of 1 s, which it wrote, and three further test cases. A third model read that amendment and added the cases.

@@ -15,13 +15,14 @@
 | 63.8 | Every condition of the recovery holds |
 | 67.5 | The timer ends |
 
-**Fix.** Only if the timer ends after the last step at which the check could submit a write, the check does not wait for it. Every condition must still hold within
-the unchanged limit. All must hold again after the timer, with new writes, at most 4 s past the limit.
+**Fix.** Only if the timer ends after the last step at which the check could submit a write, the check does not wait for it. Every condition must still hold in the last second of
+the unchanged limit. All must hold again within 1 s of the timer, with new writes, and at most 4 s past the limit.
 The old check failed every such run whatever the product did, so no run that passed changes.
 
 **Rejected.** Excluding the operator's 20 s from the limit also excused a `force-quorum` that had no effect for 25 s. Adding 4 s to the limit excuses writes that resume after it.
+A version without the two windows of 1 s passed an outage from 56.5 to 60.5 s, as a model reviewer showed.
 
-**Cost.** None in the product. In such a run, an outage that begins and ends between the two checks goes unnoticed.
+**Cost.** None in the product. In such a run, an outage that begins in that last second and ends within 1 s of the timer goes unnoticed.
 The simulator's other waits still count, as does the partition that `bootOldMachines` may start, so a rarer seed can still fail through them.
 
 **Test.** `testing/sim.TestRecoveryExemptsOnlyTheTimerOfOldMachines` fails with the old check, without the second check, and with a limit of 64 s.

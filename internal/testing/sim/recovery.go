@@ -13,6 +13,8 @@ const (
 	// recoveryTimeout covers the faults that are still ending, and the longest election and retransmission timeouts.
 	recoveryTimeout = time.Minute
 	recoveryStep    = 200 * time.Millisecond
+	// probeWindow bounds each round of probe writes while moveEndTime is exempt from recoveryTimeout.
+	probeWindow = time.Second
 )
 
 // checkRecovery ends the faults and checks progress: every voter
@@ -41,14 +43,14 @@ func (s *simulation) checkRecovery() {
 		timeout = recoveryTimeout + s.faults.reservedDuration
 		// The probe writes need one recoveryStep. If moveEndTime leaves less than that, they begin before it.
 		isTimerExempt = s.faults.moveEndTime > startTime+timeout-recoveryStep
-		if s.faults.isMoving && !isTimerExempt {
+		if s.faults.isMoving && (!isTimerExempt || s.now < startTime+timeout-probeWindow) {
 			unmet = "a move has not completed"
 		} else {
 			unmet = s.findUnmetCondition(savedBy)
 		}
 	}
 	if isTimerExempt {
-		s.recheckRecovery(startTime + timeout + maxFaultDuration)
+		s.recheckRecovery(min(s.faults.moveEndTime+probeWindow, startTime+timeout+maxFaultDuration))
 	}
 }
 

@@ -90,6 +90,9 @@ func TestRecoveryExemptsOnlyTheTimerOfOldMachines(t *testing.T) {
 		"WritesResumeAfterTimeout":   {58_000, 58_000, 60_100, timeoutError},
 		"WritesStopAfterEarlyTimer":  {55_000, 58_900, 60_100, timeoutError},
 		"WritesStopAfterExemptTimer": {58_000, 61_900, 64_100, recheckError},
+		"WritesStopAcrossTimer":      {55_900, 56_500, 60_500, timeoutError},
+		"WritesStopSoonAfterBoot":    {58_000, 58_600, 61_500, timeoutError},
+		"WritesStopUntilAfterTimer":  {58_000, 58_600, 62_500, timeoutError},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMoveRecovery(t, testCase.expectedError, func(s *simulation, voters []*machine) {
