@@ -187,7 +187,10 @@ func (n *Node) describeNode() service.NodeInfo {
 	replication := n.replica.GetStatus()
 	description.Upstream, description.Phase = replication.Upstream, string(replication.Phase)
 	description.CopiedBytes, description.TotalBytes, description.TimeLeft = replication.CopiedBytes, replication.TotalBytes, replication.TimeLeft
-	description.IsAdmitted = n.voter != nil && n.voter.GetStatus().Admitted
+	if n.voter != nil {
+		health := n.voter.GetStatus().Health
+		description.IsAdmitted = health.Admitted && !health.Failed
+	}
 	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings(), n.listArchiveWarnings())
 	if description.DiskError = replication.DiskError; replication.AddressError != nil {
 		description.Warnings = append(description.Warnings, "the advertised address accepts no connection: "+replication.AddressError.Error())
