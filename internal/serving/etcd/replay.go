@@ -81,6 +81,9 @@ func (r *responder) appendPut(response *server.Response, request *pb.PutRequest)
 	case !previous.Exists() && (request.IgnoreValue || request.IgnoreLease):
 		return forward.ErrKeyNotFound
 	case request.PrevKv:
+		if err := r.view.VisitMetadata([][]byte{request.Key}, func(kv.Record, int) {}); err != nil {
+			return err // Unlike evaluated, this view fails for a suspended key, whose value must stay unreadable.
+		}
 		_, _, err = r.appendSelection(response, &selection{snapshot{view: evaluated}, &pb.RangeRequest{Key: request.Key}, putPreviousField})
 	}
 	value := request.Value
