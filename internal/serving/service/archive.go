@@ -87,15 +87,15 @@ type replayedPage struct {
 	err  error
 }
 
-// replayArchive sends the changes through the node's current cursor from the voters' archives.
+// replayArchive sends the changes through lastCursor from the voters' archives.
 // If none supplies them, the watch fails as trimmed, so that its client reloads from this node.
-func (w *Watch) replayArchive(send func(Update) error) error {
+func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	heartbeats := time.NewTicker(HeartbeatInterval)
 	defer heartbeats.Stop()
 	pages := make(chan replayedPage, 1)
-	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(w.cursor), End: archive.NewPositionAfter(w.service.options.Store.GetHead().Cursor)}
+	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(w.cursor), End: archive.NewPositionAfter(lastCursor)}
 	var readStartTime time.Time
 	for isReading := false; !query.IsFinished(); {
 		if !isReading {

@@ -118,3 +118,59 @@ func TestReplayIsStaleWhileItWaitsForAVoter(t *testing.T) {
 	})
 	require.ErrorIs(t, err, errComplete)
 }
+
+func TestWatchTakesRetainedChangesFromTheStoreAfterAReplay(t *testing.T) {
+	t.Parallel()
+	var trimmedCursor uint64
+	node := testnode.Start(t, testnode.Options{Service: service.Options{ReadArchive: func(_ context.Context, query archive.Query) (archive.Page, error) {
+		if query.Start.Cursor > trimmedCursor {
+			return archive.Page{}, errors.New("no voter has answered")
+		}
+		return archive.Page{Next: archive.NewPositionAfter(trimmedCursor)}, nil
+	}}})
+	firstCursor := node.Put(t, "other", "")
+	trimmedCursor = node.Put(t, "other", "")
+	node.Compact(t, trimmedCursor)
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor+1 >= trimmedCursor })
+	retainedCursor, errComplete := node.Put(t, "key", ""), errors.New("the watch has its event")
+	err := node.Service.RunWatch(testnode.NewContext(t), service.WatchOptions{Keys: kv.Range{Key: []byte("key")}, FirstCursor: firstCursor}, func(update service.Update) error {
+		if len(update.Events) == 0 {
+			return nil
+		}
+		require.Equal(t, retainedCursor, update.Events[0].Cursor)
+		return errComplete
+	})
+	require.ErrorIs(t, err, errComplete)
+}
+
+func TestReplayOvertakesATrimCursorThatAdvances(t *testing.T) {
+	t.Parallel()
+	const putCount, cursorsPerTrim = 20, 2
+	var node *testnode.Instance
+	var lastCursors []uint64
+	trimStore := func(cursor uint64) {
+		node.Compact(t, cursor)
+		testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor+1 >= cursor })
+	}
+	node = testnode.Start(t, testnode.Options{Service: service.Options{ReadArchive: func(_ context.Context, query archive.Query) (archive.Page, error) {
+		if lastCursors = append(lastCursors, query.End.Cursor-1); len(lastCursors) == 1 {
+			trimStore(query.End.Cursor + cursorsPerTrim)
+		}
+		return archive.Page{Next: query.End}, nil
+	}}})
+	var headCursor uint64
+	for range putCount {
+		headCursor = node.Put(t, "other", "")
+	}
+	firstCursor := headCursor - putCount + 1
+	trimStore(firstCursor + cursorsPerTrim)
+	errComplete := errors.New("the watch is current")
+	err := node.Service.RunWatch(testnode.NewContext(t), service.WatchOptions{Keys: kv.Range{Key: []byte("key")}, FirstCursor: firstCursor}, func(update service.Update) error {
+		if update.Cursor == headCursor {
+			return errComplete
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errComplete)
+	require.Equal(t, []uint64{firstCursor + cursorsPerTrim, headCursor}, lastCursors)
+}

@@ -90,7 +90,7 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 		return err
 	}
 	defer watch.Close()
-	for {
+	for hasReplayed := false; ; {
 		sentCursor, wasPartial := watch.cursor, watch.isPartial
 		update, err := watch.Poll()
 		switch isArchived := errors.Is(err, store.ErrTrimmed) && s.hasArchives(); {
@@ -98,10 +98,15 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 			err = fmt.Errorf("%w; resume the watch after cursor %d", ErrTransactionTrimmed, sentCursor)
 		case isArchived:
 			watch.cursor, watch.isPartial = sentCursor, false
-			err = watch.replayArchive(send)
+			head := s.options.Store.GetHead()
+			lastCursor := getTrimCursor(head)
+			if hasReplayed || lastCursor <= sentCursor { // The trim cursor has overtaken the last replay, or the store lacks a value.
+				lastCursor = head.Cursor
+			}
+			hasReplayed, err = true, watch.replayArchive(lastCursor, send)
 			ready.Notify()
 		case err == nil:
-			err = send(update)
+			hasReplayed, err = false, send(update)
 		}
 		if err != nil {
 			return err
