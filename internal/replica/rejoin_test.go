@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -102,10 +105,12 @@ func TestOneVoterProvesAReplacementOnlyAfterFleetRejoin(t *testing.T) {
 		voters                                          voterStatuses
 		seed                                            *peerpb.NodeStatus
 		isLive, failsVoterHandshake, expectsReplacement bool
+		knownBugID                                      string
 	}{
 		"successor at a voter address":         {voters: voterStatuses{successor}, expectsReplacement: true},
 		"successor and a surviving old voter":  {voters: voterStatuses{successor, stale}, expectsReplacement: true},
 		"successor at a seed address":          {seed: successor, expectsReplacement: true},
+		"successor before fleet rejoin":        {voters: voterStatuses{newVoterStatus(batch.ClusterID{9}, "")}, knownBugID: "K310"},
 		"no fleet rejoin for this cluster":     {voters: voterStatuses{foreign}, seed: foreign},
 		"node that does not prove it is voter": {voters: voterStatuses{successor}, failsVoterHandshake: true},
 		"drill and a live voter":               {voters: voterStatuses{successor, live}},
@@ -139,9 +144,13 @@ func TestOneVoterProvesAReplacementOnlyAfterFleetRejoin(t *testing.T) {
 			})
 			defer replica.pool.Close()
 
-			if err := replica.checkClusterExists(t.Context()); testCase.expectsReplacement {
+			switch err := replica.checkClusterExists(t.Context()); {
+			case testCase.expectsReplacement:
 				require.ErrorAs(t, err, new(*ReplacedError))
-			} else {
+			case testCase.knownBugID != "":
+				errServing := errors.New("the replica keeps serving")
+				knownbug.ExpectFailure(t, testCase.knownBugID, cmp.Or(err, errServing), errServing.Error())
+			default:
 				require.NoError(t, err)
 			}
 		})

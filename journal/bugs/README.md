@@ -302,5 +302,22 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K300](K300-stale-backup-needs-the-writer-for-leases.md): `backup --allow-stale` fails on a live replica that cannot reach the writer
 - [K301](K301-backup-syncs-another-directory.md): `backup link/../FILE` syncs the wrong directory
 - [K302](K302-stale-backup-skips-a-slow-endpoint.md): `backup --allow-stale` skips the most advanced endpoint if it is slow
-- [K303](K303-handover-loop-with-slow-disks.md): with four slow disks and one healthy remote voter, the writer changes every 5 s (open)
+- [K303](K303-handover-loop-with-slow-disks.md): with four slow disks and one healthy remote voter, the writer changes every 5 s
 - [K304](K304-simulator-skips-the-best-catch-up-source.md): the simulator skips the best catch-up source, and reports an outage
+- [K305](K305-simulator-waits-for-its-own-timer.md): the simulator waits for its own timer, and reports no progress
+- [K306](K306-removal-takes-the-entry-of-a-copy.md): `fleet remove --data-erased` also removes the entry of a stopped copy
+- [K307](K307-corrupt-oldest-history-file.md): a voter does not copy its oldest history file after it is corrupt
+- [K308](K308-watch-replays-its-creation-revision.md): after an outage, an etcd watch receives an event from before its creation
+- [K309](K309-live-node-sends-no-resume-revision.md): a live node that ends an etcd watch stream does not tell idle watches their revision (open)
+- [K310](K310-rejoin-ignored-at-new-addresses.md): a replica that reaches a minority of the restored voters ignores `fleet rejoin`
+- [K311](K311-delayed-attempt-undoes-a-withdrawal.md): the delayed first attempt of a successful command undoes a later change
+- [K312](K312-index-copied-from-a-voter-without-request-ids.md): a voter copies its index from a voter that lacks the request IDs
+- [K314](K314-corrupt-history-value.md): a corrupt value in a history file fails its whole page, and is never repaired
+- [K315](K315-new-voter-copies-no-history.md): a voter with a new disk copies no history in a restored cluster
+- [K317](K317-format-1-request-id-applied-twice-after-restore.md): a request ID from format version 1 is applied twice after an upgrade, a backup and a restore
+- [K318](K318-repeat-of-replace-voter-with-a-former-name.md): the repeat of a `replace-voter` that reuses a former name is refused
+- [K319](K319-old-voter-blocks-a-restore.md): an old voter that boots during a restore blocks the first election
+- [K320](K320-retry-refused-during-the-first-upgrade.md): during `admin upgrade` from format version 1, the repeat of a saved write is refused
+- [K322](K322-put-shows-a-suspended-value.md): an etcd put with `prev_kv` returns the value of a suspended key
+- [K323](K323-retained-watch-fails-as-trimmed.md): a watch fails as trimmed at a cursor that its node retains
+- [K324](K324-failed-voter-reports-admitted.md): a voter with a failed disk reports that it is admitted
