@@ -48,9 +48,12 @@ type testNode struct {
 	fs      *faultfs.Memory
 	// linkNetwork carries the consensus messages that the node sends.
 	linkNetwork transport.Network
+	// restoredTTLSample is the sample that startNode restores, or nil.
+	restoredTTLSample *ttlclock.Sample
 
 	store     *store.Store
 	liveness  *liveness.Tracker
+	ttlClock  *ttlclock.Estimator
 	voter     *voter.Voter
 	forwarder *forward.Forwarder
 	// stopRun is nil while the node is stopped.
@@ -99,8 +102,10 @@ func (n *testNode) startNode() {
 		Name:              slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true,
 		Store: n.store, Liveness: n.liveness, Network: testNetwork, Clock: clock.System{}, Logger: logger,
 	})
+	n.ttlClock = new(ttlclock.Estimator)
+	n.ttlClock.RestoreSample(n.restoredTTLSample)
 	n.voter, err = voter.New(voter.Options{
-		TTLClock: new(ttlclock.Estimator),
+		TTLClock: n.ttlClock,
 		Config:   &n.config, FS: n.fs, Clock: clock.System{}, Network: n.linkNetwork, Store: n.store,
 		Liveness: n.liveness, CatchUp: copier.CatchUp, Logger: logger, Limits: n.cluster.limits,
 	})

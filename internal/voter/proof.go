@@ -4,3 +4,11 @@ import "time"
 
 // GetProofTime returns an elapsed time such that the store has every batch that was saved before it, or 0.
 func (v *Voter) GetProofTime() time.Duration { return v.GetStatus().ProofTime }
+
+// publishProof requires v.lock, and must precede dispatchOutput, which can make the node live.
+// It also samples the TTL clock, because a new writer saves its estimate as downtime.
+func (v *Voter) publishProof() {
+	provenAt := v.core.machine.GetProofTime()
+	v.options.Liveness.ObserveProofTime(provenAt)
+	v.options.TTLClock.ObserveProof(provenAt, v.options.Store.GetHead())
+}

@@ -221,6 +221,7 @@ func (v *Voter) runCycle(input func(*Core)) (isRunning bool) {
 		input(v.core)
 		output := v.core.Flush()
 		v.options.Liveness.ObserveProofLifetime(v.core.machine.GetProofLifetime())
+		v.publishProof()
 		v.dispatchOutput(output)
 		if deadline := v.core.GetDeadline(); v.timerDeadline == 0 || deadline < v.timerDeadline {
 			v.timerDeadline = deadline

@@ -56,6 +56,26 @@ var ttlMutations = []mutation{
 		"store/ttlclock.TestRestoredSampleCountsOnceTheStoreHasReachedIt",
 	},
 	{
+		"ttl: read without the latest proof",
+		[]edit{{viewTimeFile, "ObserveProof(t.provenAt,", "ObserveProof(0,"}},
+		"serving/service.TestNewProofEndsTheDoubleCountingOfAnOutage",
+	},
+	{
+		"ttl: back up without the latest proof",
+		[]edit{{"serving/service/cluster_state.go", "ObserveProof(provenAt,", "ObserveProof(0*provenAt,"}},
+		"serving/service.TestNewProofEndsTheDoubleCountingOfAnOutage",
+	},
+	{
+		"ttl: do not publish a voter's latest proof",
+		[]edit{{"voter/proof.go", "ObserveProofTime(provenAt)", "ObserveProofTime(0)"}},
+		"voter.TestVoterPublishesItsProofWithoutPolling",
+	},
+	{
+		"ttl: do not sample a voter's latest proof",
+		[]edit{{"voter/proof.go", "ObserveProof(provenAt,", "ObserveProof(0,"}},
+		"voter.TestVoterPublishesItsProofWithoutPolling",
+	},
+	{
 		"ttl: count a long outage twice",
 		[]edit{{estimatorFile, " || best.isOutdatedBy(now, head.Uptime, downtime)", ""}},
 		"store/ttlclock.TestLongOutageIsNotCountedTwice",

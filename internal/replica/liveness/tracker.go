@@ -58,6 +58,8 @@ type Tracker struct {
 	staleAt atomic.Int64
 	// proofExpiryTime is the elapsed time at which a voter sets a fault without a new proof, or 0 on a replica.
 	proofExpiryTime atomic.Int64
+	// proofTime is the result of GetProofTime. It is written before the state that depends on it.
+	proofTime atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[string]string
@@ -113,8 +115,15 @@ func (t *Tracker) ObserveLag(lag Lag) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lag = lag
+	t.ObserveProofTime(lag.ProvenAt)
 	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
 }
+
+// ObserveProofTime records that the store has every batch that was saved before the elapsed time provenAt.
+func (t *Tracker) ObserveProofTime(provenAt time.Duration) { t.proofTime.Store(int64(provenAt)) }
+
+// GetProofTime returns the latest provenAt, which is not positive without a proof. It takes no lock.
+func (t *Tracker) GetProofTime() time.Duration { return time.Duration(t.proofTime.Load()) }
 
 // ObserveProofLifetime records for how long a voter's proof of being current remains valid. Only GetLiveDuration uses it.
 func (t *Tracker) ObserveProofLifetime(lifetime time.Duration) {

@@ -31,7 +31,7 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 	if err := s.checkBackupAccess(ctx, options); err != nil {
 		return Header{}, 0, nil, err
 	}
-	header, head := s.observeHead(s.options.Liveness.GetState())
+	header, head, provenAt := s.observeProvenHead()
 	if head.FormatVersion < batch.FormatVersion2 {
 		return Header{}, 0, nil, forward.ErrNotUpgraded
 	}
@@ -44,6 +44,7 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 	if err != nil {
 		return Header{}, 0, nil, fmt.Errorf("%w: ask the writer for the remaining time of each lease: %w", ErrUnavailable, err)
 	}
+	s.options.TTLClock.ObserveProof(provenAt, head)
 	for change := range s.advanceDowntime(head).ApplyChanges(leaseRows...).ListChanges() {
 		if !change.Table.HoldsMembers() { // A restored cluster has other nodes.
 			encoded = clusterstate.AppendChange(encoded, change)

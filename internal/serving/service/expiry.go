@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
@@ -23,6 +24,17 @@ type readTime struct {
 	// clock is then exact, and agrees with the writer's. Otherwise the node estimates.
 	isAfterCommit bool
 	head          *store.Head
+	// provenAt is the proof that observeProvenHead returned with head. It is unused if isAfterCommit.
+	provenAt time.Duration
+}
+
+// observeProvenHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
+// The order of the loads matters: provenAt must not be older than the header's liveness, nor head older than provenAt.
+func (s *Service) observeProvenHead() (header Header, head *store.Head, provenAt time.Duration) {
+	state := s.options.Liveness.GetState()
+	provenAt = s.options.Liveness.GetProofTime()
+	header, head = s.observeHead(state)
+	return header, head, provenAt
 }
 
 // GetTTLClock returns the time that decides which keys the view leaves out.
@@ -32,6 +44,7 @@ func (v View) GetTTLClock() lease.Reading {
 		if t.isAfterCommit {
 			t.reading = lease.ReadTTLClock(t.head.Cluster)
 		} else {
+			options.TTLClock.ObserveProof(t.provenAt, t.head)
 			t.reading = options.TTLClock.Estimate(options.Clock.GetElapsed(), t.head)
 		}
 	})

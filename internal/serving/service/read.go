@@ -52,7 +52,7 @@ func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(V
 		fenced = s.listFencedPrefixes()
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		header, head := s.observeHead(s.options.Liveness.GetState())
+		header, head, provenAt := s.observeProvenHead()
 		if options.AtCursor != 0 {
 			if err := checkRetained(head, options.AtCursor); err != nil {
 				return Header{}, err
@@ -60,7 +60,7 @@ func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(V
 			header.Cursor = options.AtCursor
 		}
 		view := View{ctx: ctx, service: s, access: access, fenced: fenced, cursor: header.Cursor, showsUndecided: isExempt, isLocalOnly: options.NoWait}
-		err := runView(view, head, options.Linearizable, readView)
+		err := runView(view, head, provenAt, options.Linearizable, readView)
 		if err == nil {
 			return header, nil
 		}
@@ -82,11 +82,11 @@ func (s *Service) getAccess(ctx context.Context, isEmbedded bool) auth.Access {
 // readStates lets an embedded get allocate nothing.
 var readStates = sync.Pool{New: func() any { return new(readState) }}
 
-// runView completes view, whose cursor head must have reached. isAfterCommit is as in readTime.
-func runView(view View, head *store.Head, isAfterCommit bool, readView func(View) error) error {
+// runView completes view, whose cursor head must have reached. provenAt and isAfterCommit are as in readTime.
+func runView(view View, head *store.Head, provenAt time.Duration, isAfterCommit bool, readView func(View) error) error {
 	view.state = readStates.Get().(*readState)
 	defer readStates.Put(view.state)
-	*view.state = readState{time: readTime{head: head, isAfterCommit: isAfterCommit}}
+	*view.state = readState{time: readTime{head: head, provenAt: provenAt, isAfterCommit: isAfterCommit}}
 	return readView(view)
 }
 

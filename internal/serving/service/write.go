@@ -124,7 +124,7 @@ func (s *Service) runWriteView(ctx context.Context, request *WriteRequest, view 
 		return err
 	}
 	view.ctx, view.service = ctx, s
-	return runView(view, s.options.Store.GetHead(), true, readView)
+	return runView(view, s.options.Store.GetHead(), 0, true, readView)
 }
 
 func (r *WriteRequest) checkReads(access auth.Access) error {

@@ -66,7 +66,7 @@ func (e *Estimator) ObserveProof(provenAt time.Duration, head *store.Head) {
 	// The first batch of an epoch still lacks the time for which there was no writer.
 	lacksElectionTime := head.FormatVersion >= batch.FormatVersion3 && downtime.Epoch != head.Epoch
 	if provenAt > 0 && !lacksElectionTime {
-		e.addSample(&Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime})
+		e.addSample(Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime})
 	}
 }
 
@@ -76,14 +76,14 @@ func (e *Estimator) RestoreSample(sample *Sample) {
 	e.best.Store(sample)
 }
 
-// addSample keeps sample if it tightens the bound.
-func (e *Estimator) addSample(sample *Sample) {
+// addSample keeps sample if it tightens the bound, and allocates only then.
+func (e *Estimator) addSample(sample Sample) {
 	for {
 		best := e.best.Load()
 		if best.belongsTo(sample.ClusterID) && best.projectUptime(sample.ProvenAt) <= sample.Uptime {
 			return
 		}
-		if e.best.CompareAndSwap(best, sample) {
+		if e.best.CompareAndSwap(best, new(sample)) {
 			return
 		}
 	}

@@ -129,3 +129,11 @@ func TestSampleFromAGapDoesNotCountALaterOutageTwice(t *testing.T) {
 	later.Total += lease.RoundUp(outage)
 	require.Equal(t, lease.Reading{Time: 67_000, IsLowerBound: true}, estimator.Estimate(2*time.Second+outage, newHead(6*time.Second, later)))
 }
+
+// Every local read of a key with a TTL calls ObserveProof.
+func TestRepeatedProofAllocatesNothing(t *testing.T) {
+	var estimator Estimator
+	head := newHead(time.Second, lease.Downtime{Epoch: 2})
+	require.Zero(t, testing.AllocsPerRun(100, func() { estimator.ObserveProof(time.Second, head) }))
+	require.True(t, estimator.HasSample(head))
+}

@@ -74,6 +74,9 @@ func (f *freshness) isFresh(now time.Duration) bool {
 	return f.provenTime != 0 && now-f.provenTime < maxLag
 }
 
+// GetProofTime returns Status.ProofTime without the allocations of GetStatus.
+func (m *StateMachine) GetProofTime() time.Duration { return m.freshness.provenTime }
+
 // GetProofLifetime returns the time until the latest freshness proof expires, or 0 if it has.
 func (m *StateMachine) GetProofLifetime() time.Duration {
 	return max(m.freshness.provenTime+maxLag-m.lastTick, 0)
