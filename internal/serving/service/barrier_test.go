@@ -34,3 +34,13 @@ func TestMaxStalenessCountsTimeInSuspend(t *testing.T) {
 	node.Writer.SetPaused(false)
 	require.NoError(t, read(testnode.NewContext(t)))
 }
+
+func TestNegativeMaxStalenessRequiresABarrier(t *testing.T) {
+	node, ctx := testnode.Start(t, testnode.Options{}), testnode.NewContext(t)
+	_, _, err := getValue(ctx, node, "key", service.ReadOptions{MaxStaleness: -time.Second, NoWait: true})
+	require.ErrorIs(t, err, service.ErrUnavailable)
+	_, _, err = getValue(ctx, node, "key", service.ReadOptions{MaxStaleness: -time.Second, AtCursor: 1})
+	require.ErrorIs(t, err, service.ErrInvalid)
+	_, _, err = getValue(ctx, node, "key", service.ReadOptions{MaxStaleness: -time.Second})
+	require.NoError(t, err)
+}

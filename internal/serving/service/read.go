@@ -102,8 +102,8 @@ func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) erro
 	if err := s.waitUntilReadable(ctx, options); err != nil {
 		return err
 	}
-	needsBarrier := options.Linearizable || options.MaxStaleness > 0 && !s.isFresh(options.MaxStaleness)
-	if options.AtCursor != 0 && (options.Linearizable || options.MaxStaleness > 0 || options.AtCursor < options.MinCursor) {
+	needsBarrier := options.Linearizable || options.MaxStaleness != 0 && !s.isFresh(options.MaxStaleness)
+	if options.AtCursor != 0 && (options.Linearizable || options.MaxStaleness != 0 || options.AtCursor < options.MinCursor) {
 		return fmt.Errorf("%w: a read at cursor %d cannot also ask for a newer state", ErrInvalid, options.AtCursor)
 	}
 	cursor := max(options.MinCursor, options.AtCursor)
