@@ -130,13 +130,15 @@ func (f *clientFlags) setMaxStaleness(command *cobra.Command, prefix string, bou
 	if prefix != "" {
 		formatVersion = batch.FormatVersion3
 	}
-	return f.callFleetAdmin(command.Context(), formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+	return f.changeSetting(command.Context(), formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) (err error) {
 		var response *peerpb.SetMaxStalenessResponse
 		fields := []field{{"max_staleness", bound.String()}}
 		if prefix == "" {
-			response, err = voter.SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(bound)})
+			response, err = voter.SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(bound), ExpectedVersion: versions.GetMaxStaleness()})
 		} else {
-			response, err = voter.SetPrefixStaleness(ctx, &peerpb.PrefixBound{Prefix: []byte(prefix), MaxStalenessNanos: int64(bound)})
+			response, err = voter.SetPrefixStaleness(ctx, &peerpb.SetPrefixStalenessRequest{
+				Prefix: []byte(prefix), MaxStalenessNanos: int64(bound), ExpectedVersion: versions.GetPrefixStaleness(),
+			})
 			fields = append(fields, field{"prefix", prefix})
 		}
 		if err != nil {
@@ -150,11 +152,24 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	if err := roster.ValidateMemberTimeout(timeout); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
-		if _, err := voter.SetMemberTimeout(ctx, &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout)}); err != nil {
+	return f.changeSetting(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) error {
+		request := &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout), ExpectedVersion: versions.GetMemberTimeout()}
+		if _, err := voter.SetMemberTimeout(ctx, request); err != nil {
 			return err
 		}
 		return printFields(command.OutOrStdout(), f.isJSON(), []field{{"member_timeout", timeout.String()}})
+	})
+}
+
+// changeSetting is callFleetAdmin with the versions from before each attempt, so that a delayed attempt undoes no later change.
+// They are nil if the voter's release has none.
+func (f *clientFlags) changeSetting(ctx context.Context, formatVersion uint32, call func(context.Context, peerpb.FleetAdminClient, *peerpb.SettingVersions) error) error {
+	return f.callFleetAdmin(ctx, formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		versions, err := voter.GetSettingVersions(ctx, &peerpb.GetSettingVersionsRequest{})
+		if err != nil && status.Code(err) != codes.Unimplemented {
+			return err
+		}
+		return call(ctx, voter, versions)
 	})
 }
 

@@ -50,6 +50,11 @@ have changed since. A file without one replaces whatever grants are in force.`,
 		}
 		request := &peerpb.ReplaceGrantsRequest{Grants: []byte(grants.GetRow().Value), BaseVersion: baseVersion}
 		return flags.changePolicy(policyChangeReport{GrantCount: &grantCount}, func(ctx context.Context, voters peerpb.AdminClient) (*peerpb.PolicyChange, error) {
+			policy, err := voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{})
+			if err != nil {
+				return nil, err
+			}
+			request.ExpectedNonce = policy.GrantsNonce // If this attempt is delayed, it undoes no later change.
 			return voters.ReplaceGrants(ctx, request)
 		})
 	}

@@ -8,8 +8,13 @@ Then the delayed bytes reached the writer, and the grant returned (3 of 3). `adm
 **Fix.** Each attempt passes a barrier, and is then conditional on the row that it replaces. Every change gives that row a random part. If a file without `base_version` loses a race, the CLI repeats it.
 The voter must not, because it cannot know whether its caller has abandoned the attempt.
 
-**Cost.** One more commit for `admin set`. Of two concurrent changes of one setting, one can be refused.
+**Wrong guess.** The first fix assumed that an attempt that is delayed before its first voter arrives together with gRPC's cancellation, which would end its barrier. Nothing ensures that, and the voter read the row on arrival.
+A model tester of the fix delivered the end of the connection 20 ms after the request, and the grant returned (3 of 3). A delayed `admin set max-staleness 0s --prefix` likewise removed a later bound (3 of 3).
 
-**Limits.** The voters that take both commands need this release. An attempt that is delayed before it reaches its first voter relies on gRPC's cancellation, which arrives with it and ends its barrier.
+**Second fix.** The CLI reads the row's version before each attempt, and sends it as the condition: `grants_nonce` from `GetPolicy`, or a hash from the new `GetSettingVersions`. With an older voter it sends none.
 
-**Tests.** `access.TestDelayedReplacementFailsAfterTheGrantsAreChangedBack` and `roster.TestDelayedAttemptUndoesNoLaterSetting`, each with a mutation, and `cli.TestConcurrentFilesWithoutABaseVersionAreAllApplied`. Both real-process cases pass.
+**Cost.** One more commit for `apply`, two for `admin set`, and one more call for each. Of two concurrent changes of one setting, one can be refused.
+
+**Limits.** The CLI and the voters that take both commands need this release.
+
+**Tests.** `access.TestDelayedReplacementFailsAfterTheGrantsAreChangedBack` and `roster.TestDelayedAttemptUndoesNoLaterSetting`, each with a mutation, and `cli.TestConcurrentFilesWithoutABaseVersionAreAllApplied`. For the second fix, `cli.TestDelayedRequestUndoesNoWithdrawal` and `cli.TestDelayedRequestUndoesNoSetting`, each with a mutation. All four real-process cases pass.

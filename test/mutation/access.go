@@ -45,6 +45,16 @@ var accessMutations = []mutation{
 		"replica/roster.TestDelayedAttemptUndoesNoLaterSetting",
 	},
 	{
+		"access: accept a replacement that was delayed before its first voter",
+		[]edit{{"voter/admin/permissions.go", "request.ExpectedNonce != nil &&", "false &&"}},
+		"cli.TestDelayedRequestUndoesNoWithdrawal",
+	},
+	{
+		"access: accept a setting that was delayed before its first voter",
+		[]edit{{"replica/roster/admin.go", "len(expectedVersion) > 0 &&", "false &&"}},
+		"cli.TestDelayedRequestUndoesNoSetting",
+	},
+	{
 		"access: check the base version only before the writer orders the change",
 		[]edit{{"voter/admin/permissions.go", "peerpb.EncodeStateRows(expected)", "peerpb.EncodeStateRows(expected)[:0]"}},
 		"cli.TestOnlyOneOfConcurrentEditsIsApplied",

@@ -24,6 +24,11 @@ func computeVersion(encodedGrants string) string {
 	return hex.EncodeToString(hash[:versionSize])
 }
 
+// GetGrantsNonce returns the random value that the latest replacement of the grants has set in state.
+func GetGrantsNonce(state *clusterstate.State) string {
+	return state.GetRows(clusterstate.Permissions).GetValue(versionKey)
+}
+
 // ListRows returns the changes that replace the grants in force with g.
 func (g *Grants) ListRows() []clusterstate.Change {
 	return []clusterstate.Change{g.GetRow(), {Table: clusterstate.Permissions, Key: versionKey, Value: rand.Text()}}

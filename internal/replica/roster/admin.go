@@ -1,7 +1,9 @@
 package roster
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
@@ -62,13 +64,47 @@ func (s adminServer) saveUpdate(ctx context.Context, update *peerpb.StateUpdate)
 	return convertSaveError(err)
 }
 
-// saveSetting saves update only if its rows are unchanged since the call, so that a delayed attempt of a command undoes no later change.
-func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate) error {
+// readLatestState returns a state with every change that was saved before the call.
+func (s adminServer) readLatestState(ctx context.Context) (*clusterstate.State, error) {
 	if _, err := s.agent.options.SaveRequest(ctx, Request{}); err != nil { // An empty request is a read barrier.
-		return convertSaveError(err)
+		return nil, convertSaveError(err)
 	}
-	change := newUpdate(s.agent.options.Store.GetHead().State)
+	return s.agent.options.Store.GetHead().State, nil
+}
+
+// computeSettingVersion hashes the row of key, which includes the nonce of its latest change. The result is never empty.
+func computeSettingVersion(state *clusterstate.State, key string) []byte {
+	hash := sha256.Sum256([]byte(state.GetRows(clusterstate.Settings).GetValue(key)))
+	return hash[:]
+}
+
+func (s adminServer) GetSettingVersions(ctx context.Context, _ *peerpb.GetSettingVersionsRequest) (*peerpb.SettingVersions, error) {
+	if err := s.checkNode(batch.FormatVersion2); err != nil {
+		return nil, err
+	}
+	state, err := s.readLatestState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &peerpb.SettingVersions{
+		MaxStaleness:    computeSettingVersion(state, maxStalenessKey),
+		PrefixStaleness: computeSettingVersion(state, prefixBoundsKey),
+		MemberTimeout:   computeSettingVersion(state, memberTimeoutKey),
+	}, nil
+}
+
+// saveSetting saves update only if its row still has expectedVersion, so that a delayed attempt of a command undoes no later change.
+// An empty expectedVersion, as from an older CLI, stands for the version at the time of the call.
+func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate, expectedVersion []byte) error {
+	state, err := s.readLatestState(ctx)
+	if err != nil {
+		return err
+	}
+	change := newUpdate(state)
 	for _, row := range peerpb.DecodeStateRows(update.Changes) {
+		if len(expectedVersion) > 0 && !bytes.Equal(expectedVersion, computeSettingVersion(state, row.Key)) {
+			return status.Errorf(codes.FailedPrecondition, "a concurrent change of %s was saved first; repeat the command to replace it", row.Key)
+		}
 		change.setRow(row.Table, row.Key, row.Value)
 	}
 	change.Expected = append(change.Expected, update.Expected...)
@@ -119,7 +155,7 @@ func (s adminServer) SetMemberTimeout(ctx context.Context, request *peerpb.SetMe
 	if err := s.checkNode(batch.FormatVersion2); err != nil {
 		return nil, err
 	}
-	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()))
+	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()), request.ExpectedVersion)
 }
 
 func (s adminServer) AllowRejoin(ctx context.Context, request *peerpb.AllowRejoinRequest) (*peerpb.AllowRejoinResponse, error) {
@@ -147,23 +183,24 @@ func (s adminServer) SetMaxStaleness(ctx context.Context, request *peerpb.SetMax
 	if err := s.checkNode(batch.FormatVersion2); err != nil {
 		return nil, err
 	}
-	return s.saveBound(ctx, NewMaxStalenessUpdate(bound, rand.Uint64()))
+	return s.saveBound(ctx, NewMaxStalenessUpdate(bound, rand.Uint64()), request.ExpectedVersion)
 }
 
-func (s adminServer) SetPrefixStaleness(ctx context.Context, bound *peerpb.PrefixBound) (*peerpb.SetMaxStalenessResponse, error) {
+func (s adminServer) SetPrefixStaleness(ctx context.Context, request *peerpb.SetPrefixStalenessRequest) (*peerpb.SetMaxStalenessResponse, error) {
 	if err := s.checkNode(batch.FormatVersion3); err != nil {
 		return nil, err
 	}
+	bound := &peerpb.PrefixBound{Prefix: request.Prefix, MaxStalenessNanos: request.MaxStalenessNanos}
 	update, err := NewPrefixBoundUpdate(s.agent.options.Store.GetHead().State, bound, rand.Uint64())
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return s.saveBound(ctx, update)
+	return s.saveBound(ctx, update, request.ExpectedVersion)
 }
 
 // saveBound saves update, and gives the members time to adopt it.
-func (s adminServer) saveBound(ctx context.Context, update *peerpb.StateUpdate) (*peerpb.SetMaxStalenessResponse, error) {
-	if err := s.saveSetting(ctx, update); err != nil {
+func (s adminServer) saveBound(ctx context.Context, update *peerpb.StateUpdate, expectedVersion []byte) (*peerpb.SetMaxStalenessResponse, error) {
+	if err := s.saveSetting(ctx, update, expectedVersion); err != nil {
 		return nil, err
 	}
 	a := s.agent

@@ -179,7 +179,7 @@ func TestEachCommandNamesItsCallerToTheWriter(t *testing.T) {
 	}
 	requireCaller(nil, v.removeReplica(func() {}))
 	requireCaller(v.admin.SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(time.Minute)}))
-	requireCaller(v.admin.SetPrefixStaleness(ctx, &peerpb.PrefixBound{Prefix: []byte("a"), MaxStalenessNanos: int64(time.Minute)}))
+	requireCaller(v.admin.SetPrefixStaleness(ctx, &peerpb.SetPrefixStalenessRequest{Prefix: []byte("a"), MaxStalenessNanos: int64(time.Minute)}))
 	requireCaller(v.admin.SetMemberTimeout(ctx, &peerpb.SetMemberTimeoutRequest{}))
 	requireCaller(v.admin.AllowRejoin(ctx, &peerpb.AllowRejoinRequest{ClusterId: batch.ClusterID{0xff}.String()}))
 }

@@ -769,17 +769,117 @@ func (x *RemoveMembersResponse) GetPendingNames() []string {
 	return nil
 }
 
+type GetSettingVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingVersionsRequest) Reset() {
+	*x = GetSettingVersionsRequest{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingVersionsRequest) ProtoMessage() {}
+
+func (x *GetSettingVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingVersionsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+// SettingVersions has a version of each setting that does not recur, even if the setting is changed back.
+// A request whose expected_version is neither empty nor the current version fails with FAILED_PRECONDITION.
+type SettingVersions struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MaxStaleness    []byte                 `protobuf:"bytes,1,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	PrefixStaleness []byte                 `protobuf:"bytes,2,opt,name=prefix_staleness,json=prefixStaleness,proto3" json:"prefix_staleness,omitempty"`
+	MemberTimeout   []byte                 `protobuf:"bytes,3,opt,name=member_timeout,json=memberTimeout,proto3" json:"member_timeout,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SettingVersions) Reset() {
+	*x = SettingVersions{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingVersions) ProtoMessage() {}
+
+func (x *SettingVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingVersions.ProtoReflect.Descriptor instead.
+func (*SettingVersions) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SettingVersions) GetMaxStaleness() []byte {
+	if x != nil {
+		return x.MaxStaleness
+	}
+	return nil
+}
+
+func (x *SettingVersions) GetPrefixStaleness() []byte {
+	if x != nil {
+		return x.PrefixStaleness
+	}
+	return nil
+}
+
+func (x *SettingVersions) GetMemberTimeout() []byte {
+	if x != nil {
+		return x.MemberTimeout
+	}
+	return nil
+}
+
 type SetMaxStalenessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 removes the bound.
 	MaxStalenessNanos int64 `protobuf:"varint,1,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// SettingVersions.max_staleness.
+	ExpectedVersion []byte `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetMaxStalenessRequest) Reset() {
 	*x = SetMaxStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +891,7 @@ func (x *SetMaxStalenessRequest) String() string {
 func (*SetMaxStalenessRequest) ProtoMessage() {}
 
 func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +904,7 @@ func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
@@ -812,6 +912,75 @@ func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
 		return x.MaxStalenessNanos
 	}
 	return 0
+}
+
+func (x *SetMaxStalenessRequest) GetExpectedVersion() []byte {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
+}
+
+// SetPrefixStalenessRequest extends the encoding of PrefixBound, which older releases send and expect.
+type SetPrefixStalenessRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Prefix            []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	MaxStalenessNanos int64                  `protobuf:"varint,2,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
+	// SettingVersions.prefix_staleness.
+	ExpectedVersion []byte `protobuf:"bytes,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetPrefixStalenessRequest) Reset() {
+	*x = SetPrefixStalenessRequest{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPrefixStalenessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPrefixStalenessRequest) ProtoMessage() {}
+
+func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPrefixStalenessRequest.ProtoReflect.Descriptor instead.
+func (*SetPrefixStalenessRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetPrefixStalenessRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *SetPrefixStalenessRequest) GetMaxStalenessNanos() int64 {
+	if x != nil {
+		return x.MaxStalenessNanos
+	}
+	return 0
+}
+
+func (x *SetPrefixStalenessRequest) GetExpectedVersion() []byte {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
 }
 
 type SetMaxStalenessResponse struct {
@@ -824,7 +993,7 @@ type SetMaxStalenessResponse struct {
 
 func (x *SetMaxStalenessResponse) Reset() {
 	*x = SetMaxStalenessResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1005,7 @@ func (x *SetMaxStalenessResponse) String() string {
 func (*SetMaxStalenessResponse) ProtoMessage() {}
 
 func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1018,7 @@ func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaxStalenessResponse) GetPendingNames() []string {
@@ -863,13 +1032,15 @@ type SetMemberTimeoutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 lets no member expire.
 	MemberTimeoutNanos int64 `protobuf:"varint,1,opt,name=member_timeout_nanos,json=memberTimeoutNanos,proto3" json:"member_timeout_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// SettingVersions.member_timeout.
+	ExpectedVersion []byte `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetMemberTimeoutRequest) Reset() {
 	*x = SetMemberTimeoutRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1052,7 @@ func (x *SetMemberTimeoutRequest) String() string {
 func (*SetMemberTimeoutRequest) ProtoMessage() {}
 
 func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1065,7 @@ func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
@@ -902,6 +1073,13 @@ func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
 		return x.MemberTimeoutNanos
 	}
 	return 0
+}
+
+func (x *SetMemberTimeoutRequest) GetExpectedVersion() []byte {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
 }
 
 type SetMemberTimeoutResponse struct {
@@ -912,7 +1090,7 @@ type SetMemberTimeoutResponse struct {
 
 func (x *SetMemberTimeoutResponse) Reset() {
 	*x = SetMemberTimeoutResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1102,7 @@ func (x *SetMemberTimeoutResponse) String() string {
 func (*SetMemberTimeoutResponse) ProtoMessage() {}
 
 func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1115,7 @@ func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutResponse.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 type AllowRejoinRequest struct {
@@ -950,7 +1128,7 @@ type AllowRejoinRequest struct {
 
 func (x *AllowRejoinRequest) Reset() {
 	*x = AllowRejoinRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1140,7 @@ func (x *AllowRejoinRequest) String() string {
 func (*AllowRejoinRequest) ProtoMessage() {}
 
 func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1153,7 @@ func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinRequest.ProtoReflect.Descriptor instead.
 func (*AllowRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AllowRejoinRequest) GetClusterId() string {
@@ -993,7 +1171,7 @@ type AllowRejoinResponse struct {
 
 func (x *AllowRejoinResponse) Reset() {
 	*x = AllowRejoinResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1183,7 @@ func (x *AllowRejoinResponse) String() string {
 func (*AllowRejoinResponse) ProtoMessage() {}
 
 func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1196,7 @@ func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinResponse.ProtoReflect.Descriptor instead.
 func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 type RecordKnownNodesRequest struct {
@@ -1031,7 +1209,7 @@ type RecordKnownNodesRequest struct {
 
 func (x *RecordKnownNodesRequest) Reset() {
 	*x = RecordKnownNodesRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1221,7 @@ func (x *RecordKnownNodesRequest) String() string {
 func (*RecordKnownNodesRequest) ProtoMessage() {}
 
 func (x *RecordKnownNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1234,7 @@ func (x *RecordKnownNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordKnownNodesRequest.ProtoReflect.Descriptor instead.
 func (*RecordKnownNodesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordKnownNodesRequest) GetAdded() []*Peer {
@@ -1084,7 +1262,7 @@ type AnnounceNodeRequest struct {
 
 func (x *AnnounceNodeRequest) Reset() {
 	*x = AnnounceNodeRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1274,7 @@ func (x *AnnounceNodeRequest) String() string {
 func (*AnnounceNodeRequest) ProtoMessage() {}
 
 func (x *AnnounceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1287,7 @@ func (x *AnnounceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceNodeRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AnnounceNodeRequest) GetNode() *Peer {
@@ -1134,7 +1312,7 @@ type AnnounceNodeResponse struct {
 
 func (x *AnnounceNodeResponse) Reset() {
 	*x = AnnounceNodeResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1324,7 @@ func (x *AnnounceNodeResponse) String() string {
 func (*AnnounceNodeResponse) ProtoMessage() {}
 
 func (x *AnnounceNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1337,7 @@ func (x *AnnounceNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceNodeResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 type KnownNodes struct {
@@ -1171,7 +1349,7 @@ type KnownNodes struct {
 
 func (x *KnownNodes) Reset() {
 	*x = KnownNodes{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1361,7 @@ func (x *KnownNodes) String() string {
 func (*KnownNodes) ProtoMessage() {}
 
 func (x *KnownNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1374,7 @@ func (x *KnownNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownNodes.ProtoReflect.Descriptor instead.
 func (*KnownNodes) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KnownNodes) GetNodes() []*Peer {
@@ -1216,7 +1394,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1406,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1419,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1266,7 +1444,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1456,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1469,7 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
@@ -1357,13 +1535,24 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\"a\n" +
 	"\x15RemoveMembersResponse\x12#\n" +
 	"\rremoved_names\x18\x01 \x03(\tR\fremovedNames\x12#\n" +
-	"\rpending_names\x18\x02 \x03(\tR\fpendingNames\"H\n" +
+	"\rpending_names\x18\x02 \x03(\tR\fpendingNames\"\x1b\n" +
+	"\x19GetSettingVersionsRequest\"\x88\x01\n" +
+	"\x0fSettingVersions\x12#\n" +
+	"\rmax_staleness\x18\x01 \x01(\fR\fmaxStaleness\x12)\n" +
+	"\x10prefix_staleness\x18\x02 \x01(\fR\x0fprefixStaleness\x12%\n" +
+	"\x0emember_timeout\x18\x03 \x01(\fR\rmemberTimeout\"s\n" +
 	"\x16SetMaxStalenessRequest\x12.\n" +
-	"\x13max_staleness_nanos\x18\x01 \x01(\x03R\x11maxStalenessNanos\">\n" +
+	"\x13max_staleness_nanos\x18\x01 \x01(\x03R\x11maxStalenessNanos\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\fR\x0fexpectedVersion\"\x8e\x01\n" +
+	"\x19SetPrefixStalenessRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12.\n" +
+	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\x12)\n" +
+	"\x10expected_version\x18\x03 \x01(\fR\x0fexpectedVersion\">\n" +
 	"\x17SetMaxStalenessResponse\x12#\n" +
-	"\rpending_names\x18\x01 \x03(\tR\fpendingNames\"K\n" +
+	"\rpending_names\x18\x01 \x03(\tR\fpendingNames\"v\n" +
 	"\x17SetMemberTimeoutRequest\x120\n" +
-	"\x14member_timeout_nanos\x18\x01 \x01(\x03R\x12memberTimeoutNanos\"\x1a\n" +
+	"\x14member_timeout_nanos\x18\x01 \x01(\x03R\x12memberTimeoutNanos\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\fR\x0fexpectedVersion\"\x1a\n" +
 	"\x18SetMemberTimeoutResponse\"3\n" +
 	"\x12AllowRejoinRequest\x12\x1d\n" +
 	"\n" +
@@ -1389,12 +1578,13 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
 	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12]\n" +
 	"\fAnnounceNode\x12%.tidemark.peer.v1.AnnounceNodeRequest\x1a&.tidemark.peer.v1.AnnounceNodeResponse\x12r\n" +
-	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xda\x04\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xce\x05\n" +
 	"\n" +
 	"FleetAdmin\x12`\n" +
-	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12f\n" +
-	"\x0fSetMaxStaleness\x12(.tidemark.peer.v1.SetMaxStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12^\n" +
-	"\x12SetPrefixStaleness\x12\x1d.tidemark.peer.v1.PrefixBound\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12i\n" +
+	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12d\n" +
+	"\x12GetSettingVersions\x12+.tidemark.peer.v1.GetSettingVersionsRequest\x1a!.tidemark.peer.v1.SettingVersions\x12f\n" +
+	"\x0fSetMaxStaleness\x12(.tidemark.peer.v1.SetMaxStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12l\n" +
+	"\x12SetPrefixStaleness\x12+.tidemark.peer.v1.SetPrefixStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12i\n" +
 	"\x10SetMemberTimeout\x12).tidemark.peer.v1.SetMemberTimeoutRequest\x1a*.tidemark.peer.v1.SetMemberTimeoutResponse\x12Z\n" +
 	"\vAllowRejoin\x12$.tidemark.peer.v1.AllowRejoinRequest\x1a%.tidemark.peer.v1.AllowRejoinResponse\x12[\n" +
 	"\x10RecordKnownNodes\x12).tidemark.peer.v1.RecordKnownNodesRequest\x1a\x1c.tidemark.peer.v1.KnownNodesB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
@@ -1411,7 +1601,7 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
@@ -1424,20 +1614,23 @@ var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*FleetMember)(nil),                 // 8: tidemark.peer.v1.FleetMember
 	(*RemoveMembersRequest)(nil),        // 9: tidemark.peer.v1.RemoveMembersRequest
 	(*RemoveMembersResponse)(nil),       // 10: tidemark.peer.v1.RemoveMembersResponse
-	(*SetMaxStalenessRequest)(nil),      // 11: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetMaxStalenessResponse)(nil),     // 12: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),     // 13: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil),    // 14: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),          // 15: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),         // 16: tidemark.peer.v1.AllowRejoinResponse
-	(*RecordKnownNodesRequest)(nil),     // 17: tidemark.peer.v1.RecordKnownNodesRequest
-	(*AnnounceNodeRequest)(nil),         // 18: tidemark.peer.v1.AnnounceNodeRequest
-	(*AnnounceNodeResponse)(nil),        // 19: tidemark.peer.v1.AnnounceNodeResponse
-	(*KnownNodes)(nil),                  // 20: tidemark.peer.v1.KnownNodes
-	(*ForwardRegistrationRequest)(nil),  // 21: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 22: tidemark.peer.v1.ForwardRegistrationResponse
-	(*Peer)(nil),                        // 23: tidemark.peer.v1.Peer
-	(*StateUpdate)(nil),                 // 24: tidemark.peer.v1.StateUpdate
+	(*GetSettingVersionsRequest)(nil),   // 11: tidemark.peer.v1.GetSettingVersionsRequest
+	(*SettingVersions)(nil),             // 12: tidemark.peer.v1.SettingVersions
+	(*SetMaxStalenessRequest)(nil),      // 13: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetPrefixStalenessRequest)(nil),   // 14: tidemark.peer.v1.SetPrefixStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 15: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 16: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 17: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 18: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 19: tidemark.peer.v1.AllowRejoinResponse
+	(*RecordKnownNodesRequest)(nil),     // 20: tidemark.peer.v1.RecordKnownNodesRequest
+	(*AnnounceNodeRequest)(nil),         // 21: tidemark.peer.v1.AnnounceNodeRequest
+	(*AnnounceNodeResponse)(nil),        // 22: tidemark.peer.v1.AnnounceNodeResponse
+	(*KnownNodes)(nil),                  // 23: tidemark.peer.v1.KnownNodes
+	(*ForwardRegistrationRequest)(nil),  // 24: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 25: tidemark.peer.v1.ForwardRegistrationResponse
+	(*Peer)(nil),                        // 26: tidemark.peer.v1.Peer
+	(*StateUpdate)(nil),                 // 27: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -1446,32 +1639,34 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	8,  // 3: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
 	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	23, // 6: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
-	23, // 7: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
-	23, // 8: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
-	24, // 9: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	26, // 6: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
+	26, // 7: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
+	26, // 8: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
+	27, // 9: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
 	3,  // 10: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
 	6,  // 11: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	18, // 12: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
-	21, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	21, // 12: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
+	24, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
 	9,  // 14: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	11, // 15: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	1,  // 16: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.PrefixBound
-	13, // 17: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	15, // 18: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	17, // 19: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
-	5,  // 20: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 21: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	19, // 22: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
-	22, // 23: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	10, // 24: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	12, // 25: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	12, // 26: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	14, // 27: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	16, // 28: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	20, // 29: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
-	20, // [20:30] is the sub-list for method output_type
-	10, // [10:20] is the sub-list for method input_type
+	11, // 15: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
+	13, // 16: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	14, // 17: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	16, // 18: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	18, // 19: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	20, // 20: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
+	5,  // 21: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	7,  // 22: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	22, // 23: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
+	25, // 24: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	10, // 25: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	12, // 26: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
+	15, // 27: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	15, // 28: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	17, // 29: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	19, // 30: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	23, // 31: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1490,7 +1685,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -244,6 +244,7 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	FleetAdmin_RemoveMembers_FullMethodName      = "/tidemark.peer.v1.FleetAdmin/RemoveMembers"
+	FleetAdmin_GetSettingVersions_FullMethodName = "/tidemark.peer.v1.FleetAdmin/GetSettingVersions"
 	FleetAdmin_SetMaxStaleness_FullMethodName    = "/tidemark.peer.v1.FleetAdmin/SetMaxStaleness"
 	FleetAdmin_SetPrefixStaleness_FullMethodName = "/tidemark.peer.v1.FleetAdmin/SetPrefixStaleness"
 	FleetAdmin_SetMemberTimeout_FullMethodName   = "/tidemark.peer.v1.FleetAdmin/SetMemberTimeout"
@@ -259,9 +260,11 @@ const (
 type FleetAdminClient interface {
 	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(ctx context.Context, in *RemoveMembersRequest, opts ...grpc.CallOption) (*RemoveMembersResponse, error)
+	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
+	GetSettingVersions(ctx context.Context, in *GetSettingVersionsRequest, opts ...grpc.CallOption) (*SettingVersions, error)
 	SetMaxStaleness(ctx context.Context, in *SetMaxStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error)
 	// SetPrefixStaleness is SetMaxStaleness for the keys with one prefix. It needs format version 3.
-	SetPrefixStaleness(ctx context.Context, in *PrefixBound, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error)
+	SetPrefixStaleness(ctx context.Context, in *SetPrefixStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error)
 	SetMemberTimeout(ctx context.Context, in *SetMemberTimeoutRequest, opts ...grpc.CallOption) (*SetMemberTimeoutResponse, error)
 	// AllowRejoin adds to NodeStatus.rejoining_cluster_ids.
 	AllowRejoin(ctx context.Context, in *AllowRejoinRequest, opts ...grpc.CallOption) (*AllowRejoinResponse, error)
@@ -288,6 +291,16 @@ func (c *fleetAdminClient) RemoveMembers(ctx context.Context, in *RemoveMembersR
 	return out, nil
 }
 
+func (c *fleetAdminClient) GetSettingVersions(ctx context.Context, in *GetSettingVersionsRequest, opts ...grpc.CallOption) (*SettingVersions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SettingVersions)
+	err := c.cc.Invoke(ctx, FleetAdmin_GetSettingVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *fleetAdminClient) SetMaxStaleness(ctx context.Context, in *SetMaxStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetMaxStalenessResponse)
@@ -298,7 +311,7 @@ func (c *fleetAdminClient) SetMaxStaleness(ctx context.Context, in *SetMaxStalen
 	return out, nil
 }
 
-func (c *fleetAdminClient) SetPrefixStaleness(ctx context.Context, in *PrefixBound, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error) {
+func (c *fleetAdminClient) SetPrefixStaleness(ctx context.Context, in *SetPrefixStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetMaxStalenessResponse)
 	err := c.cc.Invoke(ctx, FleetAdmin_SetPrefixStaleness_FullMethodName, in, out, cOpts...)
@@ -346,9 +359,11 @@ func (c *fleetAdminClient) RecordKnownNodes(ctx context.Context, in *RecordKnown
 type FleetAdminServer interface {
 	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error)
+	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
+	GetSettingVersions(context.Context, *GetSettingVersionsRequest) (*SettingVersions, error)
 	SetMaxStaleness(context.Context, *SetMaxStalenessRequest) (*SetMaxStalenessResponse, error)
 	// SetPrefixStaleness is SetMaxStaleness for the keys with one prefix. It needs format version 3.
-	SetPrefixStaleness(context.Context, *PrefixBound) (*SetMaxStalenessResponse, error)
+	SetPrefixStaleness(context.Context, *SetPrefixStalenessRequest) (*SetMaxStalenessResponse, error)
 	SetMemberTimeout(context.Context, *SetMemberTimeoutRequest) (*SetMemberTimeoutResponse, error)
 	// AllowRejoin adds to NodeStatus.rejoining_cluster_ids.
 	AllowRejoin(context.Context, *AllowRejoinRequest) (*AllowRejoinResponse, error)
@@ -368,10 +383,13 @@ type UnimplementedFleetAdminServer struct{}
 func (UnimplementedFleetAdminServer) RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMembers not implemented")
 }
+func (UnimplementedFleetAdminServer) GetSettingVersions(context.Context, *GetSettingVersionsRequest) (*SettingVersions, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSettingVersions not implemented")
+}
 func (UnimplementedFleetAdminServer) SetMaxStaleness(context.Context, *SetMaxStalenessRequest) (*SetMaxStalenessResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaxStaleness not implemented")
 }
-func (UnimplementedFleetAdminServer) SetPrefixStaleness(context.Context, *PrefixBound) (*SetMaxStalenessResponse, error) {
+func (UnimplementedFleetAdminServer) SetPrefixStaleness(context.Context, *SetPrefixStalenessRequest) (*SetMaxStalenessResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPrefixStaleness not implemented")
 }
 func (UnimplementedFleetAdminServer) SetMemberTimeout(context.Context, *SetMemberTimeoutRequest) (*SetMemberTimeoutResponse, error) {
@@ -422,6 +440,24 @@ func _FleetAdmin_RemoveMembers_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FleetAdmin_GetSettingVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSettingVersionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetAdminServer).GetSettingVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetAdmin_GetSettingVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetAdminServer).GetSettingVersions(ctx, req.(*GetSettingVersionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _FleetAdmin_SetMaxStaleness_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetMaxStalenessRequest)
 	if err := dec(in); err != nil {
@@ -441,7 +477,7 @@ func _FleetAdmin_SetMaxStaleness_Handler(srv interface{}, ctx context.Context, d
 }
 
 func _FleetAdmin_SetPrefixStaleness_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PrefixBound)
+	in := new(SetPrefixStalenessRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -453,7 +489,7 @@ func _FleetAdmin_SetPrefixStaleness_Handler(srv interface{}, ctx context.Context
 		FullMethod: FleetAdmin_SetPrefixStaleness_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FleetAdminServer).SetPrefixStaleness(ctx, req.(*PrefixBound))
+		return srv.(FleetAdminServer).SetPrefixStaleness(ctx, req.(*SetPrefixStalenessRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -522,6 +558,10 @@ var FleetAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveMembers",
 			Handler:    _FleetAdmin_RemoveMembers_Handler,
+		},
+		{
+			MethodName: "GetSettingVersions",
+			Handler:    _FleetAdmin_GetSettingVersions_Handler,
 		},
 		{
 			MethodName: "SetMaxStaleness",

@@ -64,6 +64,8 @@ type Policy struct {
 	Revocations []*Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// True from a restore until ApproveAccess.
 	IsUnderReview bool `protobuf:"varint,3,opt,name=is_under_review,json=isUnderReview,proto3" json:"is_under_review,omitempty"`
+	// Random for each replacement of the grants, and possibly empty before the first. Older releases omit it.
+	GrantsNonce   *string `protobuf:"bytes,4,opt,name=grants_nonce,json=grantsNonce,proto3,oneof" json:"grants_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *Policy) GetIsUnderReview() bool {
 		return x.IsUnderReview
 	}
 	return false
+}
+
+func (x *Policy) GetGrantsNonce() string {
+	if x != nil && x.GrantsNonce != nil {
+		return *x.GrantsNonce
+	}
+	return ""
 }
 
 type Revocation struct {
@@ -177,7 +186,9 @@ type ReplaceGrantsRequest struct {
 	// An encoded access.Grants, which replaces all grants.
 	Grants []byte `protobuf:"bytes,1,opt,name=grants,proto3" json:"grants,omitempty"`
 	// If set, the version that the grants in force must have.
-	BaseVersion   *string `protobuf:"bytes,2,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
+	BaseVersion *string `protobuf:"bytes,2,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
+	// If set, the Policy.grants_nonce that the caller read before this attempt, which must be unchanged. Older releases ignore it.
+	ExpectedNonce *string `protobuf:"bytes,3,opt,name=expected_nonce,json=expectedNonce,proto3,oneof" json:"expected_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +233,13 @@ func (x *ReplaceGrantsRequest) GetGrants() []byte {
 func (x *ReplaceGrantsRequest) GetBaseVersion() string {
 	if x != nil && x.BaseVersion != nil {
 		return *x.BaseVersion
+	}
+	return ""
+}
+
+func (x *ReplaceGrantsRequest) GetExpectedNonce() string {
+	if x != nil && x.ExpectedNonce != nil {
+		return *x.ExpectedNonce
 	}
 	return ""
 }
@@ -457,19 +475,23 @@ var File_internal_transport_peerpb_security_proto protoreflect.FileDescriptor
 const file_internal_transport_peerpb_security_proto_rawDesc = "" +
 	"\n" +
 	"(internal/transport/peerpb/security.proto\x12\x10tidemark.peer.v1\"\x12\n" +
-	"\x10GetPolicyRequest\"\x88\x01\n" +
+	"\x10GetPolicyRequest\"\xc1\x01\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06grants\x18\x01 \x01(\fR\x06grants\x12>\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.RevocationR\vrevocations\x12&\n" +
-	"\x0fis_under_review\x18\x03 \x01(\bR\risUnderReview\"W\n" +
+	"\x0fis_under_review\x18\x03 \x01(\bR\risUnderReview\x12&\n" +
+	"\fgrants_nonce\x18\x04 \x01(\tH\x00R\vgrantsNonce\x88\x01\x01B\x0f\n" +
+	"\r_grants_nonce\"W\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\tR\x0ekeyFingerprint\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"g\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xa6\x01\n" +
 	"\x14ReplaceGrantsRequest\x12\x16\n" +
 	"\x06grants\x18\x01 \x01(\fR\x06grants\x12&\n" +
-	"\fbase_version\x18\x02 \x01(\tH\x00R\vbaseVersion\x88\x01\x01B\x0f\n" +
-	"\r_base_version\"X\n" +
+	"\fbase_version\x18\x02 \x01(\tH\x00R\vbaseVersion\x88\x01\x01\x12*\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\tH\x01R\rexpectedNonce\x88\x01\x01B\x0f\n" +
+	"\r_base_versionB\x11\n" +
+	"\x0f_expected_nonce\"X\n" +
 	"\x19RevokeCertificatesRequest\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x19\n" +
 	"\bkey_only\x18\x02 \x01(\bR\akeyOnly\"\x16\n" +
@@ -519,6 +541,7 @@ func file_internal_transport_peerpb_security_proto_init() {
 	if File_internal_transport_peerpb_security_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_security_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_transport_peerpb_security_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -81,6 +81,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrantsNonce != nil {
+		i -= len(*m.GrantsNonce)
+		copy(dAtA[i:], *m.GrantsNonce)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.GrantsNonce)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsUnderReview {
 		i--
 		if m.IsUnderReview {
@@ -189,6 +196,13 @@ func (m *ReplaceGrantsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedNonce != nil {
+		i -= len(*m.ExpectedNonce)
+		copy(dAtA[i:], *m.ExpectedNonce)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.ExpectedNonce)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.BaseVersion != nil {
 		i -= len(*m.BaseVersion)
@@ -440,6 +454,10 @@ func (m *Policy) SizeVT() (n int) {
 	if m.IsUnderReview {
 		n += 2
 	}
+	if m.GrantsNonce != nil {
+		l = len(*m.GrantsNonce)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -474,6 +492,10 @@ func (m *ReplaceGrantsRequest) SizeVT() (n int) {
 	}
 	if m.BaseVersion != nil {
 		l = len(*m.BaseVersion)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedNonce != nil {
+		l = len(*m.ExpectedNonce)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -715,6 +737,39 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnderReview = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantsNonce", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.GrantsNonce = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -947,6 +1002,39 @@ func (m *ReplaceGrantsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			s := string(dAtA[iNdEx:postIndex])
 			m.BaseVersion = &s
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNonce", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.ExpectedNonce = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -43,6 +43,7 @@ func (s *Server) GetPolicy(ctx context.Context, _ *peerpb.GetPolicyRequest) (*pe
 	}
 	policy := s.Permissions.GetPolicy()
 	response := &peerpb.Policy{Grants: []byte(policy.Grants.GetRow().Value), IsUnderReview: policy.IsUnderReview()}
+	response.GrantsNonce = new(access.GetGrantsNonce(s.Store.GetHead().State))
 	for _, revocation := range policy.ListRevocations() {
 		response.Revocations = append(response.Revocations, &peerpb.Revocation{
 			KeyFingerprint: hex.EncodeToString([]byte(revocation.KeyFingerprint)), Description: revocation.Description,
@@ -51,7 +52,7 @@ func (s *Server) GetPolicy(ctx context.Context, _ *peerpb.GetPolicyRequest) (*pe
 	return response, nil
 }
 
-// ReplaceGrants replaces all grants, unless they have changed since request.BaseVersion.
+// ReplaceGrants replaces all grants, unless they have changed since request.BaseVersion or request.ExpectedNonce.
 func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrantsRequest) (*peerpb.PolicyChange, error) {
 	grants, err := access.ParseGrants(string(request.Grants))
 	update := peerpb.NewStateUpdate(grants.ListRows()...)
@@ -61,9 +62,13 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	if err := s.waitForLatestPolicy(ctx); err != nil {
 		return nil, err
 	}
-	expected, err := grants.NewReplacementCondition(s.Store.GetHead().State, request.BaseVersion)
+	state := s.Store.GetHead().State
+	expected, err := grants.NewReplacementCondition(state, request.BaseVersion)
 	if err != nil {
 		return nil, s.convertError(err)
+	}
+	if request.ExpectedNonce != nil && *request.ExpectedNonce != access.GetGrantsNonce(state) {
+		return nil, newRedirectError(errConcurrentChange, nil) // A caller that has not abandoned this attempt repeats it with the new nonce.
 	}
 	update.Expected = peerpb.EncodeStateRows(expected)
 	err = s.saveRequest(ctx, forward.Request{StateUpdate: update})
