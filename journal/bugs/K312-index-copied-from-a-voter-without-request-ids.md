@@ -12,4 +12,7 @@ once its source has applied a later batch, it looks like one of a cluster that w
 
 **Cost.** Two voters that are rebuilt together in one region each copy from another region. If every admitted source fails, the copy can still come from such a neighbor, which gives `unknown` for at most 24 hours and no wrong result.
 
+**Still open.** An independent model tester of the fix replaced only `store/` with the clone, and kept `wal/`. That voter resumes as admitted, so its neighbor still copies from it (9 of 9).
+Its reports would need to say that it lacks the IDs, which has not been tried. `TestCatchUpAvoidsAnAdmittedNeighborThatLacksRequestIDs` is expected to fail.
+
 **Test.** `consensus.TestCatchUpPrefersAnAdmittedVoterToANeighborThatMayLackRequestIDs`. The real-process case passes 12 of 12.

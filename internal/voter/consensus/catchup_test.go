@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestBlankVoterCatchesUpOnlyFromTheWritersCluster(t *testing.T) {
@@ -27,4 +30,18 @@ func TestCatchUpPrefersAnAdmittedVoterToANeighborThatMayLackRequestIDs(t *testin
 	require.Equal(t, "C:1", machine.ListCatchUpSources()[0])
 	machine.peers.findPeer("C").report.Admitted = false
 	require.Equal(t, []string{"A:1", "B:1", "E:1", "C:1"}, machine.ListCatchUpSources())
+}
+
+func TestCatchUpAvoidsAnAdmittedNeighborThatLacksRequestIDs(t *testing.T) {
+	c := newQuietCluster(t, 5)
+	c.blockLinks("AC") // C begins its own catch-up only once it hears the writer.
+	c.advanceTime(2 * ElectionTimeout)
+	c.getMachine("C").apply.lacksRequests = true
+	c.advanceTime(ElectionTimeout)
+	machine := c.getMachine("D")
+	var err error
+	if machine.ListCatchUpSources()[0] == "C:1" {
+		err = errors.New("the first source lacks the request IDs")
+	}
+	knownbug.ExpectFailure(t, "K312", err, "lacks the request IDs")
 }
