@@ -15,9 +15,15 @@ A key whose version is above that of the last progress write is no copy, unless 
 A run that compares again also uses the versions in its memory. A replay saves such keys in the conflict log before its first progress write, which would hide them from the next run.
 A key is a copy again once a comparison finds it equal to etcd's current value.
 
+That missed a put if a lagging migration then saved progress and ended: the next run copied an older change of etcd over it. A second model reader proposed to ask Tidemark's history.
+The progress now has `lag_cursor`: every write below it is older than every change that etcd has yet to deliver. A run notes a cursor, then reads etcd's revision, and saves that cursor once it has copied that revision.
+It does so when it compares and at each report. Before the next run replaces a key whose version is between `lag_cursor` and the last progress write, it checks that the transaction at that version also wrote the progress or a chunk log.
+It asks the archives, then reads at that exact cursor, which also works on nodes of 0.2.0. If neither answers, it stops.
+A key that a comparison found equal falls below `lag_cursor`, so it needs no record of its own.
+
 ## What remains
-A put of the copied value is missed if the running migration then saves progress, and ends before it reaches etcd's change of that key. That change is then copied.
-It is older than the put only if the migration lagged at that time. Two complete designs were rejected on paper:
+A put of the copied value is missed if the running migration then saves progress, catches up and ends, and etcd changes the key after that put. That newer change is then copied, where the command should stop.
+An older change can still be copied if an earlier build wrote the progress last, because it drops `lag_cursor`. Two complete designs were rejected on paper:
 
 - The version of each copy in Tidemark. That doubles the operations of a transaction, so fewer of etcd's transactions stay atomic.
 - Tidemark's history since the previous comparison. A migration can run for longer than that is retained, and nodes of 0.2.0 have none.
@@ -27,13 +33,19 @@ Two partial designs were also rejected on paper:
 - The cursors of the migration's own recent writes in its progress. Every write would repeat that list, which grows with the lag, and a limit on it leaves the same gap.
 - A digest of the copies' versions. It shows that some key was put but not which, and no longer matches once any conflict has been resolved.
 
-A second model reader found that the objection to the history rules out only a complete fix. Before a run replaces a key, it could ask whether the transaction at that key's version also wrote the progress, as `listDeletedKeys` does, and stop if not.
-That is left to try, and is not small: it needs a durable record of the keys that a comparison found equal, and must stop or guess wherever the history is trimmed.
-
 ## Cost
-One more field in the progress, which earlier releases ignore. A program that writes the same values to both sides can now stop the migration with a conflict.
+Two more fields in the progress, which earlier releases ignore. A program that writes the same values to both sides can now stop the migration with a conflict.
+One more read for each comparison, and at most one more write of the progress when the lag returns to 0.
+After a run that ended with a lag, the next one stops if etcd has changed a key that was copied during that lag, and the history of the lag is gone: by default after 7 days,
+after 1 hour without archives, or after a purge or a restore of Tidemark. A put of etcd's value or `--overwrite` resolves that.
 
 ## Test
 In `cli/migration`: `TestReplaySkipsAKeyThatWasChangedBackInTidemark` and `TestResumedMigrationStopsAtAKeyThatWasChangedBackInTidemark`, each with a mutation, and
-`TestRunningMigrationStopsAtAKeyThatWasChangedBackInTidemark`. `TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged` is expected to fail.
+`TestRunningMigrationStopsAtAKeyThatWasChangedBackInTidemark`.
 With real processes the key's history had `allow` before the fix and not after it, also with two SIGKILLs of the replay.
+
+For the lag: `TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged` and `TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged`, with three mutations.
+`TestLaggingMigrationResumes`, `TestLaggingMigrationResumesWithoutArchives`, `TestLaggingMigrationStopsIfTheHistoryIsTrimmed` and `TestMigrationThatEndedWithoutLagNeedsNoHistory` cover the cost.
+With real processes and a SIGKILL during the lag, the key became `allow` before the fix, and stayed `deny` with a conflict after it. Without the put the migration resumed, as it did after each of 16 SIGKILLs under load.
+Both ran with TLS under `deploy/permissions.toml`, and against voters of format version 2.
+`TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt` is expected to fail.

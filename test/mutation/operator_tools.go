@@ -180,6 +180,21 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestReplaySkipsAKeyThatWasChangedBackInTidemark",
 	},
 	{
+		"migration: replace a key that was rewritten during a lag",
+		[]edit{{"cli/migration/resume.go", `err = m.detectRewrite(ctx, pair, earlier)`, `err = nil`}},
+		"cli/migration.TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged",
+	},
+	{
+		"migration: replay over a key that was rewritten during a lag",
+		[]edit{{"cli/migration/rewritten_keys.go", `range m.replay.unverifiedRecords`, `range m.replay.unverifiedRecords[:0]`}},
+		"cli/migration.TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged",
+	},
+	{
+		"migration: advance the lag cursor before the copy reaches the checkpoint",
+		[]edit{{"cli/migration/state.go", `revision >= m.checkpoint.revision`, `true`}},
+		"cli/migration.TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged",
+	},
+	{
 		"migration: ignore the deletes in Tidemark's history",
 		[]edit{{"cli/migration/deleted_keys.go", `if m.replay.deletedKeys[key] {`, `if false {`}},
 		"cli/migration.TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected",

@@ -34,22 +34,22 @@ func (m *Migration) skipIfDeletedInTidemark(ctx context.Context, change client.O
 func (m *Migration) listDeletedKeys(ctx context.Context) (map[keyHash]bool, error) {
 	migrationCursors, keys := map[uint64]bool{}, map[keyHash]bool{}
 	// Every transaction of a migration also writes its progress.
-	if err := m.visitHistory(ctx, m.getStateKey(), func(event client.Event) { migrationCursors[event.Cursor] = true }); err != nil {
+	if err := m.visitHistory(ctx, m.getStateKey(), m.state.ResumeCursor, func(event client.Event) { migrationCursors[event.Cursor] = true }); err != nil {
 		return nil, err
 	}
-	return keys, m.visitHistory(ctx, m.Prefix, func(event client.Event) {
+	return keys, m.visitHistory(ctx, m.Prefix, m.state.ResumeCursor, func(event client.Event) {
 		if event.Deleted && !migrationCursors[event.Cursor] {
 			keys[hashKey(event.Key)] = true
 		}
 	})
 }
 
-func (m *Migration) visitHistory(ctx context.Context, prefix string, visit func(client.Event)) error {
+func (m *Migration) visitHistory(ctx context.Context, prefix string, afterCursor uint64, visit func(client.Event)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	pageTimer := time.AfterFunc(m.getTimeout(), func() { cancel(fmt.Errorf("no response for %v", m.getTimeout())) })
 	defer pageTimer.Stop()
-	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: m.state.ResumeCursor}) {
+	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: afterCursor}) {
 		if err != nil {
 			return err
 		}

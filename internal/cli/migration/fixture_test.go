@@ -25,6 +25,11 @@ type fixture struct {
 func newFixture(t *testing.T, sourceAddress string) *fixture {
 	cluster, err := testcluster.StartCluster(t.TempDir())
 	require.NoError(t, err)
+	return connectFixture(t, sourceAddress, cluster)
+}
+
+// connectFixture stops cluster when t ends.
+func connectFixture(t *testing.T, sourceAddress string, cluster *testcluster.Cluster) *fixture {
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	destination, err := client.New(client.Options{Endpoints: cluster.Endpoints})
 	require.NoError(t, err)

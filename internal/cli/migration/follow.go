@@ -189,6 +189,9 @@ func (m *Migration) reportProgress(ctx context.Context, watch *sourceWatch, leas
 	if watch.stream.Context().Err() != nil {
 		return nil
 	}
+	if err := m.advanceLagCheckpoint(ctx, header.Revision); err != nil {
+		return err
+	}
 	m.ReportProgress(Progress{Revision: m.state.Revision, Lag: header.Revision - m.state.Revision, LeasedCount: leasedCount})
 	return watch.requestProgress()
 }

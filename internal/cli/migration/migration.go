@@ -53,6 +53,10 @@ type Migration struct {
 	unmarkedLogDeletes []client.Operation
 	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
 	mayMissDeletes bool
+	// checkpoint supplies the state's LagCursor once the copy has reached its revision.
+	checkpoint lagCheckpoint
+	// hasSavedRevision means that this run has advanced the copy, so copied holds verified versions.
+	hasSavedRevision bool
 }
 
 // Progress says that Tidemark has every change through Revision, and that etcd is Lag revisions further.
@@ -74,10 +78,15 @@ func (m *Migration) Run(ctx context.Context) error {
 }
 
 func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
+	lagCursor, err := m.readNextCursor(ctx) // It must precede the read of etcd's revision.
+	if err != nil {
+		return err
+	}
 	header, err := m.readHeader(ctx)
 	if err != nil {
 		return err
 	}
+	m.checkpoint = lagCheckpoint{lagCursor: lagCursor, revision: header.Revision}
 	if err := m.CheckStatePrefix(ctx, header.Revision); err != nil {
 		return err
 	}

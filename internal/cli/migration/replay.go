@@ -22,6 +22,9 @@ type replayPlan struct {
 	skippedKeys map[keyHash]bool
 	// resolvedKeys are the skippedKeys that were copies, that both sides have changed, and that are equal at endRevision.
 	resolvedKeys []keyHash
+	// unverifiedRecords are equal at endRevision, have changes to replay, and may not be copies. They have no Value.
+	unverifiedRecords []client.Record
+	progressHistory   progressHistory
 	// hasUnsavedConflicts means that logSkippedKey has added to the conflict log since it was last saved.
 	hasUnsavedConflicts bool
 }
@@ -76,6 +79,9 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 		return m.saveChangeSet(ctx, pending)
 	case earlier.digest == nil:
 		return fmt.Errorf("etcd has compacted revision %d, so the changes since then cannot be copied without splitting its transactions; %s", m.state.Revision, overwriteAdvice)
+	}
+	if err := m.skipRewrittenKeys(ctx); err != nil {
+		return err
 	}
 	for key := range earlier.versions { // Both sides have deleted these.
 		m.replay.skippedKeys[key] = true

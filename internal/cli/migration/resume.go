@@ -31,7 +31,7 @@ type earlierCopy struct {
 // getExpectedVersion returns the version of record, whose value equals etcd's at the state's revision, if it is a copy.
 // It returns lostVersion if another client has written that value.
 func (m *Migration) getExpectedVersion(record client.Record) uint64 {
-	isNewerThanCopy := record.Version > cmp.Or(m.state.CopyCursor, m.stateVersion)
+	isNewerThanCopy := record.Version > m.getCopyCursor()
 	if m.copied != nil { // An earlier attempt of this run knows the exact versions.
 		isNewerThanCopy = isNewerThanCopy || record.Version > cmp.Or(m.copied.getVersion(record.Key), lostVersion)
 	}
@@ -102,6 +102,9 @@ func (m *Migration) listChanges(ctx context.Context, snapshot *Snapshot, earlier
 	return func(yield func(client.Operation, error) bool) {
 		for pair, err := range m.ListPairs(ctx, snapshot) {
 			isCopy := true
+			if err == nil && earlier != nil {
+				err = m.detectRewrite(ctx, pair, earlier)
+			}
 			if err == nil && earlier != nil {
 				isCopy, err = m.classifyPair(pair, earlier)
 				if err == nil && isCopy {

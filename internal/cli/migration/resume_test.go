@@ -311,6 +311,14 @@ func (f *fixture) interruptReplay(lastRevision int64) {
 }
 
 func TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark(t *testing.T) {
+	t.Parallel()
+	for _, dropsLagCursor := range []bool{false, true} {
+		t.Run(fmt.Sprint("dropsLagCursor=", dropsLagCursor), func(t *testing.T) { checkInterruptedReplaySkipsKey(t, dropsLagCursor) })
+	}
+}
+
+// With dropsLagCursor, the state is as an earlier build writes it, so only the conflict log identifies the key.
+func checkInterruptedReplaySkipsKey(t *testing.T, dropsLagCursor bool) {
 	f := startFixture(t)
 	f.fillSource("deny/", largeRuleCount)
 	require.NoError(t, f.migrate())
@@ -322,6 +330,12 @@ func TestInterruptedReplayStillSkipsKeysThatWereChangedInTidemark(t *testing.T) 
 	firstCursor := f.destination.GetCursor()
 
 	f.interruptReplay(equalRevision)
+	if dropsLagCursor {
+		stateKey := f.newMigration().getStateKey()
+		otherFields, _, isFound := strings.Cut(f.readDestination(stateKey), `,"lag_cursor"`)
+		require.True(t, isFound)
+		f.writeDestination(client.NewPut(stateKey, []byte(otherFields+"}")))
+	}
 	require.NoError(t, f.migrate())
 	require.Empty(t, f.listDifferentKeys())
 	var violation error

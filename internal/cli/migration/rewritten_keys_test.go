@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/testing/knownbug"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -45,6 +48,9 @@ func TestReplaySkipsAKeyThatWasChangedBackInTidemark(t *testing.T) {
 			version := f.rewritePolicy()
 			if isInterrupted {
 				f.interruptReplay(firstRevision)
+				next := f.newMigration()
+				require.NoError(t, next.loadConflictLog(testnode.NewContext(t)))
+				require.Contains(t, next.conflicts, hashKey("policy"), "the next run must not depend on Tidemark's history")
 			}
 			require.NoError(t, f.migrate())
 			require.Equal(t, version, f.readPolicyVersion())
@@ -98,16 +104,124 @@ func TestKeyThatARunFoundEqualIsACopyAgain(t *testing.T) {
 	require.Empty(t, f.listDifferentKeys())
 }
 
+// copyPut makes m, whose run has ended, save etcd's put of value in key at revision.
+func (f *fixture) copyPut(m *Migration, key, value string, revision int64) {
+	change := client.NewPut(key, []byte(value))
+	m.digest.recordChange(change)
+	require.NoError(f.t, m.saveAtomically(testnode.NewContext(f.t), []client.Operation{change}, revision))
+}
+
+// rewritePolicyDuringLag calls rewritePolicy after etcd has put "allow" in that key.
+// A migration then saves two earlier revisions, and ends.
+func (f *fixture) rewritePolicyDuringLag() (version uint64) {
+	lagging := f.newMigration()
+	require.NoError(f.t, f.runMigration(lagging))
+	firstRevision := f.writeSource(clientv3.OpPut("other", "1"))
+	secondRevision := f.writeSource(clientv3.OpPut("other", "2"))
+	sourceRevision := f.writeSource(clientv3.OpPut("policy", "allow"))
+	version = f.rewritePolicy()
+	f.copyPut(lagging, "other", "1", firstRevision)
+	require.NoError(f.t, lagging.advanceLagCheckpoint(testnode.NewContext(f.t), sourceRevision))
+	f.copyPut(lagging, "other", "2", secondRevision)
+	return version
+}
+
 func TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged(t *testing.T) {
 	f := startPolicyFixture(t, 0)
+	version := f.rewritePolicyDuringLag()
+	require.ErrorContains(t, f.migrate(), `key "policy" was changed in Tidemark`)
+	require.Equal(t, version, f.readPolicyVersion())
+
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.NoError(t, f.migrate())
+	f.writeSource(clientv3.OpPut("policy", "followed again"))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged(t *testing.T) {
+	f := startPolicyFixture(t, largeRuleCount)
+	version := f.rewritePolicyDuringLag()
+	f.swapRules(largeRuleCount)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.NoError(t, f.migrate())
+	require.Equal(t, version, f.readPolicyVersion())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+// interruptLaggingMigration leaves a copy of key "policy" that was saved during a lag, and that etcd has replaced by "3".
+func (f *fixture) interruptLaggingMigration() {
 	lagging := f.newMigration()
-	require.NoError(t, f.runMigration(lagging))
-	revision := f.writeSource(clientv3.OpPut("other", "1"))
+	require.NoError(f.t, f.runMigration(lagging))
+	f.copyPut(lagging, "policy", "1", f.writeSource(clientv3.OpPut("policy", "1")))
+	f.copyPut(lagging, "other", "2", f.writeSource(clientv3.OpPut("other", "2")))
+	f.writeSource(clientv3.OpPut("policy", "3"))
+}
+
+// startFixtureWithoutArchives also returns a function that trims the history of every store.
+func startFixtureWithoutArchives(t *testing.T) (_ *fixture, trimHistory func()) {
+	t.Parallel()
+	cluster, err := testcluster.NewCluster(t.TempDir())
+	require.NoError(t, err)
+	for _, settings := range cluster.Voters {
+		settings.History.Disabled = true
+		require.NoError(t, node.FormatVoter(settings))
+	}
+	require.NoError(t, cluster.Start())
+	f := connectFixture(t, testnode.StartEtcd(t), cluster)
+	return f, func() {
+		ctx := testnode.NewContext(t)
+		cursor := f.destination.GetCursor()
+		_, err := testnode.ConnectEtcdClient(t, cluster.Endpoints[0]).Compact(ctx, int64(cursor))
+		require.NoError(t, err)
+		for _, endpoint := range cluster.Endpoints {
+			_, err := testnode.ConnectEtcdClient(t, endpoint).Get(ctx, "policy", clientv3.WithRev(int64(cursor-1)))
+			require.ErrorIs(t, err, rpctypes.ErrCompacted)
+		}
+	}
+}
+
+func TestLaggingMigrationResumes(t *testing.T) {
+	f := startFixture(t)
+	f.interruptLaggingMigration()
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestLaggingMigrationResumesWithoutArchives(t *testing.T) {
+	f, _ := startFixtureWithoutArchives(t)
+	f.interruptLaggingMigration()
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestLaggingMigrationStopsIfTheHistoryIsTrimmed(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	f.interruptLaggingMigration()
+	trimHistory()
+	require.ErrorContains(t, f.migrate(), `etcd changed key "policy", and Tidemark's history must show`)
+	require.Equal(t, "1", f.readDestination("policy"))
+	f.writeDestination(client.NewPut("policy", []byte("3")))
+	require.NoError(t, f.migrate())
+}
+
+func TestMigrationThatEndedWithoutLagNeedsNoHistory(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.NoError(t, f.migrate())
+	trimHistory()
 	f.writeSource(clientv3.OpPut("policy", "allow"))
-	f.rewritePolicy()
-	change := client.NewPut("other", []byte("1"))
-	lagging.digest.recordChange(change)
-	require.NoError(t, lagging.saveAtomically(testnode.NewContext(t), []client.Operation{change}, revision))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	require.NoError(t, f.migrate(func() {
+		f.rewritePolicy()
+		f.writeSource(clientv3.OpPut("other", "1"))
+	}))
+	f.writeSource(clientv3.OpPut("policy", "allow"))
 
 	err := f.migrate()
 	if value := f.readDestination("policy"); value != "deny" {

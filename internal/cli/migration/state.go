@@ -55,6 +55,8 @@ type state struct {
 	// CopyCursor is the cursor of the write that recorded Revision, or 0 if that is the state's version.
 	// No copy has a greater version, unless a chunk log lists it.
 	CopyCursor uint64 `json:"copy_cursor,omitempty"`
+	// LagCursor is the first cursor whose write can be newer than a change in etcd after Revision. Earlier builds drop it.
+	LagCursor uint64 `json:"lag_cursor,omitempty"`
 }
 
 // chunkLogMarker starts the name of a chunk log, so that one delete covers all of them and no key of a user.
@@ -142,8 +144,10 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	}
 	m.state.ResumeCursor = cmp.Or(m.state.ResumeCursor, saved.Version)
 	m.state.CopyCursor = cmp.Or(m.state.CopyCursor, saved.Version)
+	m.state.LagCursor = cmp.Or(m.state.LagCursor, m.state.CopyCursor+1)
 	if m.state.Revision == header.Revision { // There is nothing to replay, so no later save would clear them.
 		m.state.ResumeCursor, m.state.CopyCursor = 0, 0
+		m.state.LagCursor = m.checkpoint.lagCursor
 	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if overwrites { // etcd may have another history now.
@@ -205,10 +209,14 @@ func (m *Migration) readState(ctx context.Context, allowsOverlap bool) (saved cl
 	return client.Record{}, overlapError
 }
 
-func (m *Migration) listRecords(ctx context.Context, prefix string) (records []client.Record, _ error) {
+func (m *Migration) listRecords(ctx context.Context, prefix string) ([]client.Record, error) {
+	return m.listRecordsWithOption(ctx, prefix, client.WithLinearizability())
+}
+
+func (m *Migration) listRecordsWithOption(ctx context.Context, prefix string, option client.ReadOption) (records []client.Record, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
 	defer cancel()
-	for page, err := range m.Destination.List(ctx, prefix, client.WithLinearizability()) {
+	for page, err := range m.Destination.List(ctx, prefix, option) {
 		if err != nil {
 			return nil, fmt.Errorf("read the progress under --state-prefix %q: %w", m.StatePrefix, err)
 		}
@@ -219,11 +227,16 @@ func (m *Migration) listRecords(ctx context.Context, prefix string) (records []c
 
 // saveAtomically saves changes, which must fit in one transaction and bring the copy to revision.
 func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operation, revision int64, cleanup ...client.Operation) error {
-	next := state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum}
+	next := state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum, LagCursor: m.state.LagCursor}
 	if revision < m.replay.endRevision {
 		next.ResumeCursor = m.state.ResumeCursor
 	}
-	return m.saveState(ctx, changes, next, cleanup...)
+	if revision >= m.checkpoint.revision {
+		next.LagCursor = m.checkpoint.lagCursor
+	}
+	err := m.saveState(ctx, changes, next, cleanup...)
+	m.hasSavedRevision = m.hasSavedRevision || err == nil
+	return err
 }
 
 // saveInChunks saves changes, which bring the copy to revision, in concurrent transactions.
