@@ -109,8 +109,8 @@ when it has caught up. Then stop OLD_NAME and wipe its data directory.`,
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		oldName, replacement := arguments[0], &peerpb.VoterSlot{Name: arguments[1], Region: arguments[2], Address: arguments[3]}
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			if _, err := voters.ReplaceVoter(ctx, &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement}); err != nil {
+		return changeMembership(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) error {
+			if _, err := voters.ReplaceVoter(ctx, &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version}); err != nil {
 				return err
 			}
 			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"replaced", oldName}, {"replacement", replacement.Name}})
@@ -134,8 +134,8 @@ Saved writes can be lost unless
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			change, err := voters.ForceQuorum(ctx, &peerpb.ForceQuorumRequest{})
+		return changeMembership(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) error {
+			change, err := voters.ForceQuorum(ctx, &peerpb.ForceQuorumRequest{ExpectedVersion: version})
 			if err != nil {
 				return err
 			}
@@ -158,6 +158,18 @@ func waitForEpoch(ctx context.Context, flags *clientFlags, epoch uint64) error {
 				return context.Cause(ctx)
 			}
 		}
+	})
+}
+
+// changeMembership is callAdmin with the version from before each attempt, so that a delayed attempt has no effect
+// after an election or a replacement. The version is nil if the voter's release has none.
+func changeMembership(ctx context.Context, flags *clientFlags, call func(context.Context, peerpb.AdminClient, *peerpb.MembershipVersion) error) error {
+	return callAdmin(ctx, flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+		version, err := voters.GetMembershipVersion(ctx, &peerpb.GetMembershipVersionRequest{})
+		if err != nil && status.Code(err) != codes.Unimplemented {
+			return err
+		}
+		return call(ctx, voters, version)
 	})
 }
 

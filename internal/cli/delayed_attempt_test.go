@@ -1,19 +1,24 @@
 package cli
 
 import (
+	"context"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -35,8 +40,12 @@ func recordLastRequest(t *testing.T, voterAddress, commandLine string) (replayRe
 		if err := stream.RecvMsg(&request); err != nil {
 			return err
 		}
-		callVoter := func() error { return voter.Invoke(testnode.NewContext(t), method, &request, &response) }
-		lastCall.Store(&callVoter)
+		callVoter := func() error {
+			return voter.Invoke(testnode.NewContext(t), method, &request, &response, grpc.WaitForReady(true))
+		}
+		if strings.Contains(method, "Admin/") { // force-quorum ends with a call of GetStatus.
+			lastCall.Store(&callVoter)
+		}
 		if err := callVoter(); err != nil {
 			return err
 		}
@@ -50,8 +59,18 @@ func recordLastRequest(t *testing.T, voterAddress, commandLine string) (replayRe
 	require.NoError(t, err)
 	go func() { _ = proxy.Serve(listener) }()
 
-	runWithoutTLS(t, exitSuccess, append(strings.Fields(commandLine), "--timeout", "1m", "--endpoint", peer.Address)...)
+	testShell{t: t, endpoint: peer.Address}.repeatWhileRefused(commandLine + " --tls-ca= --tls-cert= --tls-key=")
 	return *lastCall.Load()
+}
+
+// repeatWhileRefused requires that commandLine succeeds. A voter may refuse it until it has the reports of its peers.
+func (s testShell) repeatWhileRefused(commandLine string) {
+	testnode.WaitUntil(s.t, commandLine+" succeeds", func() bool {
+		var output strings.Builder
+		status := Run(s.buildArguments(commandLine), nil, &output, &output)
+		require.Contains(s.t, []int{exitSuccess, exitRefused}, status, output.String())
+		return status == exitSuccess
+	})
 }
 
 func TestDelayedRequestUndoesNoWithdrawal(t *testing.T) {
@@ -80,4 +99,61 @@ func TestDelayedRequestUndoesNoSetting(t *testing.T) {
 			require.ErrorContains(t, replayRequest(), "was saved first", setting)
 		}
 	}
+}
+
+// formatSecuredCluster returns a cluster whose voters have not started, and a shell for voter-1.
+func formatSecuredCluster(t *testing.T) (testShell, *testcluster.Cluster) {
+	if testtls.Current == nil {
+		t.Skip("needs TLS")
+	}
+	t.Parallel()
+	cluster, err := testcluster.NewCluster(t.TempDir())
+	require.NoError(t, err)
+	shell := newTestShell(t, cluster)
+	shell.endpoint = cluster.Endpoints[0]
+	for _, settings := range cluster.Voters {
+		require.NoError(t, node.FormatVoter(settings))
+	}
+	return shell, cluster
+}
+
+// startBareMajority starts voter-1 and voter-2, which elect no writer without force-quorum.
+func startBareMajority(shell testShell, cluster *testcluster.Cluster) (stopVoters func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var runs errgroup.Group
+	stopVoters = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(shell.t, runs.Wait())
+	})
+	shell.t.Cleanup(stopVoters)
+	for _, settings := range cluster.Voters[:2] {
+		voter, err := node.OpenVoter(settings, node.Environment{Logger: cluster.Logger})
+		require.NoError(shell.t, err)
+		runs.Go(func() error { return voter.Run(ctx) })
+	}
+	testnode.WaitUntil(shell.t, "only voter-3 is missing", func() bool {
+		return strings.Contains(shell.runCommand("admin voters", "", exitSuccess), "no writer: missing voters voter-3")
+	})
+	return stopVoters
+}
+
+func TestDelayedRequestForcesNoLaterOutage(t *testing.T) {
+	shell, cluster := formatSecuredCluster(t)
+	stopVoters := startBareMajority(shell, cluster)
+	replayRequest := recordLastRequest(t, shell.endpoint, "admin force-quorum")
+	stopVoters()
+	startBareMajority(shell, cluster)
+	require.ErrorContains(t, replayRequest(), "have changed since")
+	shell.repeatWhileRefused("admin force-quorum")
+}
+
+func TestDelayedRequestUndoesNoLaterReplacement(t *testing.T) {
+	shell, cluster := formatSecuredCluster(t)
+	startBareMajority(shell, cluster)
+	shell.repeatWhileRefused("admin force-quorum")
+	shell.repeatWhileRefused("admin handover voter-1")
+	replayRequest := recordLastRequest(t, shell.endpoint, "admin replace-voter voter-3 voter-4 region-3 "+testnode.ReserveAddress(t))
+	shell.repeatWhileRefused("admin replace-voter voter-4 voter-3 region-3 " + cluster.Endpoints[2])
+	require.ErrorContains(t, replayRequest(), "have changed since")
+	require.NotContains(t, shell.runCommand("admin voters", "", exitSuccess), "voter-4")
 }

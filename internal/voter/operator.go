@@ -2,10 +2,12 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	shutdownHandoverTimeout = 2 * time.Second
 	handoverPollInterval    = 10 * time.Millisecond
 )
+
+// ErrMembershipChanged reports that the expected version of a request is not the result of GetMembershipVersion.
+var ErrMembershipChanged = errors.New("the epoch or the voters have changed since the request was sent")
 
 // Leave prepares a graceful shutdown. A writer hands over, so that no write is refused. Call it before Run's context ends.
 func (v *Voter) Leave(ctx context.Context) {
@@ -34,16 +39,45 @@ func (v *Voter) HandOver(name string) (successorName string, epoch uint64, err e
 	return successorName, epoch, err
 }
 
-// ReplaceVoter calls consensus.StateMachine.ReplaceVoter.
-func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot) error {
+// GetMembershipVersion returns a value that changes with each election and each replacement that this voter learns of.
+func (v *Voter) GetMembershipVersion() (version *peerpb.MembershipVersion) {
+	v.lock.Run(func() { version = v.core.getMembershipVersion() })
+	return version
+}
+
+// getMembershipVersion may use the store, because the writer of an epoch confirms a replacement only once its store has it.
+func (c *Core) getMembershipVersion() *peerpb.MembershipVersion {
+	version := &peerpb.MembershipVersion{Epoch: c.GetStatus().Epoch}
+	if membership := c.store.GetHead().Membership; membership != nil {
+		version.ReplacementCount = membership.ReplacementCount
+	}
+	return version
+}
+
+// runAtVersion calls input in a cycle in which the membership has the expected version. A nil expected matches any.
+func (v *Voter) runAtVersion(expected *peerpb.MembershipVersion, input func(*Core) error) error {
 	err := ErrNotRunning
-	v.runCycle(func(core *Core) { err = core.ReplaceVoter(oldName, replacement) })
+	v.runCycle(func(core *Core) {
+		version := core.getMembershipVersion()
+		if expected != nil && (version.Epoch != expected.Epoch || version.ReplacementCount != expected.ReplacementCount) {
+			err = ErrMembershipChanged
+			return
+		}
+		err = input(core)
+	})
 	return err
 }
 
-// ForceQuorum calls consensus.StateMachine.ForceQuorum.
-func (v *Voter) ForceQuorum() (absentNames []string, epoch uint64, err error) {
-	err = ErrNotRunning
-	v.runCycle(func(core *Core) { absentNames, epoch, err = core.ForceQuorum() })
+// ReplaceVoter calls consensus.StateMachine.ReplaceVoter if expected is nil or the current version.
+func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot, expected *peerpb.MembershipVersion) error {
+	return v.runAtVersion(expected, func(core *Core) error { return core.ReplaceVoter(oldName, replacement) })
+}
+
+// ForceQuorum calls consensus.StateMachine.ForceQuorum if expected is nil or the current version.
+func (v *Voter) ForceQuorum(expected *peerpb.MembershipVersion) (absentNames []string, epoch uint64, err error) {
+	err = v.runAtVersion(expected, func(core *Core) (err error) {
+		absentNames, epoch, err = core.ForceQuorum()
+		return err
+	})
 	return absentNames, epoch, err
 }

@@ -10,6 +10,16 @@ var refusalMutations = []mutation{
 		"serving/httpapi.TestOverloadedNodeDoesNotRefuseTheRepeatOfASavedWrite",
 	},
 	{
+		"refusals: accept a delayed force-quorum after an election",
+		[]edit{{"voter/operator.go", "version.Epoch != expected.Epoch", "false"}},
+		"cli.TestDelayedRequestForcesNoLaterOutage",
+	},
+	{
+		"refusals: accept a delayed replace-voter after another replacement",
+		[]edit{{"voter/operator.go", "version.ReplacementCount != expected.ReplacementCount", "false"}},
+		"cli.TestDelayedRequestUndoesNoLaterReplacement",
+	},
+	{
 		"refusals: compare a repeated replace-voter with the configured address",
 		[]edit{{"voter/admin/admin.go", "Address: slot.RecordedAddress", "Address: slot.Address"}},
 		"voter.TestReplaceVoterWithAFormerNameCanBeRepeated",

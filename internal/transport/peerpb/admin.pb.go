@@ -357,17 +357,108 @@ func (x *EpochChange) GetAbsentVoters() []string {
 	return nil
 }
 
-type ReplaceVoterRequest struct {
+type GetMembershipVersionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldName       string                 `protobuf:"bytes,1,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
-	Replacement   *VoterSlot             `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *GetMembershipVersionRequest) Reset() {
+	*x = GetMembershipVersionRequest{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMembershipVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMembershipVersionRequest) ProtoMessage() {}
+
+func (x *GetMembershipVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMembershipVersionRequest.ProtoReflect.Descriptor instead.
+func (*GetMembershipVersionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{6}
+}
+
+// MembershipVersion is one voter's view. The caller reads it from that voter before each attempt, so that a delayed
+// attempt has no effect after an election or a replacement. A request with another expected_version is redirected.
+type MembershipVersion struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReplacementCount uint64                 `protobuf:"varint,2,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MembershipVersion) Reset() {
+	*x = MembershipVersion{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipVersion) ProtoMessage() {}
+
+func (x *MembershipVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipVersion.ProtoReflect.Descriptor instead.
+func (*MembershipVersion) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MembershipVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MembershipVersion) GetReplacementCount() uint64 {
+	if x != nil {
+		return x.ReplacementCount
+	}
+	return 0
+}
+
+type ReplaceVoterRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	OldName         string                 `protobuf:"bytes,1,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
+	Replacement     *VoterSlot             `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	ExpectedVersion *MembershipVersion     `protobuf:"bytes,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *ReplaceVoterRequest) Reset() {
 	*x = ReplaceVoterRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +470,7 @@ func (x *ReplaceVoterRequest) String() string {
 func (*ReplaceVoterRequest) ProtoMessage() {}
 
 func (x *ReplaceVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +483,7 @@ func (x *ReplaceVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVoterRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVoterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplaceVoterRequest) GetOldName() string {
@@ -409,6 +500,13 @@ func (x *ReplaceVoterRequest) GetReplacement() *VoterSlot {
 	return nil
 }
 
+func (x *ReplaceVoterRequest) GetExpectedVersion() *MembershipVersion {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
+}
+
 type ReplaceVoterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -417,7 +515,7 @@ type ReplaceVoterResponse struct {
 
 func (x *ReplaceVoterResponse) Reset() {
 	*x = ReplaceVoterResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +527,7 @@ func (x *ReplaceVoterResponse) String() string {
 func (*ReplaceVoterResponse) ProtoMessage() {}
 
 func (x *ReplaceVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,18 +540,19 @@ func (x *ReplaceVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVoterResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVoterResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ForceQuorumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ExpectedVersion *MembershipVersion     `protobuf:"bytes,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForceQuorumRequest) Reset() {
 	*x = ForceQuorumRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +564,7 @@ func (x *ForceQuorumRequest) String() string {
 func (*ForceQuorumRequest) ProtoMessage() {}
 
 func (x *ForceQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +577,14 @@ func (x *ForceQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceQuorumRequest.ProtoReflect.Descriptor instead.
 func (*ForceQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ForceQuorumRequest) GetExpectedVersion() *MembershipVersion {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
 }
 
 type UpgradeRequest struct {
@@ -490,7 +596,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +608,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +621,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpgradeRequest) GetFormatVersion() uint32 {
@@ -534,7 +640,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +652,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +665,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpgradeResponse) GetFormatVersion() uint32 {
@@ -579,7 +685,7 @@ type ResumeTTLsRequest struct {
 
 func (x *ResumeTTLsRequest) Reset() {
 	*x = ResumeTTLsRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +697,7 @@ func (x *ResumeTTLsRequest) String() string {
 func (*ResumeTTLsRequest) ProtoMessage() {}
 
 func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +710,7 @@ func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
@@ -624,7 +730,7 @@ type ResumeTTLsResponse struct {
 
 func (x *ResumeTTLsResponse) Reset() {
 	*x = ResumeTTLsResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +742,7 @@ func (x *ResumeTTLsResponse) String() string {
 func (*ResumeTTLsResponse) ProtoMessage() {}
 
 func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +755,7 @@ func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumeTTLsResponse) GetWasSuspended() bool {
@@ -667,7 +773,7 @@ type PurgeHistoryRequest struct {
 
 func (x *PurgeHistoryRequest) Reset() {
 	*x = PurgeHistoryRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +785,7 @@ func (x *PurgeHistoryRequest) String() string {
 func (*PurgeHistoryRequest) ProtoMessage() {}
 
 func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +798,7 @@ func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type PurgeHistoryResponse struct {
@@ -705,7 +811,7 @@ type PurgeHistoryResponse struct {
 
 func (x *PurgeHistoryResponse) Reset() {
 	*x = PurgeHistoryResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +823,7 @@ func (x *PurgeHistoryResponse) String() string {
 func (*PurgeHistoryResponse) ProtoMessage() {}
 
 func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +836,7 @@ func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PurgeHistoryResponse) GetCursor() uint64 {
@@ -764,12 +870,18 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12#\n" +
-	"\rabsent_voters\x18\x03 \x03(\tR\fabsentVoters\"o\n" +
+	"\rabsent_voters\x18\x03 \x03(\tR\fabsentVoters\"\x1d\n" +
+	"\x1bGetMembershipVersionRequest\"V\n" +
+	"\x11MembershipVersion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\"\xbf\x01\n" +
 	"\x13ReplaceVoterRequest\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
-	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\"\x16\n" +
-	"\x14ReplaceVoterResponse\"\x14\n" +
-	"\x12ForceQuorumRequest\"7\n" +
+	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\x12N\n" +
+	"\x10expected_version\x18\x03 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"\x16\n" +
+	"\x14ReplaceVoterResponse\"d\n" +
+	"\x12ForceQuorumRequest\x12N\n" +
+	"\x10expected_version\x18\x01 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"7\n" +
 	"\x0eUpgradeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
 	"\x0fUpgradeResponse\x12%\n" +
@@ -780,7 +892,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\rwas_suspended\x18\x01 \x01(\bR\fwasSuspended\"\x15\n" +
 	"\x13PurgeHistoryRequest\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xaf\b\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\x9b\t\n" +
 	"\x05Admin\x12W\n" +
 	"\n" +
 	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12I\n" +
@@ -789,7 +901,8 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x12RevokeCertificates\x12+.tidemark.peer.v1.RevokeCertificatesRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12W\n" +
 	"\rApproveAccess\x12&.tidemark.peer.v1.ApproveAccessRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12d\n" +
 	"\x12GetPermissionsFile\x12+.tidemark.peer.v1.GetPermissionsFileRequest\x1a!.tidemark.peer.v1.PermissionsFile\x12L\n" +
-	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12]\n" +
+	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12j\n" +
+	"\x14GetMembershipVersion\x12-.tidemark.peer.v1.GetMembershipVersionRequest\x1a#.tidemark.peer.v1.MembershipVersion\x12]\n" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12R\n" +
 	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
 	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12W\n" +
@@ -809,64 +922,70 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
-	(*AdminRedirect)(nil),             // 0: tidemark.peer.v1.AdminRedirect
-	(*ListVotersRequest)(nil),         // 1: tidemark.peer.v1.ListVotersRequest
-	(*ListVotersResponse)(nil),        // 2: tidemark.peer.v1.ListVotersResponse
-	(*VoterSlot)(nil),                 // 3: tidemark.peer.v1.VoterSlot
-	(*HandOverRequest)(nil),           // 4: tidemark.peer.v1.HandOverRequest
-	(*EpochChange)(nil),               // 5: tidemark.peer.v1.EpochChange
-	(*ReplaceVoterRequest)(nil),       // 6: tidemark.peer.v1.ReplaceVoterRequest
-	(*ReplaceVoterResponse)(nil),      // 7: tidemark.peer.v1.ReplaceVoterResponse
-	(*ForceQuorumRequest)(nil),        // 8: tidemark.peer.v1.ForceQuorumRequest
-	(*UpgradeRequest)(nil),            // 9: tidemark.peer.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),           // 10: tidemark.peer.v1.UpgradeResponse
-	(*ResumeTTLsRequest)(nil),         // 11: tidemark.peer.v1.ResumeTTLsRequest
-	(*ResumeTTLsResponse)(nil),        // 12: tidemark.peer.v1.ResumeTTLsResponse
-	(*PurgeHistoryRequest)(nil),       // 13: tidemark.peer.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),      // 14: tidemark.peer.v1.PurgeHistoryResponse
-	(*GetPolicyRequest)(nil),          // 15: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),      // 16: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil), // 17: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),      // 18: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil), // 19: tidemark.peer.v1.GetPermissionsFileRequest
-	(*Policy)(nil),                    // 20: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),              // 21: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),           // 22: tidemark.peer.v1.PermissionsFile
+	(*AdminRedirect)(nil),               // 0: tidemark.peer.v1.AdminRedirect
+	(*ListVotersRequest)(nil),           // 1: tidemark.peer.v1.ListVotersRequest
+	(*ListVotersResponse)(nil),          // 2: tidemark.peer.v1.ListVotersResponse
+	(*VoterSlot)(nil),                   // 3: tidemark.peer.v1.VoterSlot
+	(*HandOverRequest)(nil),             // 4: tidemark.peer.v1.HandOverRequest
+	(*EpochChange)(nil),                 // 5: tidemark.peer.v1.EpochChange
+	(*GetMembershipVersionRequest)(nil), // 6: tidemark.peer.v1.GetMembershipVersionRequest
+	(*MembershipVersion)(nil),           // 7: tidemark.peer.v1.MembershipVersion
+	(*ReplaceVoterRequest)(nil),         // 8: tidemark.peer.v1.ReplaceVoterRequest
+	(*ReplaceVoterResponse)(nil),        // 9: tidemark.peer.v1.ReplaceVoterResponse
+	(*ForceQuorumRequest)(nil),          // 10: tidemark.peer.v1.ForceQuorumRequest
+	(*UpgradeRequest)(nil),              // 11: tidemark.peer.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),             // 12: tidemark.peer.v1.UpgradeResponse
+	(*ResumeTTLsRequest)(nil),           // 13: tidemark.peer.v1.ResumeTTLsRequest
+	(*ResumeTTLsResponse)(nil),          // 14: tidemark.peer.v1.ResumeTTLsResponse
+	(*PurgeHistoryRequest)(nil),         // 15: tidemark.peer.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),        // 16: tidemark.peer.v1.PurgeHistoryResponse
+	(*GetPolicyRequest)(nil),            // 17: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 18: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 19: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 20: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil),   // 21: tidemark.peer.v1.GetPermissionsFileRequest
+	(*Policy)(nil),                      // 22: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 23: tidemark.peer.v1.PolicyChange
+	(*PermissionsFile)(nil),             // 24: tidemark.peer.v1.PermissionsFile
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
 	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
-	1,  // 2: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	15, // 3: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	16, // 4: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	17, // 5: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	18, // 6: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	19, // 7: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
-	4,  // 8: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 9: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	8,  // 10: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	9,  // 11: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	11, // 12: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	13, // 13: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	2,  // 14: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	20, // 15: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	21, // 16: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	21, // 17: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	21, // 18: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	22, // 19: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 20: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 21: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5,  // 22: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	10, // 23: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	12, // 24: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	14, // 25: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	14, // [14:26] is the sub-list for method output_type
-	2,  // [2:14] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	7,  // 2: tidemark.peer.v1.ReplaceVoterRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	7,  // 3: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	1,  // 4: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	17, // 5: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	18, // 6: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	19, // 7: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	20, // 8: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	21, // 9: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
+	4,  // 10: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 11: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 12: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 13: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	11, // 14: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	13, // 15: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	15, // 16: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	2,  // 17: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	22, // 18: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	23, // 19: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	23, // 20: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	23, // 21: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	24, // 22: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
+	5,  // 23: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 24: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 25: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	5,  // 26: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	12, // 27: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	14, // 28: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	16, // 29: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	17, // [17:30] is the sub-list for method output_type
+	4,  // [4:17] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }
@@ -881,7 +1000,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,18 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_ListVoters_FullMethodName         = "/tidemark.peer.v1.Admin/ListVoters"
-	Admin_GetPolicy_FullMethodName          = "/tidemark.peer.v1.Admin/GetPolicy"
-	Admin_ReplaceGrants_FullMethodName      = "/tidemark.peer.v1.Admin/ReplaceGrants"
-	Admin_RevokeCertificates_FullMethodName = "/tidemark.peer.v1.Admin/RevokeCertificates"
-	Admin_ApproveAccess_FullMethodName      = "/tidemark.peer.v1.Admin/ApproveAccess"
-	Admin_GetPermissionsFile_FullMethodName = "/tidemark.peer.v1.Admin/GetPermissionsFile"
-	Admin_HandOver_FullMethodName           = "/tidemark.peer.v1.Admin/HandOver"
-	Admin_ReplaceVoter_FullMethodName       = "/tidemark.peer.v1.Admin/ReplaceVoter"
-	Admin_ForceQuorum_FullMethodName        = "/tidemark.peer.v1.Admin/ForceQuorum"
-	Admin_Upgrade_FullMethodName            = "/tidemark.peer.v1.Admin/Upgrade"
-	Admin_ResumeTTLs_FullMethodName         = "/tidemark.peer.v1.Admin/ResumeTTLs"
-	Admin_PurgeHistory_FullMethodName       = "/tidemark.peer.v1.Admin/PurgeHistory"
+	Admin_ListVoters_FullMethodName           = "/tidemark.peer.v1.Admin/ListVoters"
+	Admin_GetPolicy_FullMethodName            = "/tidemark.peer.v1.Admin/GetPolicy"
+	Admin_ReplaceGrants_FullMethodName        = "/tidemark.peer.v1.Admin/ReplaceGrants"
+	Admin_RevokeCertificates_FullMethodName   = "/tidemark.peer.v1.Admin/RevokeCertificates"
+	Admin_ApproveAccess_FullMethodName        = "/tidemark.peer.v1.Admin/ApproveAccess"
+	Admin_GetPermissionsFile_FullMethodName   = "/tidemark.peer.v1.Admin/GetPermissionsFile"
+	Admin_HandOver_FullMethodName             = "/tidemark.peer.v1.Admin/HandOver"
+	Admin_GetMembershipVersion_FullMethodName = "/tidemark.peer.v1.Admin/GetMembershipVersion"
+	Admin_ReplaceVoter_FullMethodName         = "/tidemark.peer.v1.Admin/ReplaceVoter"
+	Admin_ForceQuorum_FullMethodName          = "/tidemark.peer.v1.Admin/ForceQuorum"
+	Admin_Upgrade_FullMethodName              = "/tidemark.peer.v1.Admin/Upgrade"
+	Admin_ResumeTTLs_FullMethodName           = "/tidemark.peer.v1.Admin/ResumeTTLs"
+	Admin_PurgeHistory_FullMethodName         = "/tidemark.peer.v1.Admin/PurgeHistory"
 )
 
 // AdminClient is the client API for Admin service.
@@ -50,6 +51,8 @@ type AdminClient interface {
 	// Every node answers GetPermissionsFile for itself.
 	GetPermissionsFile(ctx context.Context, in *GetPermissionsFileRequest, opts ...grpc.CallOption) (*PermissionsFile, error)
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*EpochChange, error)
+	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
+	GetMembershipVersion(ctx context.Context, in *GetMembershipVersionRequest, opts ...grpc.CallOption) (*MembershipVersion, error)
 	ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest, opts ...grpc.CallOption) (*ReplaceVoterResponse, error)
 	ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
@@ -135,6 +138,16 @@ func (c *adminClient) HandOver(ctx context.Context, in *HandOverRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) GetMembershipVersion(ctx context.Context, in *GetMembershipVersionRequest, opts ...grpc.CallOption) (*MembershipVersion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MembershipVersion)
+	err := c.cc.Invoke(ctx, Admin_GetMembershipVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest, opts ...grpc.CallOption) (*ReplaceVoterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplaceVoterResponse)
@@ -202,6 +215,8 @@ type AdminServer interface {
 	// Every node answers GetPermissionsFile for itself.
 	GetPermissionsFile(context.Context, *GetPermissionsFileRequest) (*PermissionsFile, error)
 	HandOver(context.Context, *HandOverRequest) (*EpochChange, error)
+	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
+	GetMembershipVersion(context.Context, *GetMembershipVersionRequest) (*MembershipVersion, error)
 	ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error)
 	ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error)
 	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
@@ -237,6 +252,9 @@ func (UnimplementedAdminServer) GetPermissionsFile(context.Context, *GetPermissi
 }
 func (UnimplementedAdminServer) HandOver(context.Context, *HandOverRequest) (*EpochChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method HandOver not implemented")
+}
+func (UnimplementedAdminServer) GetMembershipVersion(context.Context, *GetMembershipVersionRequest) (*MembershipVersion, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMembershipVersion not implemented")
 }
 func (UnimplementedAdminServer) ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceVoter not implemented")
@@ -400,6 +418,24 @@ func _Admin_HandOver_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetMembershipVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetMembershipVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetMembershipVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetMembershipVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetMembershipVersion(ctx, req.(*GetMembershipVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ReplaceVoter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReplaceVoterRequest)
 	if err := dec(in); err != nil {
@@ -524,6 +560,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "HandOver",
 			Handler:    _Admin_HandOver_Handler,
+		},
+		{
+			MethodName: "GetMembershipVersion",
+			Handler:    _Admin_GetMembershipVersion_Handler,
 		},
 		{
 			MethodName: "ReplaceVoter",

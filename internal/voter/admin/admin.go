@@ -24,7 +24,7 @@ import (
 
 var (
 	errNotVoter     = errors.New("this node is not a voter")
-	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning}
+	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning, voter.ErrMembershipChanged}
 )
 
 // Server implements peerpb.AdminServer. A node that cannot carry out a request
@@ -77,13 +77,21 @@ func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) 
 	return change, err
 }
 
+// GetMembershipVersion returns the condition for the caller's next attempt of ReplaceVoter or ForceQuorum on this voter.
+func (s *Server) GetMembershipVersion(context.Context, *peerpb.GetMembershipVersionRequest) (*peerpb.MembershipVersion, error) {
+	if s.Voter == nil {
+		return nil, s.convertError(errNotVoter)
+	}
+	return s.Voter.GetMembershipVersion(), nil
+}
+
 // ReplaceVoter gives a slot to another voter. A repeat succeeds, because the caller may have missed the first answer.
 func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterRequest) (*peerpb.ReplaceVoterResponse, error) {
 	if s.Voter == nil {
 		return nil, s.convertError(errNotVoter)
 	}
 	slot := config.Slot{Name: request.Replacement.GetName(), Region: request.Replacement.GetRegion(), Address: request.Replacement.GetAddress()}
-	if err := s.Voter.ReplaceVoter(request.OldName, slot); err != nil {
+	if err := s.Voter.ReplaceVoter(request.OldName, slot, request.ExpectedVersion); err != nil {
 		// Only the writer refuses, so only its membership can show that the replacement has been made.
 		err = s.convertError(err)
 		if status.Code(err) != codes.FailedPrecondition || !isReplaced(s.Voter.GetStatus(), request.OldName, slot) {
@@ -97,7 +105,7 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 			return false
 		}
 		// The writer drops the request while the other slots have no quorum. A refusal may pass.
-		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot), consensus.ErrNotWriter)
+		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot, nil), consensus.ErrNotWriter)
 	})
 	switch {
 	case err != nil:
@@ -125,11 +133,11 @@ func isReplaced(view consensus.Status, oldName string, replacement config.Slot) 
 }
 
 // ForceQuorum holds a cold start without the voters that are absent.
-func (s *Server) ForceQuorum(ctx context.Context, _ *peerpb.ForceQuorumRequest) (*peerpb.EpochChange, error) {
+func (s *Server) ForceQuorum(ctx context.Context, request *peerpb.ForceQuorumRequest) (*peerpb.EpochChange, error) {
 	if s.Voter == nil {
 		return nil, s.convertError(errNotVoter)
 	}
-	absentNames, epoch, err := s.Voter.ForceQuorum()
+	absentNames, epoch, err := s.Voter.ForceQuorum(request.ExpectedVersion)
 	if lostData, hasLostData := errors.AsType[*consensus.LostDataError](err); hasLostData && len(lostData.IntactAddresses) > 0 {
 		return nil, newRedirectError(err, lostData.IntactAddresses)
 	}
