@@ -36,8 +36,33 @@ var historyMutations = []mutation{
 		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",
 	},
 	{
+		"history: take a failed source for absence in a copy",
+		[]edit{{historyFetcherFile, `|| !query.WithDetails ||`, `|| true ||`}},
+		"serving/history.TestCopyDoesNotTakeAFailedSourceForAbsence",
+	},
+	{
+		"history: continue a copied file that replaced records have filled",
+		[]edit{{"store/archive/copy.go", `if c.getCurrentSize() >= c.maxFileSize {`, `if false {`}},
+		"store/archive.TestCopyLimitAppliesToEachTransaction",
+	},
+	{
+		"history: count earlier transactions against the copy limit",
+		[]edit{{"store/archive/copy.go", `copier.copyLimit += copier.maxFileSize`, `_ = copier.copyLimit`}},
+		"store/archive.TestCopyLimitAppliesToEachTransaction",
+	},
+	{
+		"history: read the replaced records of all source files in one query",
+		[]edit{{"store/archive/copy.go", ` && page.Details[i+1].Uptime == detail.Uptime`, ``}},
+		"store/archive.TestMissingRecordDoesNotOmitThoseOfOtherFiles",
+	},
+	{
+		"history: copy nothing that a cloned store has trimmed",
+		[]edit{{"store/archive/archive.go", `if len(names) == 0 {`, `if false {`}},
+		"store/archive.TestVoterWithAClonedStoreCopiesTheHistory",
+	},
+	{
 		"history: take a corrupt oldest file for expired",
-		[]edit{{"store/archive/archive.go", `a.startCursor = batch.Genesis.Cursor`, `_ = a.startCursor`}},
+		[]edit{{"store/archive/archive.go", `a.startCursor = batch.Genesis.Cursor // The file's`, `_ = a.startCursor // The file's`}},
 		"store/archive.TestCopyReplacesACorruptOldestFile",
 	},
 	{

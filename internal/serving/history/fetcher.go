@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/admission"
@@ -52,8 +53,9 @@ func (f *Fetcher) Close() error {
 }
 
 type answer struct {
-	page *peerpb.ArchivePage
-	err  error
+	voter *peerpb.Peer
+	page  *peerpb.ArchivePage
+	err   error
 }
 
 // ReadPage is archive.Archive.ReadPage for the call in ctx. It fails with archive.ErrNotArchived if some voters answered, and none has the page.
@@ -83,7 +85,7 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 		unasked = unasked[count:]
 	}
 	askVoters(min(voterCount, 1))
-	var absence error
+	var votersWithoutPage []*peerpb.Peer
 	var failures []string
 	var withoutDetails *peerpb.ArchivePage
 	for hedge := time.After(hedgeDelay); voterCount > 0; askVoters(len(unasked)) {
@@ -99,7 +101,7 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 			case code == codes.OutOfRange && query.IsDescending: // Every voter removes changes of that age, so a history need not wait for distant voters.
 				return archive.Page{}, archive.ErrExpired
 			case code == codes.OutOfRange, code == codes.NotFound:
-				absence = archive.ErrNotArchived
+				votersWithoutPage = append(votersWithoutPage, received.voter)
 			default:
 				failures = append(failures, rpc.DescribeError(received.err))
 			}
@@ -108,7 +110,23 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 	if withoutDetails != nil {
 		return decodePage(withoutDetails), nil
 	}
+	var absence error
+	if len(votersWithoutPage) > 0 && (len(failures) == 0 || !query.WithDetails || f.confirmAbsence(ctx, votersWithoutPage, request)) {
+		absence = archive.ErrNotArchived
+	}
 	return archive.Page{}, cmp.Or(ctx.Err(), absence, fmt.Errorf("no voter has answered from its archive: %s", strings.Join(failures, "; ")))
+}
+
+// confirmAbsence reports whether a copy may omit the page of request, which voters lack, although the remaining voters failed.
+// The omission is permanent, so the copier's own archive does not count. Neither does, for a replaced record, one that lacks the change too.
+func (f *Fetcher) confirmAbsence(ctx context.Context, voters []*peerpb.Peer, request *peerpb.ArchiveQuery) bool {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	changeRequest := proto.CloneOf(request)
+	changeRequest.UndoCursor, changeRequest.Limit = 0, 1
+	return slices.ContainsFunc(voters, func(voter *peerpb.Peer) bool {
+		return voter.Address != f.address && (request.UndoCursor == 0 || f.askVoter(ctx, voter, changeRequest).err == nil)
+	})
 }
 
 // listVoters starts with this node, then its region, and spares the writer where it can.
@@ -129,6 +147,7 @@ func (f *Fetcher) listVoters(membership *batch.Membership) []*peerpb.Peer {
 }
 
 func (f *Fetcher) askVoter(ctx context.Context, voter *peerpb.Peer, request *peerpb.ArchiveQuery) (received answer) {
+	received.voter = voter
 	if f.Local != nil && voter.Address == f.address {
 		received.page, received.err = f.Local.ReadArchive(ctx, request)
 		return received

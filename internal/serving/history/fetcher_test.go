@@ -24,6 +24,9 @@ import (
 // silentCode makes a fakeVoter never answer.
 const silentCode = codes.DeadlineExceeded
 
+// missingRecordCode makes a fakeVoter have the changes, but not the records that they replaced.
+const missingRecordCode = codes.DataLoss
+
 // fakeVoter fails with code, or returns the oldest change of the query, with its number as the next cursor.
 type fakeVoter struct {
 	peerpb.UnimplementedHistoryServer
@@ -39,6 +42,12 @@ func (v *fakeVoter) ReadArchive(ctx context.Context, query *peerpb.ArchiveQuery)
 	page := &peerpb.ArchivePage{Changes: changes, Next: &peerpb.ChangePosition{Cursor: v.number}}
 	if query.WithDetails && v.number == 1 { // The other voters run a release without details.
 		page.Details = []*peerpb.ArchivedChangeDetail{{}}
+	}
+	if v.code == missingRecordCode {
+		if query.UndoCursor != 0 {
+			return nil, status.Error(codes.NotFound, "injected")
+		}
+		return page, nil
 	}
 	return page, status.Error(v.code, "injected")
 }
@@ -97,6 +106,31 @@ func TestFetcherPrefersAVoterThatSuppliesDetails(t *testing.T) {
 		page, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), WithDetails: true})
 		require.NoError(t, errors.Join(err, fetcher.Close()))
 		require.Len(t, page.Details, expectedCount)
+	}
+}
+
+// The first voter is the copier.
+func TestCopyDoesNotTakeAFailedSourceForAbsence(t *testing.T) {
+	for name, test := range map[string]struct {
+		codes      [3]codes.Code
+		undoCursor uint64
+		isAbsent   bool
+	}{
+		"change, only the copier answers":        {codes: [3]codes.Code{codes.NotFound, codes.Unavailable, codes.Unavailable}},
+		"change, another voter lacks it":         {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.Unavailable}, isAbsent: true},
+		"record, only the copier answers":        {codes: [3]codes.Code{codes.NotFound, codes.Unavailable, codes.Unavailable}, undoCursor: 1},
+		"record, another voter lacks the change": {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.Unavailable}, undoCursor: 1},
+		"record, another voter has the change":   {codes: [3]codes.Code{codes.NotFound, missingRecordCode, codes.Unavailable}, undoCursor: 1, isAbsent: true},
+		"record, all voters answer":              {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.NotFound}, undoCursor: 1, isAbsent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			saved := openStore(t, test.codes)
+			fetcher := NewFetcher(saved.Reader, transport.Network{Dialer: &net.Dialer{}, Region: "near"}, saved.GetHead().Membership.Voters[0].Address)
+			defer fetcher.Close()
+			_, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), UndoCursor: test.undoCursor, WithDetails: true})
+			require.Error(t, err)
+			require.Equal(t, test.isAbsent, errors.Is(err, archive.ErrNotArchived), err)
+		})
 	}
 }
 

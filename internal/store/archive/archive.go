@@ -82,7 +82,7 @@ type Archive struct {
 	// builder is nil, or continues through cursor.
 	builder               *fileBuilder
 	cursor, expiredCursor uint64
-	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, were trimmed before Open, or are in no other archive.
+	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, preceded the files found by Open, or are in no other archive.
 	startCursor uint64
 	// maxSize is the latest result of enforceRetention.
 	maxSize int64
@@ -102,6 +102,9 @@ func Open(options Options) (*Archive, error) {
 	a := &Archive{
 		options: options, directory: directory,
 		unloaded: names, expiredCursor: batch.Genesis.Cursor, startCursor: options.Store.GetHead().TrimCursor,
+	}
+	if len(names) == 0 {
+		a.startCursor = batch.Genesis.Cursor // The store may be a clone, whose trimmed changes other voters have archived.
 	}
 	a.published.Store(&contents{})
 	options.Store.PinUnarchived(batch.Genesis.Cursor)

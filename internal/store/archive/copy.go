@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/compression"
@@ -66,6 +67,8 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 			copier.maxFileSize = lastFileLimitFactor*copier.maxFileSize + copier.copyLimit
 			copier.maxIndexSize *= lastFileLimitFactor
 			copier.maxFileDuration = math.MaxInt64 // A file that was written during a catch-up can span any duration.
+		} else {
+			copier.copyLimit += copier.maxFileSize // A transaction can begin at any size below maxFileSize.
 		}
 		if err := a.copyFile(ctx, &copier, target); err != nil {
 			if target.isOldest && errors.Is(err, ErrNotArchived) && a.advanceStartCursor(ctx, readPage, target) {
@@ -193,20 +196,18 @@ func (c *gapCopier) readDetails(ctx context.Context, query Query) (Page, error) 
 // appendPages adds page, the first one of query, and the following ones until the file is full or the other archives end.
 func (c *gapCopier) appendPages(ctx context.Context, query Query, page Page) error {
 	for {
-		if count := c.findFileEnd(page); count < len(page.Changes) {
-			query.End = Position{Cursor: page.Changes[count].Cursor}
-			page = Page{Changes: page.Changes[:count], Details: page.Details[:count], Next: query.End}
-		}
-		if err := c.appendReplacedRecords(ctx, query, page.Next); err != nil {
+		truncatePage(&query, &page, c.findFileEnd(page))
+		count, err := c.appendPageRecords(ctx, query, page)
+		if err != nil {
 			return err
 		}
+		truncatePage(&query, &page, count)
 		for i := range page.Changes {
 			c.appendCopiedChange(&page.Changes[i], page.Details[i])
 		}
 		if query.Advance(page); query.IsFinished() {
 			break
 		}
-		var err error
 		if page, err = c.readDetails(ctx, query); errors.Is(err, ErrNotArchived) && query.Start.Index == 0 {
 			break
 		} else if err != nil {
@@ -218,6 +219,14 @@ func (c *gapCopier) appendPages(ctx context.Context, query Query, page Page) err
 	}
 	c.lastCursor = query.Start.Cursor - 1
 	return nil
+}
+
+// truncatePage ends page and query before the change at index count, if page has one.
+func truncatePage(query *Query, page *Page, count int) {
+	if count < len(page.Changes) {
+		query.End = Position{Cursor: page.Changes[count].Cursor}
+		*page = Page{Changes: page.Changes[:count], Details: page.Details[:count], Next: query.End}
+	}
 }
 
 // findFileEnd returns the number of page's changes that belong in the file. A file ends between two transactions.
@@ -234,26 +243,53 @@ func (c *gapCopier) findFileEnd(page Page) int {
 	return len(page.Changes)
 }
 
-// appendReplacedRecords adds the records from before the file that the changes of query replaced, up to end.
-// Without a record, which no voter may have, an undo fails.
-func (c *gapCopier) appendReplacedRecords(ctx context.Context, query Query, end Position) error {
-	query.End, query.UndoCursor = end, c.afterCursor
+// appendPageRecords adds the records that the changes of page replaced, and returns the number of those changes that belong in the file.
+// One missing record fails a whole query, so each source file, which Uptime identifies, has its own.
+func (c *gapCopier) appendPageRecords(ctx context.Context, query Query, page Page) (count int, err error) {
+	for i, detail := range page.Details {
+		if i+1 < len(page.Details) && page.Details[i+1].Uptime == detail.Uptime {
+			continue
+		}
+		query.End = Position{Cursor: page.Changes[i].Cursor, Index: detail.Index + 1}
+		lastCursor, err := c.appendReplacedRecords(ctx, query)
+		if err != nil {
+			return 0, err
+		}
+		if lastCursor != 0 {
+			return sort.Search(len(page.Changes), func(j int) bool { return page.Changes[j].Cursor > lastCursor }), nil
+		}
+		query.Start = query.End
+	}
+	return len(page.Changes), nil
+}
+
+// appendReplacedRecords adds the records from before the file that the changes of query replaced. It stops after the transaction
+// at which the file reaches maxFileSize and returns its cursor, or else 0. Without a record, which no voter may have, an undo fails.
+func (c *gapCopier) appendReplacedRecords(ctx context.Context, query Query) (lastCursor uint64, err error) {
+	query.UndoCursor = c.afterCursor
 	for !query.IsFinished() && c.getCurrentSize() < c.copyLimit {
 		page, err := c.readDetails(ctx, query)
 		if errors.Is(err, ErrNotArchived) {
-			return nil
+			break
 		} else if err != nil {
-			return err
+			return 0, err
 		}
 		for i, change := range page.Changes {
+			if lastCursor != 0 && change.Cursor > lastCursor {
+				return lastCursor, nil
+			}
 			if version := page.Details[i].PreviousVersion; version != 0 {
 				// An undo deletes an existing record only if that had a lease.
 				c.addCopiedPut(entry{key: change.Key, Position: Position{Cursor: version}}, change.Value, change.IsDelete)
 			}
+			if c.getCurrentSize() >= c.maxFileSize {
+				lastCursor = change.Cursor
+				query.End = slices.MinFunc([]Position{query.End, NewPositionAfter(lastCursor)}, comparePositions)
+			}
 		}
 		query.Advance(page)
 	}
-	return nil
+	return lastCursor, nil
 }
 
 func (c *gapCopier) appendCopiedChange(change *Change, detail ChangeDetail) {

@@ -357,3 +357,101 @@ func TestCorruptValueIsCopiedAgain(t *testing.T) {
 	_, err = f.readAll(f.newQuery(allKeys, 1))
 	knownbug.ExpectFailure(t, "K314", err, "does not match its checksum")
 }
+
+// writeDeletesInGap deletes, in one transaction and one file of peer for each element of keyCounts,
+// that many keys of 32 KiB whose puts are purged. The prefix of the keys is the element's index.
+func (f *fixture) writeDeletesInGap(keyCounts ...int) (peer *fixture, afterCursor uint64) {
+	deletes := make([][]batchtest.Write, len(keyCounts))
+	for prefix, keyCount := range keyCounts {
+		for index := range keyCount {
+			key, value := fmt.Sprintf("%d/%03d", prefix, index), make([]byte, 32<<10)
+			_, _ = cryptorand.Read(value)
+			f.appendTransaction("publisher", batchtest.Write{Key: key, Value: value})
+			deletes[prefix] = append(deletes[prefix], batchtest.Write{Key: key})
+		}
+		f.sealBatch()
+	}
+	afterCursor = f.journal.GetCursor()
+	f.journal.ChangeState(store.NewPurgeRow(afterCursor))
+	f.sealBatch()
+	peer = f.newPeer()
+	peer.archive.options.MaxBytes = f.options.MaxBytes
+	for _, writes := range deletes {
+		f.advanceTime(time.Second)
+		f.appendTransaction("publisher", writes...)
+		f.sealBatch()
+		require.NoError(f.t, peer.store.Apply(f.batches[len(f.batches)-1]))
+		require.NoError(f.t, peer.runArchive())
+		require.NoError(f.t, peer.archive.flushFile())
+	}
+	f.trimUnarchivedChanges()
+	return peer, afterCursor
+}
+
+// checkUndoMatchesPeer compares the undo of the keys under prefix to cursor in both archives.
+func (f *fixture) checkUndoMatchesPeer(peer *fixture, prefix string, cursor uint64) {
+	query := f.newQuery(kv.NewPrefixRange([]byte(prefix)), cursor)
+	query.UndoCursor = cursor
+	expected, err := peer.readAll(query)
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, expected)
+	changes, err := f.readAll(query)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, changes)
+}
+
+// A file is full at 32 keys, and the copy limit is 64 keys.
+func TestCopyLimitAppliesToEachTransaction(t *testing.T) {
+	for _, limit := range []int{0, 7} {
+		f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
+		peer, cursor := f.writeDeletesInGap(20, 60, 40, 40, 1)
+		require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+			query.Limit = limit
+			return peer.readPage(ctx, query)
+		}))
+		f.checkUndoMatchesPeer(peer, "", cursor)
+	}
+}
+
+// The second delete exceeds the copy limit, so the peer lacks some of its records.
+func TestMissingRecordDoesNotOmitThoseOfOtherFiles(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 4 << 20})
+	peer, cursor := f.writeDeletesInGap(1, 20, 1)
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	f.checkUndoMatchesPeer(peer, "0/", cursor)
+	f.checkUndoMatchesPeer(peer, "2/", cursor)
+}
+
+func TestVoterWithAClonedStoreCopiesTheHistory(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(3)
+	var err error
+	f.archive, err = Open(f.options) // The store is trimmed, and the directory has no file.
+	require.NoError(t, err)
+	f.put("key", "value")
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
+func TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("key", "before the gap")
+	f.writeGap(3)
+	removedCursor := f.journal.GetCursor()
+	f.writeGap(3)
+	peer := f.newPeer()
+	copyError := f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		if query.GetNextCursor() <= removedCursor {
+			return Page{}, ErrNotArchived
+		}
+		query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
+		return peer.readPage(ctx, query)
+	})
+	if copyError != nil {
+		require.ErrorIs(t, copyError, ErrNotArchived)
+	}
+	_, err := f.readAll(f.newQuery(allKeys, removedCursor))
+	knownbug.ExpectFailure(t, "K328", err, ErrNotArchived.Error())
+}
