@@ -22,7 +22,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: publish a copied file whose gap a purge has removed",
-		[]edit{{"store/archive/copy.go", "current.afterCursor != file.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id", "current.fileID == 0 && false"}},
+		[]edit{{"store/archive/copy.go", "current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id", "current.fileID == 0 && false"}},
 		"store/archive.TestPurgeDuringACopyRemovesItsFile",
 	},
 	{
@@ -37,7 +37,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: take a failed source for absence in a copy",
-		[]edit{{historyFetcherFile, `|| !query.WithDetails ||`, `|| true ||`}},
+		[]edit{{historyFetcherFile, `(!query.WithDetails ||`, `(true ||`}},
 		"serving/history.TestCopyDoesNotTakeAFailedSourceForAbsence",
 	},
 	{
@@ -59,6 +59,11 @@ var historyMutations = []mutation{
 		"history: copy nothing that a cloned store has trimmed",
 		[]edit{{"store/archive/archive.go", `if len(names) == 0 {`, `if false {`}},
 		"store/archive.TestVoterWithAClonedStoreCopiesTheHistory",
+	},
+	{
+		"history: skip changes that an unreachable voter may have",
+		[]edit{{"store/archive/copy.go", `errors.Is(err, ErrNotArchivedByAnyVoter)`, `errors.Is(err, ErrNotArchived)`}},
+		"store/archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap",
 	},
 	{
 		"history: take a corrupt oldest file for expired",

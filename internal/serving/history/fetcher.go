@@ -111,7 +111,9 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 		return decodePage(withoutDetails), nil
 	}
 	var absence error
-	if len(votersWithoutPage) > 0 && (len(failures) == 0 || !query.WithDetails || f.confirmAbsence(ctx, votersWithoutPage, request)) {
+	if len(votersWithoutPage) > 0 && len(failures) == 0 {
+		absence = archive.ErrNotArchivedByAnyVoter
+	} else if len(votersWithoutPage) > 0 && (!query.WithDetails || f.confirmAbsence(ctx, votersWithoutPage, request)) {
 		absence = archive.ErrNotArchived
 	}
 	return archive.Page{}, cmp.Or(ctx.Err(), absence, fmt.Errorf("no voter has answered from its archive: %s", strings.Join(failures, "; ")))

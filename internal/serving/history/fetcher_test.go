@@ -130,6 +130,7 @@ func TestCopyDoesNotTakeAFailedSourceForAbsence(t *testing.T) {
 			_, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), UndoCursor: test.undoCursor, WithDetails: true})
 			require.Error(t, err)
 			require.Equal(t, test.isAbsent, errors.Is(err, archive.ErrNotArchived), err)
+			require.Equal(t, test.codes[2] == codes.NotFound, errors.Is(err, archive.ErrNotArchivedByAnyVoter), err)
 		})
 	}
 }

@@ -70,7 +70,14 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 		} else {
 			copier.copyLimit += copier.maxFileSize // A transaction can begin at any size below maxFileSize.
 		}
-		if err := a.copyFile(ctx, &copier, target); err != nil {
+		err := a.copyFile(ctx, copier, target, target.afterCursor)
+		// No file ID remains for the skipped changes, so a voter that may have them must not be unreachable.
+		if !target.isOldest && errors.Is(err, ErrNotArchivedByAnyVoter) {
+			if cursor, isFound := findCopyStart(ctx, readPage, target); isFound {
+				err = a.copyFile(ctx, copier, target, cursor)
+			}
+		}
+		if err != nil {
 			if target.isOldest && errors.Is(err, ErrNotArchived) && a.advanceStartCursor(ctx, readPage, target) {
 				continue
 			}
@@ -79,9 +86,20 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 	}
 }
 
-// advanceStartCursor moves startCursor to the start of the consecutive changes that readPage has at the end of target.
-// It returns false, and changes nothing, if those are all or none of target.
+// advanceStartCursor moves startCursor to the result of findCopyStart, and reports whether there is one.
 func (a *Archive) advanceStartCursor(ctx context.Context, readPage ReadPageFunc, target gap) bool {
+	cursor, isFound := findCopyStart(ctx, readPage, target)
+	if isFound {
+		a.mutex.Lock()
+		a.startCursor = max(a.startCursor, cursor)
+		a.mutex.Unlock()
+	}
+	return isFound
+}
+
+// findCopyStart returns the cursor before the consecutive changes that readPage has at the end of target.
+// isFound is false if those are all or none of target.
+func findCopyStart(ctx context.Context, readPage ReadPageFunc, target gap) (cursor uint64, isFound bool) {
 	// No change matches Until, so a page passes all consecutive files of an archive without reading them.
 	query := Query{
 		Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(target.afterCursor), End: NewPositionAfter(target.lastCursor),
@@ -93,16 +111,10 @@ func (a *Archive) advanceStartCursor(ctx context.Context, readPage ReadPageFunc,
 			query.Advance(page)
 			continue
 		}
-		cursor := query.GetNextCursor()
-		if !errors.Is(err, ErrNotArchived) || cursor == target.lastCursor {
-			return false
-		}
-		a.mutex.Lock()
-		a.startCursor = max(a.startCursor, cursor)
-		a.mutex.Unlock()
-		return true
+		cursor = query.GetNextCursor()
+		return cursor, errors.Is(err, ErrNotArchived) && cursor != target.lastCursor
 	}
-	return false
+	return 0, false
 }
 
 // findGap returns the first gap from minCursor on that has an unused file ID. The caller holds the mutex.
@@ -138,14 +150,14 @@ func (a *Archive) skipTrimmedChanges(trimCursor uint64) {
 	a.cursor = max(a.cursor, trimCursor)
 }
 
-// copyFile adds one file at the start of target.
-func (a *Archive) copyFile(ctx context.Context, copier *gapCopier, target gap) error {
-	query := Query{Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(target.afterCursor), End: NewPositionAfter(target.lastCursor), WithDetails: true}
+// copyFile adds one file to target, with the changes after afterCursor.
+func (a *Archive) copyFile(ctx context.Context, copier gapCopier, target gap, afterCursor uint64) error {
+	query := Query{Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(afterCursor), End: NewPositionAfter(target.lastCursor), WithDetails: true}
 	page, err := copier.readDetails(ctx, query)
 	if err != nil {
 		return err
 	}
-	copier.summary = summary{id: target.fileID, clusterID: a.options.Store.GetHead().ClusterID, afterCursor: target.afterCursor}
+	copier.summary = summary{id: target.fileID, clusterID: a.options.Store.GetHead().ClusterID, afterCursor: afterCursor}
 	if copier.writer, err = a.directory.Create(copier.getName()); err != nil {
 		return err
 	}
@@ -156,14 +168,14 @@ func (a *Archive) copyFile(ctx context.Context, copier *gapCopier, target gap) e
 	if err := copier.finishFile(); err != nil {
 		return err
 	}
-	return errors.Join(a.insertFile(new(copier.summary)), a.directory.Sync())
+	return errors.Join(a.insertFile(new(copier.summary), target), a.directory.Sync())
 }
 
 // insertFile publishes a copied file, or removes it if the retention or a purge has changed its gap meanwhile.
-func (a *Archive) insertFile(file *summary) error {
+func (a *Archive) insertFile(file *summary, target gap) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if current, _ := a.findGap(file.afterCursor); current.afterCursor != file.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id {
+	if current, _ := a.findGap(target.afterCursor); current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id {
 		return a.directory.Remove(file.getName())
 	}
 	index := slices.IndexFunc(a.files, func(next *summary) bool { return next.id > file.id })

@@ -442,16 +442,42 @@ func TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap(t *testing.T) {
 	removedCursor := f.journal.GetCursor()
 	f.writeGap(3)
 	peer := f.newPeer()
-	copyError := f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+	copyGaps := func(absence error) error {
+		return f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+			if query.GetNextCursor() <= removedCursor {
+				return Page{}, absence
+			}
+			query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
+			return peer.readPage(ctx, query)
+		})
+	}
+	require.ErrorIs(t, copyGaps(ErrNotArchived), ErrNotArchived) // An unreachable voter may have the start.
+	require.Len(t, f.archive.files, 1)
+
+	require.NoError(t, copyGaps(ErrNotArchivedByAnyVoter))
+	require.NoError(t, f.store.Close())
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	query := f.newQuery(allKeys, removedCursor)
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Equal(t, f.listExpected(query), changes)
+	_, err = f.readAll(f.newQuery(allKeys, 1))
+	require.ErrorIs(t, err, ErrNotArchived)
+}
+
+// Each absence waits for an unresponsive voter, and meanwhile the other voter's retention removes its oldest change.
+func TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(20)
+	peer, removedCursor := f.newPeer(), uint64(2)
+	err := f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
 		if query.GetNextCursor() <= removedCursor {
+			removedCursor++
 			return Page{}, ErrNotArchived
 		}
 		query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
 		return peer.readPage(ctx, query)
 	})
-	if copyError != nil {
-		require.ErrorIs(t, copyError, ErrNotArchived)
-	}
-	_, err := f.readAll(f.newQuery(allKeys, removedCursor))
 	knownbug.ExpectFailure(t, "K328", err, ErrNotArchived.Error())
 }

@@ -26,6 +26,8 @@ var (
 	ErrNotArchived = errors.New("the changes are not in the archive")
 	// ErrExpired is ErrNotArchived for changes that were purged, or are older than Options.MaxAge.
 	ErrExpired = fmt.Errorf("%w any more", ErrNotArchived)
+	// ErrNotArchivedByAnyVoter is ErrNotArchived for changes that every voter has reported as absent.
+	ErrNotArchivedByAnyVoter = fmt.Errorf("%w of any voter", ErrNotArchived)
 )
 
 // Position orders all changes, and is the same on every node.

@@ -1,0 +1,17 @@
+# K328: the copy of a full archive stops once the other voters' retention overtakes it
+
+**Found by** an independent model tester of the store.
+
+**How it showed.** The archives were at `[history]` `bytes`. A new voter was killed after its first copied file, and the cluster wrote a fifth of `bytes` before it restarted. It kept 5 MB, and did not copy the 47 MB of its gap that the others still had.
+
+**Cause.** A copy runs oldest first, where the other voters delete. Only the gap before the oldest file could skip changes that no voter has.
+
+**Fix.** Any other gap skips them too, if every voter has answered that it lacks the first. The next file takes the next ID, so the skipped changes are not requested again. The protocol is unchanged.
+
+**Cost.** One more query every 10 s for a gap that no voter has.
+
+**Still open.** While a voter is unreachable, such a gap is not skipped, since that voter may hold the only copy. Also, each absence waits 6 s for a paused voter. Under writes the start that a new voter has found is removed in that time, so it copies nothing until the pause or the writes end.
+No answer is wrong. No fix was tried for this part; left to try is a start some files after the oldest.
+`archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive` is expected to fail.
+
+**Test.** `archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap`, with a mutation. The tester's case with real processes now passes.
