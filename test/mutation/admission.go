@@ -50,6 +50,11 @@ var admissionMutations = []mutation{
 		"serving/server.TestResponseCountsUntilItsLastByteIsSent",
 	},
 	{
+		"admission: retain a keep-alive request after its response",
+		[]edit{{"serving/etcd/keep_alive.go", "request.Message = nil", ""}},
+		"serving/etcd.TestIdleKeepAliveStreamRetainsNoRequest",
+	},
+	{
 		"admission: go on with a scan whose caller has gone",
 		[]edit{{"serving/service/scan.go", "stopError = v.ctx.Err()", "stopError = nil"}},
 		"serving/service.TestScanEndsWithItsCaller",

@@ -60,7 +60,9 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 			case request.Err != nil:
 				err = request.Err
 			default:
-				renewal := pendingRenewal{request.Message.ID, make(chan forward.Result, 1), request.Release}
+				id := request.Message.ID
+				request.Message = nil // request.Release copies request, and the array of pending keeps it after the charge has ended.
+				renewal := pendingRenewal{id, make(chan forward.Result, 1), request.Release}
 				pending = append(pending, renewal)
 				a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) { renewal.result <- result })
 			}

@@ -2,11 +2,13 @@ package etcd_test
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -36,4 +38,28 @@ func TestDeniedKeepAliveLetsThoseOfOtherLeasesPass(t *testing.T) {
 		_, err = stream.Recv()
 		return renewal.GetID() == allowedID && errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
 	})
+}
+
+func TestIdleKeepAliveStreamRetainsNoRequest(t *testing.T) {
+	const streamCount, paddingSize, unknownFieldNumber = 64, 1 << 20, 1000
+	_, client, ctx := startClient(t)
+	measureHeapSize := func() int {
+		for range 4 { // Buffer pools take several cycles to empty.
+			runtime.GC()
+		}
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	request := &pb.LeaseKeepAliveRequest{ID: 1}
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, unknownFieldNumber, protowire.BytesType), make([]byte, paddingSize)))
+	initialSize := measureHeapSize()
+	for range streamCount {
+		stream, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(request))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	require.Less(t, measureHeapSize()-initialSize, streamCount*paddingSize/2)
 }
