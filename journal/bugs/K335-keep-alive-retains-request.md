@@ -14,3 +14,4 @@ The response ended the charge for that message, but the array behind the queue o
 
 **What remains.** The test's subtest `together` also exceeded the cap by itself before this fix, with 2,538 MiB resident, and it sends no keep-alive. It ran without `-cgroup`,
 and the [budget that the quotas share](../../docs/fairness.md#what-one-client-can-hold-on-a-node) exists only under a cgroup limit.
+A build that was patched to assume a limit of 2 GiB passed twice, with 1,445 and 1,376 MiB. So without `-cgroup` that subtest still fails at full size. The whole test was not run again.
