@@ -104,3 +104,7 @@ A run of all 477 on daddcc4 left five uncaught. Each is caught now. No product c
 
 A model reviewer found the old check wrong ([K305](bugs/K305-simulator-waits-for-its-own-timer.md)), and its first replacement less strict: with all disks hung across the limit, 10 of 10 seeds passed.
 It accepted the replacement on condition of two windows of 1 s, which it wrote, and three further test cases. A third model read that amendment and added the cases.
+
+## Mutations that a second check hid
+
+The check of an unfinished migration against etcd's history ([K270](bugs/K270-migration-follows-restored-etcd.md)) also detects what one older mutation lets through. That mutation now names a new test, in which etcd has compacted that history.

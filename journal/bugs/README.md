@@ -314,10 +314,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K312](K312-index-copied-from-a-voter-without-request-ids.md): a voter copies its index from a voter that lacks the request IDs
 - [K314](K314-corrupt-history-value.md): a corrupt value in a history file fails its whole page, and is never repaired
 - [K315](K315-new-voter-copies-no-history.md): a voter with a new disk copies no history in a restored cluster
+- [K316](K316-live-node-counts-outage-twice.md): after an outage, a live node briefly reports a key with TTL left as absent
 - [K317](K317-format-1-request-id-applied-twice-after-restore.md): a request ID from format version 1 is applied twice after an upgrade, a backup and a restore
 - [K318](K318-repeat-of-replace-voter-with-a-former-name.md): the repeat of a `replace-voter` that reuses a former name is refused
 - [K319](K319-old-voter-blocks-a-restore.md): an old voter that boots during a restore blocks the first election
 - [K320](K320-retry-refused-during-the-first-upgrade.md): during `admin upgrade` from format version 1, the repeat of a saved write is refused
+- [K321](K321-embedded-read-ignores-negative-staleness.md): an embedded read ignores a negative `MaxStaleness`
 - [K322](K322-put-shows-a-suspended-value.md): an etcd put with `prev_kv` returns the value of a suspended key
 - [K323](K323-retained-watch-fails-as-trimmed.md): a watch fails as trimmed at a cursor that its node retains
 - [K324](K324-failed-voter-reports-admitted.md): a voter with a failed disk reports that it is admitted
+- [K326](K326-history-copy-omits-replaced-values.md): a copy of the history silently omits replaced values
+- [K327](K327-cloned-voter-copies-no-history.md): a voter that is rebuilt from a clone of a replica's store copies no history
+- [K328](K328-retention-overtakes-a-history-copy.md): the copy of a full archive stops once the other voters' retention overtakes it
+- [K329](K329-delayed-force-quorum-forces-a-later-outage.md): the delayed first attempt of `force-quorum` forces a later outage, and loses a saved write
+- [K336](K336-slow-voter-connects-the-others.md): a slow disk on the writer and a cut link between its followers stop writes

@@ -72,7 +72,7 @@ var operatorToolMutations = []mutation{
 	{
 		"migration: replace a key of an unfinished first copy by an older value",
 		[]edit{{"cli/migration/resume.go", `int64(pair.Source.Version) <= m.state.FirstAttemptRevision`, `false`}},
-		"cli/migration.TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected",
+		"cli/migration.TestOlderValueOfASourceRestoredAndCompactedDuringTheFirstCopyIsDetected",
 	},
 	{
 		"backup: continue with another cluster",

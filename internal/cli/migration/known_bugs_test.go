@@ -68,6 +68,14 @@ func TestOlderValueOfASourceRestoredDuringTheFirstCopyIsDetected(t *testing.T) {
 	}))
 }
 
+func TestOlderValueOfASourceRestoredAndCompactedDuringTheFirstCopyIsDetected(t *testing.T) {
+	require.NoError(t, checkRestoreIsDetected(t, copyFirstChunk, func(f *fixture) {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		advanceSourceRevision(f)
+		f.compactSource(f.writeSource(clientv3.OpPut("zone", "2")))
+	}))
+}
+
 func TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted(t *testing.T) {
 	require.NoError(t, checkRestoreIsDetected(t, copyFirstChunk, advanceSourceRevision))
 }

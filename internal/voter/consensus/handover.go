@@ -90,6 +90,11 @@ func (w *Writer) stepHandover() bool {
 		return w.now < w.handoverTime+handoverTimeout
 	}
 	if !w.IsWriting() {
+		// If the faster voters keep failing to take over, they may not reach each other, and then need this disk.
+		isNeeded := w.state.Epoch > w.log.watermark.Epoch+maxUnsavedEpochCount && !w.apply.isStalled(w.now) && w.disk.getOutstandingLatency(w.now) < hungDiskTimeout
+		if isNeeded {
+			return true
+		}
 		return !w.isStalled() // No follower qualifies before it holds the epoch-start batch.
 	}
 	due := w.planHandover()

@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // delayDiskTasks makes the disk tasks of the named voters take taskDuration. It must be called before each step.
@@ -59,6 +62,30 @@ func TestSuccessorThatStopsIsReplacedWhileDisksAreSlow(t *testing.T) {
 				return c.findWriter("ABCDE") != nil
 			})
 			require.LessOrEqual(t, c.now-stopTime, maxOutage)
+		})
+	}
+}
+
+func TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood(t *testing.T) {
+	for _, taskDuration := range []time.Duration{1100 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second} {
+		t.Run(taskDuration.String(), func(t *testing.T) {
+			c := newQuietCluster(t, 3)
+			c.isQuiet = false
+			c.blockLinks("BC CB")
+			getSavedIndexAfter := func(duration time.Duration) uint64 {
+				for range duration / stepDuration {
+					c.delayDiskTasks("A", taskDuration)
+					c.runStep()
+				}
+				return c.getMachine("A").log.watermark.Index
+			}
+			var err error
+			if index := getSavedIndexAfter(time.Second); getSavedIndexAfter(8*time.Second) == index {
+				err = errors.New("no batch was saved for 8 s")
+			}
+			knownbug.ExpectFailure(t, "K336", err, "no batch was saved")
+			firstIndex := getSavedIndexAfter(30 * time.Second)
+			require.Greater(t, getSavedIndexAfter(10*time.Second), firstIndex)
 		})
 	}
 }

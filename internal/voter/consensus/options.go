@@ -49,6 +49,8 @@ const (
 
 	// handoverTimeout is how long a writer waits for its successor's election to begin.
 	handoverTimeout = time.Second
+	// maxUnsavedEpochCount is how many epochs may save no batch before a new writer waits for its stalled disk.
+	maxUnsavedEpochCount = 3
 	// voteSyncCount is how many syncs can precede the report of a vote: the outstanding task's, the state's, and that of the batches in the same task.
 	voteSyncCount = 3
 	// voteNetworkDelay exceeds the round trip of a request for votes.
