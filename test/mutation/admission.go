@@ -74,4 +74,9 @@ var admissionMutations = []mutation{
 		[]edit{{"voter/sequencer/scan_set.go", "if budget < 0 {", "if false {"}},
 		"voter/sequencer.TestDeleteMayCoverTheStatedSizeOfKeys",
 	},
+	{
+		"admission: keep the GC percent of a smaller heap",
+		[]edit{{"platform/gcpacer/gcpacer.go", "go p.adjustAfterEachCycle()", ""}},
+		"platform/gcpacer.TestPercentFollowsLiveHeapWhileCleanupsAreBlocked",
+	},
 }

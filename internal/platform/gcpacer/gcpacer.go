@@ -7,7 +7,6 @@ package gcpacer
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -23,6 +22,9 @@ const (
 	maxHeadroomBytes = 256 << 20
 	// memoryLimitRatio leaves the rest of a cgroup's memory to the executable, the sockets and the page cache.
 	memoryLimitRatio = 0.8
+	// pollInterval is how long a percent can outlast the live heap that it was computed for.
+	// runtime.AddCleanup is no substitute: a busy process can run a cleanup a whole cycle late.
+	pollInterval = 50 * time.Millisecond
 )
 
 // Start makes each garbage collection begin after about headroomBytes of allocation, for the life of the process. It
@@ -30,7 +32,9 @@ const (
 func Start(headroomBytes uint64) {
 	_, _ = memlimit.Set(memlimit.WithRatio(memoryLimitRatio)) // It fails if the process has no cgroup.
 	if os.Getenv("GOGC") == "" {
-		adjustAfterEachCycle(pacer{headroomBytes: headroomBytes})
+		p := &pacer{headroomBytes: headroomBytes}
+		p.adjustPercent()
+		go p.adjustAfterEachCycle()
 	}
 }
 
@@ -42,7 +46,19 @@ type pacer struct {
 	sampledAt      time.Time
 }
 
-func adjustAfterEachCycle(p pacer) {
+func (p *pacer) adjustAfterEachCycle() {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	var adjustedCycleCount uint64
+	for range time.Tick(pollInterval) {
+		metrics.Read(samples)
+		if cycleCount := samples[0].Value.Uint64(); cycleCount != adjustedCycleCount {
+			adjustedCycleCount = cycleCount
+			p.adjustPercent()
+		}
+	}
+}
+
+func (p *pacer) adjustPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
@@ -54,7 +70,6 @@ func adjustAfterEachCycle(p pacer) {
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
-	runtime.AddCleanup(new(*byte), adjustAfterEachCycle, p) // The next cycle frees this object.
 }
 
 func computePercent(headroomBytes, liveBytes uint64) int {

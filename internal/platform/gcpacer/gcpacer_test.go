@@ -25,3 +25,23 @@ func TestPercentFollowsLiveHeap(t *testing.T) {
 	runtime.KeepAlive(live)
 	waitForPercent(maxPercent, maxPercent)
 }
+
+// A busy process can run a cleanup a whole cycle late. The percent of a small heap must not remain in effect for a large one until then.
+func TestPercentFollowsLiveHeapWhileCleanupsAreBlocked(t *testing.T) {
+	t.Setenv("GOGC", "")
+	runtime.GC()
+	Start(32 << 20)
+	// The runtime has at most GOMAXPROCS cleanup goroutines, and each iteration blocks one.
+	for range runtime.GOMAXPROCS(0) {
+		runtime.AddCleanup(new(*byte), func(done <-chan struct{}) { <-done }, t.Context().Done())
+		runtime.GC()
+	}
+	live := make([]byte, maxHeadroomBytes)
+	runtime.GC()
+	require.Eventually(t, func() bool {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64() <= 100
+	}, 20*time.Second, time.Millisecond, "the GC percent allows more garbage than maxHeadroomBytes")
+	runtime.KeepAlive(live)
+}
