@@ -17,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/logqueue"
 	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const startPollInterval = 5 * time.Millisecond
@@ -66,19 +67,19 @@ func Start(ctx context.Context, options Options) (*Replica, error) {
 		},
 	}
 	logs := logqueue.New(cmp.Or(options.Logger, slog.Default()).Handler())
-	var successorClusterID []byte
+	var successor *peerpb.NodeStatus
 	for {
-		replica, err := startReplica(ctx, settings, logs, successorClusterID)
+		replica, err := startReplica(ctx, settings, logs, successor)
 		rejoining, isRejoining := errors.AsType[*node.RejoiningError](err)
 		if !isRejoining {
 			return replica, err
 		}
-		successorClusterID = rejoining.SuccessorClusterID
+		successor = rejoining.Successor
 	}
 }
 
-func startReplica(ctx context.Context, settings *config.Replica, logs *logqueue.Queue, successorClusterID []byte) (*Replica, error) {
-	opened, err := node.OpenReplica(settings, node.Environment{Logger: logs.NewLogger(), SuccessorClusterID: successorClusterID})
+func startReplica(ctx context.Context, settings *config.Replica, logs *logqueue.Queue, successor *peerpb.NodeStatus) (*Replica, error) {
+	opened, err := node.OpenReplica(settings, node.Environment{Logger: logs.NewLogger(), Successor: successor})
 	if err != nil {
 		logs.Flush()
 		return nil, err

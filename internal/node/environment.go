@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
@@ -28,8 +29,8 @@ type Environment struct {
 	AdminHandlers map[string]http.Handler
 	// ProfileHandler, if set, serves /debug/pprof/. Importing net/http/pprof here would add it to the default mux of a program with an embedded replica.
 	ProfileHandler http.Handler
-	// SuccessorClusterID is that of the RejoiningError after which a replica is opened again, or nil.
-	SuccessorClusterID []byte
+	// Successor is that of the RejoiningError after which a replica is opened again, or nil.
+	Successor *peerpb.NodeStatus
 }
 
 func (e Environment) applyDefaults() Environment {

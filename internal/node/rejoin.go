@@ -8,14 +8,15 @@ import (
 
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/replica"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // ErrRejoining is the result of Run on a replica that has discarded the data of a
 // replaced cluster. The caller opens the replica again, which then joins the new cluster.
 var ErrRejoining = errors.New("the replica has discarded the data of its former cluster, as an administrator allowed")
 
-// RejoiningError wraps ErrRejoining with the ID of the cluster that allowed the rejoin.
-type RejoiningError struct{ SuccessorClusterID []byte }
+// RejoiningError wraps ErrRejoining with the status of the voter that allowed the rejoin.
+type RejoiningError struct{ Successor *peerpb.NodeStatus }
 
 func (e *RejoiningError) Error() string { return ErrRejoining.Error() }
 
@@ -33,19 +34,19 @@ func RunReplica(ctx context.Context, settings *config.Replica, environment Envir
 		if !isRejoining {
 			return err
 		}
-		environment.SuccessorClusterID = rejoining.SuccessorClusterID
+		environment.Successor = rejoining.Successor
 	}
 }
 
 // waitForRejoin returns a *RejoiningError, or replaced if ctx ends first. The node must have stopped serving.
 func (n *Node) waitForRejoin(ctx context.Context, replaced *replica.ReplacedError) error {
 	n.logger.Error("node stops serving", "error", replaced)
-	successorClusterID := n.replica.WaitForRejoin(ctx, replaced)
-	if successorClusterID == nil {
+	successor := n.replica.WaitForRejoin(ctx, replaced)
+	if successor == nil {
 		return replaced
 	}
 	n.logger.Warn("node discards its data and joins the new cluster")
-	return &RejoiningError{SuccessorClusterID: successorClusterID}
+	return &RejoiningError{Successor: successor}
 }
 
 // discardStore renames the store first, so that a crash cannot leave a part of it. The node must have released its resources.

@@ -129,7 +129,7 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 		return nil, err
 	}
 	replication := replica.Options{
-		ClusterName: settings.Cluster, Seeds: settings.Join, SuccessorClusterID: environment.SuccessorClusterID, CopyRateLimit: settings.CopyRateLimit,
+		ClusterName: settings.Cluster, Seeds: settings.Join, Successor: environment.Successor, CopyRateLimit: settings.CopyRateLimit,
 	}
 	if err := n.acquireResources(n.guardDataDirectory(environment), replication); err != nil {
 		return nil, errors.Join(err, n.releaseResources())

@@ -96,7 +96,7 @@ func (n *Replicator) selectCluster(ctx context.Context) {
 			}
 		}
 		selected, err := selectSeed(answers, n.options.ClusterName)
-		if selected != nil && n.options.ClusterName == "" && !bytes.Equal(selected.ClusterId, n.options.SuccessorClusterID) {
+		if selected != nil && n.options.ClusterName == "" {
 			err = checkSeedMajority(n.options.Seeds, answers, selected)
 		}
 		if selected != nil && err == nil {

@@ -28,19 +28,22 @@ func (e *ReplacedError) Unwrap() error { return store.ErrClusterMismatch }
 // GetReplacementChannel returns a channel that receives one error if the replica must stop serving because its cluster was replaced.
 func (n *Replicator) GetReplacementChannel() <-chan *ReplacedError { return n.replacement }
 
-// WaitForRejoin returns the new cluster's ID once one of its voters has said that the replicas of the store's cluster may
+// WaitForRejoin returns the status of the first voter that says that the replicas of the store's cluster may
 // discard their data, or nil when ctx ends. Until then the data is kept: it may hold writes that the backup lacks.
-func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError) (successorClusterID []byte) {
+func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError) *peerpb.NodeStatus {
 	// A replica's certificate must not be enough to erase other replicas.
 	voters := transport.NewPool(n.options.VoterNetwork)
 	defer voters.Close()
 	addresses := slices.Clone(n.options.Seeds)
-	for _, voter := range replaced.successor.Voters {
-		addresses = append(addresses, voter.Address)
+	// replaced.successor may belong to an unrelated cluster that reuses an address, so the old voters' addresses are probed too.
+	for _, voter := range slices.Concat(replaced.successor.Voters, peerpb.ListVoters(n.options.Store.GetHead().Membership)) {
+		if !slices.Contains(addresses, voter.Address) {
+			addresses = append(addresses, voter.Address)
+		}
 	}
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		if successor := probeSuccessor(ctx, voters, addresses[attemptCount%len(addresses)], replaced.oldClusterID); successor != nil {
-			return successor.ClusterId
+			return successor
 		}
 		clock.Sleep(ctx, clock.AddJitter(replacementCheckInterval))
 	}

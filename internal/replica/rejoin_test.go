@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -157,14 +157,54 @@ func TestOneVoterProvesAReplacementOnlyAfterFleetRejoin(t *testing.T) {
 	}
 }
 
-func TestRejoiningReplicaNeedsNoSeedMajorityForItsSuccessorOnly(t *testing.T) {
+func TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport(t *testing.T) {
+	t.Parallel()
+	cases := map[string]func(c *testCluster) []string{
+		"unreachable seed":        func(*testCluster) []string { return []string{serveStatus(t, nil)} },
+		"seed of another cluster": func(c *testCluster) []string { return []string{c.startForeignVoter().self.Address} },
+		"seeds disagree": func(c *testCluster) []string {
+			return []string{c.voters[0].self.Address, c.startForeignVoter().self.Address}
+		},
+		"minority of the seeds": func(c *testCluster) []string {
+			return []string{c.voters[0].self.Address, serveStatus(t, nil), serveStatus(t, nil)}
+		},
+	}
+	for name, startSeeds := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 1, store.Retention{})
+			c.waitUntilLive(c.voters[0])
+			seeds, successor := startSeeds(c), c.voters[0].buildNodeStatus()
+			replica := c.startReplica(func(options *Options) { options.Seeds, options.Successor = seeds, successor })
+			require.Equal(t, batchtest.ClusterID[:], replica.getClusterID())
+			c.waitUntilLive(replica)
+			require.Equal(t, batchtest.ClusterID, replica.options.Store.GetHead().ClusterID)
+		})
+	}
+}
+
+func TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, store.Retention{})
-	seeds := []string{c.voters[0].self.Address, serveStatus(t, nil), serveStatus(t, nil)}
-	startRejoiningReplica := func(successorID batch.ClusterID) *testNode {
-		return c.startReplica(func(options *Options) { options.Seeds, options.SuccessorClusterID = seeds, successorID[:] })
-	}
-	c.waitUntilLive(startRejoiningReplica(batchtest.ClusterID))
-	other := startRejoiningReplica(batch.ClusterID{9})
-	c.waitUntil("the reason names the missing majority", func() bool { return strings.Contains(other.getLiveness().Reason, "only 1 of 3 seeds") })
+	successor := c.startForeignVoter().buildNodeStatus()
+	replica := c.startReplica(func(options *Options) { options.ClusterName, options.Successor = testClusterName, successor })
+	require.NotEqual(t, successor.ClusterId, replica.getClusterID())
+	c.waitUntilLive(replica)
+}
+
+func TestWaitForRejoinProbesTheOldVoterAddresses(t *testing.T) {
+	t.Parallel()
+	successor := &peerpb.NodeStatus{IsVoter: true, ClusterId: []byte{9}, RejoiningClusterIds: []string{batchtest.ClusterID.String()}}
+	membership := &batch.Membership{Voters: []batch.Voter{{Name: "voter", Region: voterRegion, Address: serveStatus(t, successor)}}}
+	opened := (&testCluster{t: t}).openStore(faultfs.NewMemory(0), false)
+	defer opened.Close()
+	require.NoError(t, opened.Apply(batchtest.NewJournal().StartEpoch(membership)))
+	unrelated := &peerpb.NodeStatus{IsVoter: true, ClusterId: []byte{8}}
+	replica := New(Options{Seeds: []string{serveStatus(t, unrelated)}, Store: opened, VoterNetwork: transport.Network{Dialer: new(net.Dialer)}})
+	defer replica.pool.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	actual := replica.WaitForRejoin(ctx, &ReplacedError{oldClusterID: batchtest.ClusterID.String(), successor: unrelated})
+	require.Equal(t, successor.ClusterId, actual.GetClusterId())
 }

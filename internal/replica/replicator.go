@@ -46,8 +46,9 @@ type Options struct {
 	ClusterName string
 	// Seeds are the addresses of any nodes of the cluster. A voter has none.
 	Seeds []string
-	// SuccessorClusterID, if set, is the cluster that let the replica discard its data. Joining it needs no majority of Seeds.
-	SuccessorClusterID []byte
+	// Successor, if set, is the status of the voter that let the replica discard its data.
+	// The replica joins that voter's cluster whatever Seeds report, unless ClusterName excludes it.
+	Successor *peerpb.NodeStatus
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
 	CopyRateLimit int64
 
@@ -108,6 +109,9 @@ func New(options Options) *Replicator {
 		leaving:     make(chan struct{}),
 	}
 	n.view.Store(&tree.View{})
+	if !areDifferentNames(options.ClusterName, options.Successor.GetClusterName()) {
+		n.selectedSeed.Store(options.Successor)
+	}
 	n.feed = subscription.NewFeed(options.Store, options.Liveness, n.pool, options.Region)
 	n.copier = snapshot.NewCopier(snapshot.CopierOptions{
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},

@@ -11,7 +11,7 @@ or at all seeds, and looked for `fleet rejoin` only after that. The runbook had 
 **Fix.**
 - One node that proves to be a voter and lists the replica's cluster ID as rejoining suffices. A restore drill may include the command, so it is ignored while the replica
   or a probed node of its cluster is live, or most of its voters answer. At an address that is only a seed, it is ignored while any of them answers.
-- Without `--cluster`, the emptied replica would then have waited for a majority of its seeds (K26). That rule is waived for the ID of the cluster that allowed the rejoin.
+- Without `--cluster`, the emptied replica would then have waited for a majority of its seeds (K26). It joins the cluster that allowed the rejoin instead (K330).
 - The runbook has `fleet rejoin` before the review, and the attestation is that each old replica refuses reads or has joined.
 
 **Rejected.** Refusing reads before the command, on a minority of the addresses. Two foreign voters and three silent ones are also what a replica sees when a drill uses two machines
@@ -19,10 +19,9 @@ and a partition hides the three that still run. The drill has the same backup, n
 
 **Cost.** A replica that is cut off from most of its voters obeys the `fleet rejoin` of a drill that has the same CA and one of its voters' addresses, or one of its seeds if it reaches no voter of its own.
 
-**Limit.** The new ID is kept in memory. A replica without `--cluster` that restarts between discarding and joining refuses reads until `--join` is corrected, and says so.
+**Limit.** The new ID is kept in memory. A replica that restarts between discarding and joining selects a cluster from `--join`, as any empty replica does.
 
-**Test.** `TestOldReplicasRejoinThroughAMinorityOfTheirVoterAddresses` in `test` fails without the fix. `replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin` and
-`TestRejoiningReplicaNeedsNoSeedMajorityForItsSuccessorOnly` have six mutations.
+**Test.** `TestOldReplicasRejoinThroughAMinorityOfTheirVoterAddresses` in `test` fails without the fix. `replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin` has five mutations.
 
 **Real processes.** The case failed before the fix. After it the replica rejoins within 4 s, with and without `--cluster`, and the control passes.
 Beside a drill that had one voter's address and ran `fleet rejoin`, a replica kept its data through its own restart and a failover.

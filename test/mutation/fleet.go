@@ -389,8 +389,18 @@ var fleetMutations = []mutation{
 		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
 	},
 	{
-		"fleet: rejoin any cluster without a majority of the seeds",
-		[]edit{{"replica/cluster.go", "!bytes.Equal(selected.ClusterId, n.options.SuccessorClusterID)", "n.options.SuccessorClusterID == nil"}},
-		"replica.TestRejoiningReplicaNeedsNoSeedMajorityForItsSuccessorOnly",
+		"fleet: select a cluster from the seeds after fleet rejoin",
+		[]edit{{"replica/replicator.go", "n.selectedSeed.Store(options.Successor)", "n.selectedSeed.Store(nil)"}},
+		"replica.TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport",
+	},
+	{
+		"fleet: select a successor with another cluster name",
+		[]edit{{"replica/replicator.go", "options.Successor.GetClusterName()", "options.ClusterName"}},
+		"replica.TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName",
+	},
+	{
+		"fleet: wait for fleet rejoin without probing the old voter addresses",
+		[]edit{{"replica/rejoin.go", "peerpb.ListVoters(n.options.Store.GetHead().Membership)", "nil"}},
+		"replica.TestWaitForRejoinProbesTheOldVoterAddresses",
 	},
 }
