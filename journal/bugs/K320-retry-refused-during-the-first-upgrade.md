@@ -10,8 +10,9 @@ forwarded the same write without it.
 
 **Rejected.** Returning the first outcome would also report a put as saved whose ID had been used for a permanent put. Leaving the mark out of the fingerprint would change those that released journals hold.
 
-**Cost.** A repeat at that moment does not learn its first outcome. A conditional put under the ID of the same permanent put is `unknown` instead of refused. It is still not applied.
+**Cost.** Such a repeat does not learn its first outcome. A conditional put under the ID of the same permanent put is `unknown` instead of refused. It is still not applied.
 
-**Limit,** by reading. The close request that follows a failure of the writer has no transaction to compare. If that failure coincides with the upgrade, it can still report `request_id_reused`.
+**Limit.** The close request that follows any later failure of the writer has no transaction to compare, and still reported `request_id_reused`. K333 removes the cause,
+so this fix now matters only if the writer or the forwarder runs an earlier release (K334).
 
 **Tests.** `sequencer.TestRetryIsNotRefusedIfItsFirstAttemptCameThroughANodeOfFormatVersion1` and `forward.TestRetryThatOmitsKeepLeaseIsNotRefused`.

@@ -100,6 +100,7 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendRespo
 		return nil, err
 	}
 	request := service.WriteRequest{Request: forward.Request{Transaction: plan.transaction}, Reads: plan.reads, RequiresDistinctKeys: true, WaitFleet: waitFleet}
+	request.UpgradedTransaction = plan.upgradedTransaction
 	request.ReturnsTTLClock = a.service.GetFormatVersion() >= batch.FormatVersion3 // The response must omit the same keys as the conditions.
 	response := new(server.Response)
 	replay := build.bindTo(response)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -210,6 +211,7 @@ func (f *Forwarder) readJournal() {
 func (f *Forwarder) skipToHead(session *Session) {
 	head := f.options.Store.GetHead()
 	session.SkipTo(head.Position)
+	session.isFormatVersion1 = head.FormatVersion < batch.FormatVersion2
 	if head.Membership != nil && head.Membership.PlannedSinceEpoch != 0 {
 		session.plannedSinceEpoch = head.Membership.PlannedSinceEpoch
 	}

@@ -39,9 +39,9 @@ type Request struct {
 	Client identity.Client
 	// ID, if not empty, makes every attempt of Client return the result of the first.
 	ID string
-	// OmitsKeepLease is true if Transaction has conditions and was built for format version 1. An upgraded
-	// node may set KeepLease in the same write, which changes its fingerprint of format version 3.
-	OmitsKeepLease bool
+	// UpgradedTransaction is set if Transaction was built for format version 1, and so may omit KeepLease.
+	// It is the same write for later versions, and is sent instead once the session has read the upgrade.
+	UpgradedTransaction *txn.Transaction
 	// FingerprintKey is txn.GetFingerprintKey of the node's state. A Forwarder sets it.
 	FingerprintKey string
 	// IsFirstAttempt promises that no node has seen ID before.

@@ -119,11 +119,13 @@ func TestRetryThatOmitsKeepLeaseIsNotRefused(t *testing.T) {
 	newEdit := func(keepsLease bool) Request {
 		edit := txn.New(&txn.Operation{Key: put.Then[0].Key, KeepLease: keepsLease})
 		edit.Conditions = []*txn.Condition{txn.NewVersionCondition(put.Then[0].Key, version)}
-		return Request{ID: "edit", Transaction: edit, OmitsKeepLease: !keepsLease}
+		return Request{ID: "edit", Transaction: edit}
 	}
 	saveRequest(Request{UpgradeVersion: batch.FormatVersion3}, Saved, nil)
 	saveRequest(newEdit(true), Saved, nil)
-	saveRequest(newEdit(false), Unknown, ErrRequestExpired)
+	retry := newEdit(false)
+	retry.UpgradedTransaction = newEdit(false).Transaction // A writer of an earlier release orders the copy without KeepLease.
+	saveRequest(retry, Unknown, ErrRequestExpired)
 }
 
 func TestFailoverRefusesWhatTheOldEpochDidNotSave(t *testing.T) {

@@ -94,8 +94,14 @@ func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.Wr
 			return service.WriteRequest{}, fmt.Errorf("%w: operation %d: %w", service.ErrInvalid, i+1, err)
 		}
 	}
+	var upgraded service.WriteRequest
 	if len(request.Conditions) > 0 && supportsLeases {
 		keepLeasesOfEditedKeys(request, transaction)
+	} else if len(request.Conditions) > 0 {
+		var err error
+		if upgraded, err = convertWrite(request, true); err != nil {
+			return service.WriteRequest{}, err
+		}
 	}
 	var unsortedPush *txn.Transaction
 	if request.Push {
@@ -109,13 +115,13 @@ func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.Wr
 		ClusterID: request.Options.GetClusterId(),
 		WaitFleet: waitFleet,
 		Request: forward.Request{
-			Transaction:       transaction,
-			UnsortedPush:      unsortedPush,
-			OmitsKeepLease:    len(request.Conditions) > 0 && !supportsLeases,
-			ID:                request.Options.GetRequestId(),
-			IsFirstAttempt:    request.Options.GetFirstAttempt(),
-			FirstAttemptEpoch: request.Options.GetFirstAttemptEpoch(),
-			RetryAfterCursor:  request.Options.GetRetryAfterCursor(),
+			Transaction:         transaction,
+			UnsortedPush:        unsortedPush,
+			UpgradedTransaction: upgraded.Transaction,
+			ID:                  request.Options.GetRequestId(),
+			IsFirstAttempt:      request.Options.GetFirstAttempt(),
+			FirstAttemptEpoch:   request.Options.GetFirstAttemptEpoch(),
+			RetryAfterCursor:    request.Options.GetRetryAfterCursor(),
 		},
 	}, nil
 }

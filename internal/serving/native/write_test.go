@@ -39,3 +39,11 @@ func TestSmallPushIsSortedStablyByKey(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Transaction, push.Transaction)
 }
+
+func TestConditionalPutOfFormatVersion1HasAnUpgradedTransaction(t *testing.T) {
+	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: []byte("k")}
+	write, err := convertWrite(newSingleWrite(operation, new(uint64(2)), nil), false)
+	require.NoError(t, err)
+	require.False(t, write.Transaction.Then[0].KeepLease)
+	require.True(t, write.UpgradedTransaction.Then[0].KeepLease)
+}

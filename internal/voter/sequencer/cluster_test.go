@@ -17,6 +17,7 @@ import (
 func newUpgradedWriter(t *testing.T) *testWriter {
 	writer := newTestWriter(t)
 	writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: batch.LatestFormatVersion}})
+	writer.upgradeIndex = 0 // As in a later epoch, because the tests leave AppliedIndex at 0.
 	return writer
 }
 

@@ -163,7 +163,7 @@ func TestSnapshotHoldsTheResultsOfIncrements(t *testing.T) {
 func (w *testWriter) addClientWrite(client identity.Client, write *peerpb.ForwardedWrite) {
 	w.lastSequence++
 	write.Sequence = w.lastSequence
-	request := &peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{write}}
+	request := &peerpb.ForwardRequest{Epoch: 1, AppliedIndex: w.upgradeIndex, Writes: []*peerpb.ForwardedWrite{write}}
 	request.SetClients([]identity.Client{client})
 	require.NoError(w.t, w.Add(Request{ForwardRequest: request, Sender: newSender(member, fileGrants)}, w.emitBatch))
 }

@@ -41,6 +41,7 @@ type Request struct {
 type incomingWrite struct {
 	*peerpb.ForwardedWrite
 	session          uint64
+	appliedIndex     uint64
 	sender           *Sender
 	client           *peerpb.Client
 	compressedValues map[*txn.Operation][]byte
@@ -63,6 +64,8 @@ type Sequencer struct {
 	downtime lease.Downtime
 	// noScans collects the scan requests of a new write.
 	noScans scanSet
+	// upgradeIndex is the batch of this epoch that ends format version 1, or 0.
+	upgradeIndex uint64
 }
 
 // New returns a sequencer whose first batch follows last. saved must hold every
@@ -103,7 +106,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
 		}
 		client := request.GetWriteClient(i)
-		if s.dropsWrite(write, request.Sender, client) {
+		if s.dropsWrite(write, request.Sender, client) || s.mayOmitKeepLease(write, request.AppliedIndex) {
 			continue
 		}
 		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
@@ -111,7 +114,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 			continue
 		}
 		incoming := incomingWrite{
-			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: client,
+			ForwardedWrite: write, session: request.Session, appliedIndex: request.AppliedIndex, sender: request.Sender, client: client,
 			compressedValues: request.compressedValues, validationErr: err,
 		}
 		s.state.selectLookup(request.lookups, i)
