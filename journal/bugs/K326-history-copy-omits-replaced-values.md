@@ -17,6 +17,15 @@
 Requiring an answer from every voter was rejected on paper: the oldest files of a full archive normally lack records, so one stopped voter would block the whole copy.
 
 **Cost.** A partition repeats the file in progress. A replaced value that is corrupt on the only voter with its change stops the copy of that gap, as a corrupt change does. A copied file can exceed the copy limit by 64 MiB.
-The copy of a single corrupt file cannot be split, so its limit still applies to the whole file.
 
 **Test.** `history.TestCopyDoesNotTakeAFailedSourceForAbsence`, `archive.TestCopyLimitAppliesToEachTransaction` and `archive.TestMissingRecordDoesNotOmitThoseOfOtherFiles`, with mutations. Both of the tester's cases with real processes now pass.
+
+**Regression of fix 2.** An independent model tester of that fix truncated two adjacent files that held deletes of 14, 10 and 18 MB, under a copy limit of 25 MB. The first copy now ended after the first delete. The other two shared the gap's last file ID, whose limit had not been raised, so the third could not be reverted.
+That file now has the same limit as any other copy, the copy limit plus one file size, and its maximum size grows by as much. `archive.TestCopyWithTheLastIDHasTheSameCopyLimit` shows it, with a mutation.
+
+**Still open.** In both cases `revert` fails as trimmed once the other archives are gone. No answer is wrong.
+1. The file with a gap's last ID cannot be split, so its transactions share that limit. Fix 2 can move transactions into that file, so the regression is narrowed, not excluded. A limit for each transaction was rejected on paper: replaced records could fill the file before the gap ends, and no ID would remain for the other changes.
+   `archive.TestCopyWithTheLastIDAppliesTheLimitToEachTransaction` is expected to fail.
+2. Cause 3 remains in a copy of a copy. The same tester deleted 6 MB under a copy limit of 4 MB, and later three small keys, which could not be reverted after the fourth disk replacement. The first copy merges both source files and reports one `Uptime`, so the next sends one query, which the first missing record ends. Why the fourth replacement already suffices is not verified.
+   No fix was tried. Left to try are resuming the query at the next transaction, which costs a query for each transaction without records, and ending the file after a missing record, which uses more file IDs.
+   `archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne` is expected to fail.

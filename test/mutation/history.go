@@ -51,6 +51,11 @@ var historyMutations = []mutation{
 		"store/archive.TestCopyLimitAppliesToEachTransaction",
 	},
 	{
+		"history: lower the copy limit of a gap's last file ID",
+		[]edit{{"store/archive/copy.go", `if target.isLastID {`, `if target.isLastID { copier.copyLimit -= copier.maxFileSize`}},
+		"store/archive.TestCopyWithTheLastIDHasTheSameCopyLimit",
+	},
+	{
 		"history: read the replaced records of all source files in one query",
 		[]edit{{"store/archive/copy.go", ` && page.Details[i+1].Uptime == detail.Uptime`, ``}},
 		"store/archive.TestMissingRecordDoesNotOmitThoseOfOtherFiles",

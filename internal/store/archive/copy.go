@@ -63,12 +63,11 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 		if !isFound {
 			return failure
 		}
+		copier.copyLimit += copier.maxFileSize // A transaction can begin at any size below maxFileSize.
 		if target.isLastID {
 			copier.maxFileSize = lastFileLimitFactor*copier.maxFileSize + copier.copyLimit
 			copier.maxIndexSize *= lastFileLimitFactor
 			copier.maxFileDuration = math.MaxInt64 // A file that was written during a catch-up can span any duration.
-		} else {
-			copier.copyLimit += copier.maxFileSize // A transaction can begin at any size below maxFileSize.
 		}
 		err := a.copyFile(ctx, copier, target, target.afterCursor)
 		// No file ID remains for the skipped changes, so a voter that may have them must not be unreachable.

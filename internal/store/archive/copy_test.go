@@ -422,6 +422,64 @@ func TestMissingRecordDoesNotOmitThoseOfOtherFiles(t *testing.T) {
 	f.checkUndoMatchesPeer(peer, "2/", cursor)
 }
 
+// copyGapIntoTwoFiles copies the only gap with two unused file IDs, as after the removal of two adjacent corrupt files.
+func (f *fixture) copyGapIntoTwoFiles(peer *fixture) {
+	f.archive.lastID = 2
+	require.NoError(f.t, f.archive.CopyGaps(f.t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		query.Limit = 7
+		return peer.readPage(ctx, query)
+	}))
+	require.Len(f.t, f.archive.files, 2)
+}
+
+// getUndoError returns the error of an undo of the keys under prefix to cursor.
+func (f *fixture) getUndoError(prefix string, cursor uint64) error {
+	query := f.newQuery(kv.NewPrefixRange([]byte(prefix)), cursor)
+	query.UndoCursor = cursor
+	_, err := f.readAll(query)
+	return err
+}
+
+// The first delete fills a file. The sum of the others exceeds the copy limit of 64 keys.
+func TestCopyWithTheLastIDHasTheSameCopyLimit(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
+	peer, cursor := f.writeDeletesInGap(36, 26, 50)
+	f.copyGapIntoTwoFiles(peer)
+	f.checkUndoMatchesPeer(peer, "", cursor)
+}
+
+// The sum of the last two deletes exceeds the copy limit of 64 keys plus the file size of 32 keys.
+func TestCopyWithTheLastIDAppliesTheLimitToEachTransaction(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
+	peer, cursor := f.writeDeletesInGap(36, 60, 60)
+	f.copyGapIntoTwoFiles(peer)
+	require.NoError(t, peer.getUndoError("2/", cursor))
+	knownbug.ExpectFailure(t, "K326", f.getUndoError("2/", cursor), ErrNotArchived.Error())
+}
+
+func TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne(t *testing.T) {
+	firstCopy, secondCopy := newFixture(t, 1, Options{MaxBytes: 16 << 20}), newFixture(t, 2, Options{MaxBytes: 16 << 20})
+	peer, cursor := firstCopy.writeDeletesInGap(1, 1)
+	require.NoError(t, firstCopy.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		page, err := peer.readPage(ctx, query)
+		if query.UndoCursor != 0 && len(page.Changes) > 0 && string(page.Changes[0].Key) == "0/000" {
+			return Page{}, ErrNotArchived // No voter has the record that the first delete replaced.
+		}
+		return page, err
+	}))
+	require.Len(t, firstCopy.archive.files, 1)
+	firstCopy.checkUndoMatchesPeer(peer, "1/", cursor)
+
+	secondCopy.journal = firstCopy.journal
+	for _, b := range firstCopy.batches {
+		require.NoError(t, secondCopy.store.Apply(b))
+	}
+	secondCopy.trimUnarchivedChanges()
+	require.NoError(t, secondCopy.archive.CopyGaps(t.Context(), firstCopy.readPage))
+	require.Len(t, secondCopy.archive.files, 1)
+	knownbug.ExpectFailure(t, "K326", secondCopy.getUndoError("1/", cursor), ErrNotArchived.Error())
+}
+
 func TestVoterWithAClonedStoreCopiesTheHistory(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.writeGap(3)
