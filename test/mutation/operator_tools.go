@@ -195,6 +195,16 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged",
 	},
 	{
+		"migration: take a put during the comparison for a copy",
+		[]edit{{"cli/migration/rewritten_keys.go", `version >= m.checkpoint.lagCursor`, `false`}},
+		"cli/migration.TestMigrationStopsAtAKeyThatWasPutDuringItsComparison",
+	},
+	{
+		"migration: take a put during the previous comparison for a copy",
+		[]edit{{"cli/migration/resume.go", `copiedVersion == lostVersion`, `false`}},
+		"cli/migration.TestMigrationStopsAtAKeyThatWasPutDuringItsComparison",
+	},
+	{
 		"migration: ignore the deletes in Tidemark's history",
 		[]edit{{"cli/migration/deleted_keys.go", `if m.replay.deletedKeys[key] {`, `if false {`}},
 		"cli/migration.TestReplayDoesNotRecreateADeletedKeyWhoseConflictNoRunDetected",

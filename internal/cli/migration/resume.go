@@ -33,7 +33,8 @@ type earlierCopy struct {
 func (m *Migration) getExpectedVersion(record client.Record) uint64 {
 	isNewerThanCopy := record.Version > m.getCopyCursor()
 	if m.copied != nil { // An earlier attempt of this run knows the exact versions.
-		isNewerThanCopy = isNewerThanCopy || record.Version > cmp.Or(m.copied.getVersion(record.Key), lostVersion)
+		copiedVersion := m.copied.getVersion(record.Key)
+		isNewerThanCopy = isNewerThanCopy || copiedVersion == lostVersion || record.Version > cmp.Or(copiedVersion, lostVersion)
 	}
 	if isNewerThanCopy {
 		return lostVersion
@@ -119,7 +120,7 @@ func (m *Migration) listChanges(ctx context.Context, snapshot *Snapshot, earlier
 			}
 			m.digest.recordChange(pair.getChange())
 			if pair.Destination.Version != 0 {
-				m.copied.recordChange(client.NewPut(pair.Key, pair.Destination.Value), pair.Destination.Version)
+				m.copied.recordChange(client.NewPut(pair.Key, pair.Destination.Value), m.getComparedVersion(pair))
 			}
 			if !pair.IsEqual() && !yield(pair.getChange(), nil) {
 				return

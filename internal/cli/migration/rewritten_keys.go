@@ -50,6 +50,18 @@ func (m *Migration) advanceLagCheckpoint(ctx context.Context, sourceRevision int
 
 func (m *Migration) getCopyCursor() uint64 { return cmp.Or(m.state.CopyCursor, m.stateVersion) }
 
+// getComparedVersion returns the version that the next write of pair.Key requires. That is lostVersion if another client put
+// etcd's value during the comparison, because etcd's changes after the compared revision can be older than that put.
+func (m *Migration) getComparedVersion(pair Pair) uint64 {
+	version := pair.Destination.Version
+	// An earlier run can write until acquireState fences it at stateVersion.
+	isFromOtherClient := version > m.stateVersion || m.replay.skippedKeys[hashKey(pair.Key)]
+	if isFromOtherClient && version >= m.checkpoint.lagCursor && pair.IsEqual() {
+		return lostVersion
+	}
+	return version
+}
+
 // detectRewrite sets the key's expected version to lostVersion if another client put its copied value while an earlier run lagged.
 // It defers a key that is equal on both sides to skipRewrittenKeys, because only a replay would write it.
 func (m *Migration) detectRewrite(ctx context.Context, pair Pair, earlier *earlierCopy) error {

@@ -1,12 +1,15 @@
 package migration
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/node"
@@ -231,4 +234,104 @@ func TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt(t *testing.T) {
 		err = nil
 	}
 	knownbug.ExpectFailure(t, "K242", err, `expected "deny"`)
+}
+
+// newMigrationWithCallback returns a migration that calls callback once, after it has read etcd's revision and before it lists
+// Tidemark's keys. If isStateAcquired, the call follows its first write of the state, and otherwise precedes it.
+func (f *fixture) newMigrationWithCallback(isStateAcquired bool, callback func()) *Migration {
+	m := f.newMigration()
+	var isCalled atomic.Bool
+	interceptCall := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if err == nil && !isCalled.Load() && isStateAcquired == (m.stateVersion != 0) && !isCalled.Swap(true) {
+			callback()
+		}
+		return err
+	}
+	source, err := clientv3.New(clientv3.Config{Endpoints: f.source.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptCall)}})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { source.Close() })
+	m.Source = source
+	return m
+}
+
+func TestMigrationStopsAtAKeyThatWasPutDuringItsComparison(t *testing.T) {
+	for _, testCase := range []struct{ isStateAcquired, overwrites bool }{{false, false}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			f := startPolicyFixture(t, 0)
+			f.writeSource(clientv3.OpPut("other", "1")) // Its copy writes the progress after the put.
+			var version uint64
+			m := f.newMigrationWithCallback(testCase.isStateAcquired, func() {
+				f.writeSource(clientv3.OpPut("policy", "allow"))
+				version = f.rewritePolicy()
+			})
+			m.Overwrites = testCase.overwrites
+			require.ErrorContains(t, f.runMigration(m), `key "policy" was changed in Tidemark`)
+			require.ErrorContains(t, f.migrate(), `key "policy" was changed in Tidemark`)
+			require.Equal(t, version, f.readPolicyVersion())
+		})
+	}
+}
+
+func TestKeyThatWasPutBeforeTheComparisonIsFollowed(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	f.rewritePolicy()
+	require.NoError(t, f.migrate(func() { f.writeSource(clientv3.OpPut("policy", "allow")) }))
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestKeyThatAnEarlierRunCopiedDuringATakeoverIsFollowed(t *testing.T) {
+	f := startFixture(t)
+	earlier := f.newMigration()
+	require.NoError(t, f.runMigration(earlier))
+	revision := f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.NoError(t, f.runMigration(f.newMigrationWithCallback(false, func() {
+		f.copyPut(earlier, "policy", "deny", revision)
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+	})))
+	require.Empty(t, f.listDifferentKeys())
+}
+
+// checkPolicyValue returns an error unless key "policy" has expectedValue in Tidemark.
+func (f *fixture) checkPolicyValue(expectedValue string) error {
+	if value := f.readDestination("policy"); value != expectedValue {
+		return fmt.Errorf(`key "policy" is %q, expected %q`, value, expectedValue)
+	}
+	return nil
+}
+
+func TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	earlier := f.newMigration()
+	require.NoError(t, f.runMigration(earlier))
+	revision := f.writeSource(clientv3.OpPut("other", "1"))
+	t.Log(f.runMigration(f.newMigrationWithCallback(false, func() {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.rewritePolicy()
+		f.copyPut(earlier, "other", "1", revision)
+	})))
+	knownbug.ExpectFailure(t, "K242", f.checkPolicyValue("deny"), `is "allow"`)
+}
+
+func TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	f.writeSource(clientv3.OpDelete("policy"))
+	t.Log(f.runMigration(f.newMigrationWithCallback(true, func() {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.writeDestination(client.NewDelete("policy"))
+	})))
+	knownbug.ExpectFailure(t, "K242", f.checkPolicyValue(""), `is "allow"`)
+}
+
+func TestMigrationThatEndedBeforeItsNextReportNeedsNoHistory(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	m := f.newMigration()
+	require.NoError(t, f.runMigration(m))
+	for _, key := range []string{"policy", "other"} {
+		f.copyPut(m, key, "deny", f.writeSource(clientv3.OpPut(key, "deny")))
+	}
+	trimHistory()
+	f.writeSource(clientv3.OpPut("policy", "allow"))
+	knownbug.ExpectFailure(t, "K242", f.migrate(), "Tidemark's history must show")
 }
