@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
@@ -109,8 +111,18 @@ when it has caught up. Then stop OLD_NAME and wipe its data directory.`,
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		oldName, replacement := arguments[0], &peerpb.VoterSlot{Name: arguments[1], Region: arguments[2], Address: arguments[3]}
+		var unresolvedVersion *peerpb.MembershipVersion // That of the first attempt with an unknown outcome.
 		return changeMembership(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) error {
-			if _, err := voters.ReplaceVoter(ctx, &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version}); err != nil {
+			// That attempt accounts for one replacement, and a second may have moved the slot back.
+			if unresolvedVersion != nil && version.GetReplacementCount() > unresolvedVersion.ReplacementCount+1 {
+				return fmt.Errorf("%w: another administrator has replaced a voter since", admin.ErrUnknownOutcome)
+			}
+			var server peer.Peer
+			request := &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version}
+			if _, err := voters.ReplaceVoter(ctx, request, grpc.Peer(&server)); err != nil {
+				if admin.HasUnknownOutcome(err, server) {
+					unresolvedVersion = cmp.Or(unresolvedVersion, version)
+				}
 				return err
 			}
 			return printFields(command.OutOrStdout(), flags.isJSON(), []field{{"replaced", oldName}, {"replacement", replacement.Name}})

@@ -25,16 +25,19 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// recordLastRequest runs commandLine through a proxy to voterAddress. replayRequest sends the command's
-// last request again, which is equivalent to the arrival of a first attempt that was delayed.
-func recordLastRequest(t *testing.T, voterAddress, commandLine string) (replayRequest func() error) {
+const (
+	withoutTLSFlags      = " --tls-ca= --tls-cert= --tls-key="
+	maxProxyResponseSize = 4096
+)
+
+// startAdminProxy returns a shell whose endpoint is a proxy to voterAddress, without TLS. interceptCall handles each administrative call.
+func startAdminProxy(t *testing.T, voterAddress string, interceptCall func(method string, callVoter func() error) error) testShell {
 	network := transport.Network{Dialer: new(net.Dialer), TLS: testtls.Current.NewClientConfig(auth.RoleAdministrator, "proxy")}
 	voter, err := network.Connect(voterAddress)
 	require.NoError(t, err)
 	t.Cleanup(func() { voter.Close() })
 
-	var lastCall atomic.Pointer[func() error]
-	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+	proxy := grpc.NewServer(grpc.MaxSendMsgSize(maxProxyResponseSize), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(stream)
 		var request, response emptypb.Empty // These retain every field as an unknown one.
 		if err := stream.RecvMsg(&request); err != nil {
@@ -43,23 +46,35 @@ func recordLastRequest(t *testing.T, voterAddress, commandLine string) (replayRe
 		callVoter := func() error {
 			return voter.Invoke(testnode.NewContext(t), method, &request, &response, grpc.WaitForReady(true))
 		}
+		var err error
 		if strings.Contains(method, "Admin/") { // force-quorum ends with a call of GetStatus.
-			lastCall.Store(&callVoter)
+			err = interceptCall(method, callVoter)
+		} else {
+			err = callVoter()
 		}
-		if err := callVoter(); err != nil {
+		if err != nil {
 			return err
 		}
 		return stream.SendMsg(&response)
 	}))
-	defer proxy.Stop()
+	t.Cleanup(proxy.Stop)
 	peer := &peerpb.Peer{Name: "proxy", Address: testnode.ReserveAddress(t)}
 	status := &peerpb.NodeStatus{Peer: peer, IsVoter: true, Voters: []*peerpb.Peer{peer}, MaxFormatVersion: batch.FormatVersion3}
 	peerpb.RegisterInspectionServer(proxy, fakeFleetVoter{status: status})
 	listener, err := net.Listen("tcp", peer.Address)
 	require.NoError(t, err)
 	go func() { _ = proxy.Serve(listener) }()
+	return testShell{t: t, endpoint: peer.Address}
+}
 
-	testShell{t: t, endpoint: peer.Address}.repeatWhileRefused(commandLine + " --tls-ca= --tls-cert= --tls-key=")
+// recordLastRequest runs commandLine through a proxy to voterAddress. replayRequest sends the command's
+// last request again, which is equivalent to the arrival of a first attempt that was delayed.
+func recordLastRequest(t *testing.T, voterAddress, commandLine string) (replayRequest func() error) {
+	var lastCall atomic.Pointer[func() error]
+	startAdminProxy(t, voterAddress, func(_ string, callVoter func() error) error {
+		lastCall.Store(&callVoter)
+		return callVoter()
+	}).repeatWhileRefused(commandLine + withoutTLSFlags)
 	return *lastCall.Load()
 }
 

@@ -38,8 +38,16 @@ A name that the cluster does not have is no error, so the command can be repeate
 		if *silentFor < 0 || len(names) == 0 && *silentFor == 0 {
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)
 		}
-		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
-			response, err := voter.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased})
+		request := &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased}
+		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+			if request.ExpectedProcesses == nil {
+				request.ExpectedProcesses, err = voter.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: names})
+			}
+			// An older voter lacks the method, and a remover's permission for it.
+			if code := status.Code(err); err != nil && code != codes.Unimplemented && code != codes.PermissionDenied {
+				return err
+			}
+			response, err := voter.RemoveMembers(ctx, request)
 			if err != nil {
 				return err
 			}
@@ -161,11 +169,14 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	})
 }
 
-// changeSetting is callFleetAdmin with the versions from before each attempt, so that a delayed attempt undoes no later change.
+// changeSetting is callFleetAdmin with the versions from before the first attempt, so that a delayed or repeated attempt undoes no later change.
 // They are nil if the voter's release has none.
 func (f *clientFlags) changeSetting(ctx context.Context, formatVersion uint32, call func(context.Context, peerpb.FleetAdminClient, *peerpb.SettingVersions) error) error {
-	return f.callFleetAdmin(ctx, formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
-		versions, err := voter.GetSettingVersions(ctx, &peerpb.GetSettingVersionsRequest{})
+	var versions *peerpb.SettingVersions
+	return f.callFleetAdmin(ctx, formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+		if versions == nil {
+			versions, err = voter.GetSettingVersions(ctx, &peerpb.GetSettingVersionsRequest{})
+		}
 		if err != nil && status.Code(err) != codes.Unimplemented {
 			return err
 		}

@@ -7,12 +7,15 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 func newPermissionsCommand() *cobra.Command {
@@ -48,17 +51,43 @@ have changed since. A file without one replaces whatever grants are in force.`,
 				return err
 			}
 		}
-		request := &peerpb.ReplaceGrantsRequest{Grants: []byte(grants.GetRow().Value), BaseVersion: baseVersion}
-		return flags.changePolicy(policyChangeReport{GrantCount: &grantCount}, func(ctx context.Context, voters peerpb.AdminClient) (*peerpb.PolicyChange, error) {
-			policy, err := voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{})
-			if err != nil {
-				return nil, err
-			}
-			request.ExpectedNonce = policy.GrantsNonce // If this attempt is delayed, it undoes no later change.
-			return voters.ReplaceGrants(ctx, request)
-		})
+		replacement := grantsReplacement{
+			request: &peerpb.ReplaceGrantsRequest{Grants: []byte(grants.GetRow().Value), BaseVersion: baseVersion}, grantsVersion: grants.GetVersion(),
+		}
+		return flags.changePolicy(policyChangeReport{GrantCount: &grantCount}, replacement.saveGrants)
 	}
 	return command
+}
+
+// grantsReplacement holds the state that the attempts of one "permissions apply" share.
+type grantsReplacement struct {
+	request           *peerpb.ReplaceGrantsRequest
+	grantsVersion     string
+	hasUnknownOutcome bool
+}
+
+// saveGrants makes each attempt conditional on the nonce from before it, so that a delayed one undoes no later change.
+// Once an attempt may have been saved, it adopts another nonce only if the grants in force equal those of the request.
+func (r *grantsReplacement) saveGrants(ctx context.Context, voters peerpb.AdminClient) (*peerpb.PolicyChange, error) {
+	for {
+		policy, err := voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{IsVersionOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		if policy.GrantsNonce != nil {
+			hasChanged := r.request.ExpectedNonce != nil && *r.request.ExpectedNonce != *policy.GrantsNonce
+			if r.hasUnknownOutcome && hasChanged && policy.GrantsVersion != r.grantsVersion {
+				return nil, fmt.Errorf("%w: another administrator has changed the grants since", admin.ErrUnknownOutcome)
+			}
+			r.request.ExpectedNonce = policy.GrantsNonce
+		}
+		var server peer.Peer
+		change, err := voters.ReplaceGrants(ctx, r.request, grpc.Peer(&server))
+		r.hasUnknownOutcome = r.hasUnknownOutcome || admin.HasUnknownOutcome(err, server)
+		if !admin.IsGrantsConflict(err) {
+			return change, err
+		}
+	}
 }
 
 // checkFileHasSettings refuses an empty file, which a failed command leaves, since it would lock out every client.

@@ -43,8 +43,9 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
 	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// A remover probes to find a voter.
-	peerpb.Inspection_Probe_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
-	peerpb.FleetAdmin_RemoveMembers_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.Inspection_Probe_FullMethodName:          {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.FleetAdmin_ListProcessIDs_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.FleetAdmin_RemoveMembers_FullMethodName:  {auth.RoleAdministrator, auth.RoleRemover},
 	// The service checks these against the permissions.
 	"/tidemark.v1.":  auth.Roles,
 	"/etcdserverpb.": auth.Roles,

@@ -13,7 +13,11 @@ A model tester of the fix delivered the end of the connection 20 ms after the re
 
 **Second fix.** The CLI reads the row's version before each attempt, and sends it as the condition: `grants_nonce` from `GetPolicy`, or a hash from the new `GetSettingVersions`. With an older voter it sends none.
 
-**Cost.** One more commit for `apply`, two for `admin set`, and one more call for each. Of two concurrent changes of one setting, one can be refused.
+**Regressions.** A model tester of the fixes found two. Of 8 concurrent files without `base_version`, 1 or 2 failed, because the 5 s of the search for a voter also ended the repeats after a lost race.
+They now last until `--timeout` (`cli.TestApplyRepeatsAConflictAfterTheSearchTimeout`). And `apply` downloaded all grants for the nonce, so it timed out with 3.9 MB at 2 Mbit/s.
+It now requests only the version (`cli.TestApplyDownloadsNoGrants`). K337 covers the repeat after a lost response.
+
+**Cost.** Concurrent `apply` commands are saved one in each round, which takes up to 0.8 s across regions. One more commit for `apply`, two for `admin set`, and one more call for each. Of two concurrent changes of one setting, one can be refused.
 
 **Limits.** The CLI and the voters that take both commands need this release.
 

@@ -55,6 +55,26 @@ var accessMutations = []mutation{
 		"cli.TestDelayedRequestUndoesNoSetting",
 	},
 	{
+		"access: repeat a saved replacement of the grants with a new nonce",
+		[]edit{{"cli/permissions.go", "r.hasUnknownOutcome && hasChanged", "false && hasChanged"}},
+		"cli.TestRepeatAfterLostResponseUndoesNoWithdrawal",
+	},
+	{
+		"access: repeat a saved setting with a new version",
+		[]edit{{"cli/fleet_admin.go", "if versions == nil {", "if true {"}},
+		"cli.TestRepeatAfterLostResponseUndoesNoSetting",
+	},
+	{
+		"access: repeat a saved replacement of a voter with a new version",
+		[]edit{{"cli/admin.go", "unresolvedVersion != nil &&", "false &&"}},
+		"cli.TestRepeatAfterLostResponseUndoesNoReplacement",
+	},
+	{
+		"access: remove a process that registered after the attestation",
+		[]edit{{"replica/roster/removal.go", "!removal.expectsProcess(row.GetProcessID())", "false"}},
+		"replica/roster.TestDelayedRemovalLeavesALaterProcessListed",
+	},
+	{
 		"access: check the base version only before the writer orders the change",
 		[]edit{{"voter/admin/permissions.go", "peerpb.EncodeStateRows(expected)", "peerpb.EncodeStateRows(expected)[:0]"}},
 		"cli.TestOnlyOneOfConcurrentEditsIsApplied",

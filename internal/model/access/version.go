@@ -24,6 +24,11 @@ func computeVersion(encodedGrants string) string {
 	return hex.EncodeToString(hash[:versionSize])
 }
 
+// GetGrantsVersion returns the hash of the grants in state.
+func GetGrantsVersion(state *clusterstate.State) string {
+	return computeVersion(state.GetRows(clusterstate.Permissions).GetValue(grantsKey))
+}
+
 // GetGrantsNonce returns the random value that the latest replacement of the grants has set in state.
 func GetGrantsNonce(state *clusterstate.State) string {
 	return state.GetRows(clusterstate.Permissions).GetValue(versionKey)
@@ -38,7 +43,7 @@ func (g *Grants) ListRows() []clusterstate.Change {
 // baseVersion. It fails if state has other grants than those, unless it already has g, as after a retry.
 // A nil baseVersion matches any grants.
 func (g *Grants) NewReplacementCondition(state *clusterstate.State, baseVersion *string) (clusterstate.Change, error) {
-	version := computeVersion(state.GetRows(clusterstate.Permissions).GetValue(grantsKey))
+	version := GetGrantsVersion(state)
 	if baseVersion != nil && version != *baseVersion && version != g.GetVersion() {
 		return clusterstate.Change{}, fmt.Errorf("the file is an edit of version %.64q of the grants, but they have since changed to version %q: "+
 			"repeat the edit on the output of tidemark admin permissions show, or delete base_version to discard that change", *baseVersion, version)

@@ -111,6 +111,26 @@ func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate
 	return s.saveUpdate(ctx, change.StateUpdate)
 }
 
+// ListProcessIDs returns the condition for a RemoveMembers of request.Names.
+func (s adminServer) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
+	if err := s.checkNode(batch.FormatVersion2); err != nil {
+		return nil, err
+	}
+	if _, err := s.agent.PassBarrier(ctx); err != nil {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	state, processes := s.agent.options.Store.GetHead().State, new(peerpb.ProcessIDs)
+	for _, table := range clusterstate.MemberTables {
+		for _, value := range state.GetRows(table).ListFrom("") {
+			if entry := peerpb.DecodeRosterEntry(value); len(request.Names) == 0 || slices.Contains(request.Names, entry.GetName()) {
+				processes.Ids = append(processes.Ids, entry.GetProcessID())
+			}
+		}
+	}
+	slices.Sort(processes.Ids)
+	return processes, nil
+}
+
 // RemoveMembers first asks the fleet to report, to find the members that are running.
 func (s adminServer) RemoveMembers(ctx context.Context, request *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
 	if request.SilentForNanos < 0 || len(request.Names) == 0 && request.SilentForNanos == 0 {

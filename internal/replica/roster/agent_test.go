@@ -167,6 +167,32 @@ func TestSilentMemberThatAnswersAProbeIsNotRemoved(t *testing.T) {
 	}
 }
 
+func TestDelayedRemovalLeavesALaterProcessListed(t *testing.T) {
+	v := startTestVoter(t, batchtest.NewJournal())
+	buildRequest := func() *peerpb.RemoveMembersRequest {
+		names := []string{"replica"}
+		processes, err := v.admin.ListProcessIDs(t.Context(), &peerpb.ListProcessIDsRequest{Names: names})
+		require.NoError(t, err)
+		return &peerpb.RemoveMembersRequest{Names: names, ExpectedProcesses: processes}
+	}
+	planRemoval := func(request *peerpb.RemoveMembersRequest) (RemovalPlan, error) {
+		j := newTestJournal(t)
+		j.head.State = v.store.GetHead().State
+		return j.planRemoval(request)
+	}
+	for index, table := range clusterstate.MemberTables {
+		delayed := buildRequest()
+		entry := &peerpb.RosterEntry{MemberId: uint64(9 - 2*index), Name: "replica"}
+		_, err := v.saveRequest(t.Context(), Request{StateUpdate: peerpb.NewStateUpdate(clusterstate.Change{Table: table, Key: fmt.Sprint(index), Value: entry.Encode()})})
+		require.NoError(t, err)
+		_, err = planRemoval(delayed)
+		require.ErrorContains(t, err, "has registered since")
+		plan, err := planRemoval(buildRequest())
+		require.NoError(t, err)
+		require.Len(t, plan.RemovedNames, index+1)
+	}
+}
+
 func TestEachCommandNamesItsCallerToTheWriter(t *testing.T) {
 	v, ctx := startTestVoter(t, batchtest.NewJournal()), t.Context()
 	v.addReplica(clusterstate.ExpiredMembers)

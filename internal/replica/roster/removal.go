@@ -41,6 +41,12 @@ func (r Removal) selectsEntry(entry *peerpb.RosterEntry, silence time.Duration) 
 	return !isPlaceholder && silence >= time.Duration(r.SilentForNanos)
 }
 
+// expectsProcess is false for a process that registered after the attestation, which a delayed request must not remove.
+func (r Removal) expectsProcess(processID uint64) bool {
+	_, isListed := slices.BinarySearch(r.ExpectedProcesses.GetIds(), processID)
+	return isListed || r.ExpectedProcesses == nil
+}
+
 // PlanRemoval returns an error if removal must be refused. Several entries can share a name, and only the silent ones are removed.
 func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *rand.Rand) (RemovalPlan, error) {
 	rows, err := t.selectRows(removal, now)
@@ -49,6 +55,8 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 	}
 	for _, row := range rows {
 		switch {
+		case !removal.expectsProcess(row.GetProcessID()):
+			return RemovalPlan{}, fmt.Errorf("node %q has registered since the command started; repeat the command if that process is gone too", row.Name)
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:
 			return RemovalPlan{}, fmt.Errorf("only an administrator may remove %q, which stands for nodes that the cluster does not know", row.Name)
 		case row.ServesStale && row.MaxStalenessNanos == 0 && !removal.IsDataErased:

@@ -660,9 +660,11 @@ type RemoveMembersRequest struct {
 	// Only the members that have been silent for at least this long are removed.
 	SilentForNanos int64 `protobuf:"varint,2,opt,name=silent_for_nanos,json=silentForNanos,proto3" json:"silent_for_nanos,omitempty"`
 	// The caller attests that no process will start from the members' data directories.
-	IsDataErased  bool `protobuf:"varint,3,opt,name=is_data_erased,json=isDataErased,proto3" json:"is_data_erased,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDataErased bool `protobuf:"varint,3,opt,name=is_data_erased,json=isDataErased,proto3" json:"is_data_erased,omitempty"`
+	// If set, the request is refused if it would remove any other process. Older releases ignore it.
+	ExpectedProcesses *ProcessIDs `protobuf:"bytes,4,opt,name=expected_processes,json=expectedProcesses,proto3" json:"expected_processes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemoveMembersRequest) Reset() {
@@ -716,6 +718,104 @@ func (x *RemoveMembersRequest) GetIsDataErased() bool {
 	return false
 }
 
+func (x *RemoveMembersRequest) GetExpectedProcesses() *ProcessIDs {
+	if x != nil {
+		return x.ExpectedProcesses
+	}
+	return nil
+}
+
+type ListProcessIDsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If empty, all members are listed.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProcessIDsRequest) Reset() {
+	*x = ListProcessIDsRequest{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProcessIDsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProcessIDsRequest) ProtoMessage() {}
+
+func (x *ListProcessIDsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProcessIDsRequest.ProtoReflect.Descriptor instead.
+func (*ListProcessIDsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListProcessIDsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// ProcessIDs identifies rows of the roster and of the expired members.
+type ProcessIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order. 0 stands for every placeholder and every merged row.
+	Ids           []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessIDs) Reset() {
+	*x = ProcessIDs{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessIDs) ProtoMessage() {}
+
+func (x *ProcessIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessIDs.ProtoReflect.Descriptor instead.
+func (*ProcessIDs) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProcessIDs) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type RemoveMembersResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RemovedNames []string               `protobuf:"bytes,1,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
@@ -727,7 +827,7 @@ type RemoveMembersResponse struct {
 
 func (x *RemoveMembersResponse) Reset() {
 	*x = RemoveMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +839,7 @@ func (x *RemoveMembersResponse) String() string {
 func (*RemoveMembersResponse) ProtoMessage() {}
 
 func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +852,7 @@ func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMembersResponse) GetRemovedNames() []string {
@@ -777,7 +877,7 @@ type GetSettingVersionsRequest struct {
 
 func (x *GetSettingVersionsRequest) Reset() {
 	*x = GetSettingVersionsRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +889,7 @@ func (x *GetSettingVersionsRequest) String() string {
 func (*GetSettingVersionsRequest) ProtoMessage() {}
 
 func (x *GetSettingVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +902,7 @@ func (x *GetSettingVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 // SettingVersions has a version of each setting that does not recur, even if the setting is changed back.
@@ -818,7 +918,7 @@ type SettingVersions struct {
 
 func (x *SettingVersions) Reset() {
 	*x = SettingVersions{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +930,7 @@ func (x *SettingVersions) String() string {
 func (*SettingVersions) ProtoMessage() {}
 
 func (x *SettingVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +943,7 @@ func (x *SettingVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingVersions.ProtoReflect.Descriptor instead.
 func (*SettingVersions) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettingVersions) GetMaxStaleness() []byte {
@@ -879,7 +979,7 @@ type SetMaxStalenessRequest struct {
 
 func (x *SetMaxStalenessRequest) Reset() {
 	*x = SetMaxStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +991,7 @@ func (x *SetMaxStalenessRequest) String() string {
 func (*SetMaxStalenessRequest) ProtoMessage() {}
 
 func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1004,7 @@ func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
@@ -934,7 +1034,7 @@ type SetPrefixStalenessRequest struct {
 
 func (x *SetPrefixStalenessRequest) Reset() {
 	*x = SetPrefixStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1046,7 @@ func (x *SetPrefixStalenessRequest) String() string {
 func (*SetPrefixStalenessRequest) ProtoMessage() {}
 
 func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1059,7 @@ func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefixStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetPrefixStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetPrefixStalenessRequest) GetPrefix() []byte {
@@ -993,7 +1093,7 @@ type SetMaxStalenessResponse struct {
 
 func (x *SetMaxStalenessResponse) Reset() {
 	*x = SetMaxStalenessResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1105,7 @@ func (x *SetMaxStalenessResponse) String() string {
 func (*SetMaxStalenessResponse) ProtoMessage() {}
 
 func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1118,7 @@ func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetMaxStalenessResponse) GetPendingNames() []string {
@@ -1040,7 +1140,7 @@ type SetMemberTimeoutRequest struct {
 
 func (x *SetMemberTimeoutRequest) Reset() {
 	*x = SetMemberTimeoutRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1152,7 @@ func (x *SetMemberTimeoutRequest) String() string {
 func (*SetMemberTimeoutRequest) ProtoMessage() {}
 
 func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1165,7 @@ func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
@@ -1090,7 +1190,7 @@ type SetMemberTimeoutResponse struct {
 
 func (x *SetMemberTimeoutResponse) Reset() {
 	*x = SetMemberTimeoutResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1202,7 @@ func (x *SetMemberTimeoutResponse) String() string {
 func (*SetMemberTimeoutResponse) ProtoMessage() {}
 
 func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1215,7 @@ func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutResponse.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 type AllowRejoinRequest struct {
@@ -1128,7 +1228,7 @@ type AllowRejoinRequest struct {
 
 func (x *AllowRejoinRequest) Reset() {
 	*x = AllowRejoinRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1240,7 @@ func (x *AllowRejoinRequest) String() string {
 func (*AllowRejoinRequest) ProtoMessage() {}
 
 func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1253,7 @@ func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinRequest.ProtoReflect.Descriptor instead.
 func (*AllowRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AllowRejoinRequest) GetClusterId() string {
@@ -1171,7 +1271,7 @@ type AllowRejoinResponse struct {
 
 func (x *AllowRejoinResponse) Reset() {
 	*x = AllowRejoinResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1283,7 @@ func (x *AllowRejoinResponse) String() string {
 func (*AllowRejoinResponse) ProtoMessage() {}
 
 func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1296,7 @@ func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinResponse.ProtoReflect.Descriptor instead.
 func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 type RecordKnownNodesRequest struct {
@@ -1209,7 +1309,7 @@ type RecordKnownNodesRequest struct {
 
 func (x *RecordKnownNodesRequest) Reset() {
 	*x = RecordKnownNodesRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1321,7 @@ func (x *RecordKnownNodesRequest) String() string {
 func (*RecordKnownNodesRequest) ProtoMessage() {}
 
 func (x *RecordKnownNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1334,7 @@ func (x *RecordKnownNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordKnownNodesRequest.ProtoReflect.Descriptor instead.
 func (*RecordKnownNodesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordKnownNodesRequest) GetAdded() []*Peer {
@@ -1262,7 +1362,7 @@ type AnnounceNodeRequest struct {
 
 func (x *AnnounceNodeRequest) Reset() {
 	*x = AnnounceNodeRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1374,7 @@ func (x *AnnounceNodeRequest) String() string {
 func (*AnnounceNodeRequest) ProtoMessage() {}
 
 func (x *AnnounceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1387,7 @@ func (x *AnnounceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceNodeRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AnnounceNodeRequest) GetNode() *Peer {
@@ -1312,7 +1412,7 @@ type AnnounceNodeResponse struct {
 
 func (x *AnnounceNodeResponse) Reset() {
 	*x = AnnounceNodeResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1424,7 @@ func (x *AnnounceNodeResponse) String() string {
 func (*AnnounceNodeResponse) ProtoMessage() {}
 
 func (x *AnnounceNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1437,7 @@ func (x *AnnounceNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceNodeResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 type KnownNodes struct {
@@ -1349,7 +1449,7 @@ type KnownNodes struct {
 
 func (x *KnownNodes) Reset() {
 	*x = KnownNodes{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1461,7 @@ func (x *KnownNodes) String() string {
 func (*KnownNodes) ProtoMessage() {}
 
 func (x *KnownNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1474,7 @@ func (x *KnownNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownNodes.ProtoReflect.Descriptor instead.
 func (*KnownNodes) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KnownNodes) GetNodes() []*Peer {
@@ -1394,7 +1494,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1506,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1519,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1444,7 +1544,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1556,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1569,7 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
@@ -1528,11 +1628,17 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"is_expired\x18\x04 \x01(\bR\tisExpired\x12\x1f\n" +
 	"\vlacks_bound\x18\x05 \x01(\bR\n" +
-	"lacksBound\"|\n" +
+	"lacksBound\"\xc9\x01\n" +
 	"\x14RemoveMembersRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x10silent_for_nanos\x18\x02 \x01(\x03R\x0esilentForNanos\x12$\n" +
-	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\"a\n" +
+	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\x12K\n" +
+	"\x12expected_processes\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.ProcessIDsR\x11expectedProcesses\"-\n" +
+	"\x15ListProcessIDsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x1e\n" +
+	"\n" +
+	"ProcessIDs\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\"a\n" +
 	"\x15RemoveMembersResponse\x12#\n" +
 	"\rremoved_names\x18\x01 \x03(\tR\fremovedNames\x12#\n" +
 	"\rpending_names\x18\x02 \x03(\tR\fpendingNames\"\x1b\n" +
@@ -1578,9 +1684,10 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
 	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12]\n" +
 	"\fAnnounceNode\x12%.tidemark.peer.v1.AnnounceNodeRequest\x1a&.tidemark.peer.v1.AnnounceNodeResponse\x12r\n" +
-	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xce\x05\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xa7\x06\n" +
 	"\n" +
-	"FleetAdmin\x12`\n" +
+	"FleetAdmin\x12W\n" +
+	"\x0eListProcessIDs\x12'.tidemark.peer.v1.ListProcessIDsRequest\x1a\x1c.tidemark.peer.v1.ProcessIDs\x12`\n" +
 	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12d\n" +
 	"\x12GetSettingVersions\x12+.tidemark.peer.v1.GetSettingVersionsRequest\x1a!.tidemark.peer.v1.SettingVersions\x12f\n" +
 	"\x0fSetMaxStaleness\x12(.tidemark.peer.v1.SetMaxStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12l\n" +
@@ -1601,7 +1708,7 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
@@ -1613,24 +1720,26 @@ var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*ListMembersResponse)(nil),         // 7: tidemark.peer.v1.ListMembersResponse
 	(*FleetMember)(nil),                 // 8: tidemark.peer.v1.FleetMember
 	(*RemoveMembersRequest)(nil),        // 9: tidemark.peer.v1.RemoveMembersRequest
-	(*RemoveMembersResponse)(nil),       // 10: tidemark.peer.v1.RemoveMembersResponse
-	(*GetSettingVersionsRequest)(nil),   // 11: tidemark.peer.v1.GetSettingVersionsRequest
-	(*SettingVersions)(nil),             // 12: tidemark.peer.v1.SettingVersions
-	(*SetMaxStalenessRequest)(nil),      // 13: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetPrefixStalenessRequest)(nil),   // 14: tidemark.peer.v1.SetPrefixStalenessRequest
-	(*SetMaxStalenessResponse)(nil),     // 15: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),     // 16: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil),    // 17: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),          // 18: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),         // 19: tidemark.peer.v1.AllowRejoinResponse
-	(*RecordKnownNodesRequest)(nil),     // 20: tidemark.peer.v1.RecordKnownNodesRequest
-	(*AnnounceNodeRequest)(nil),         // 21: tidemark.peer.v1.AnnounceNodeRequest
-	(*AnnounceNodeResponse)(nil),        // 22: tidemark.peer.v1.AnnounceNodeResponse
-	(*KnownNodes)(nil),                  // 23: tidemark.peer.v1.KnownNodes
-	(*ForwardRegistrationRequest)(nil),  // 24: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 25: tidemark.peer.v1.ForwardRegistrationResponse
-	(*Peer)(nil),                        // 26: tidemark.peer.v1.Peer
-	(*StateUpdate)(nil),                 // 27: tidemark.peer.v1.StateUpdate
+	(*ListProcessIDsRequest)(nil),       // 10: tidemark.peer.v1.ListProcessIDsRequest
+	(*ProcessIDs)(nil),                  // 11: tidemark.peer.v1.ProcessIDs
+	(*RemoveMembersResponse)(nil),       // 12: tidemark.peer.v1.RemoveMembersResponse
+	(*GetSettingVersionsRequest)(nil),   // 13: tidemark.peer.v1.GetSettingVersionsRequest
+	(*SettingVersions)(nil),             // 14: tidemark.peer.v1.SettingVersions
+	(*SetMaxStalenessRequest)(nil),      // 15: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetPrefixStalenessRequest)(nil),   // 16: tidemark.peer.v1.SetPrefixStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 17: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 18: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 19: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 20: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 21: tidemark.peer.v1.AllowRejoinResponse
+	(*RecordKnownNodesRequest)(nil),     // 22: tidemark.peer.v1.RecordKnownNodesRequest
+	(*AnnounceNodeRequest)(nil),         // 23: tidemark.peer.v1.AnnounceNodeRequest
+	(*AnnounceNodeResponse)(nil),        // 24: tidemark.peer.v1.AnnounceNodeResponse
+	(*KnownNodes)(nil),                  // 25: tidemark.peer.v1.KnownNodes
+	(*ForwardRegistrationRequest)(nil),  // 26: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 27: tidemark.peer.v1.ForwardRegistrationResponse
+	(*Peer)(nil),                        // 28: tidemark.peer.v1.Peer
+	(*StateUpdate)(nil),                 // 29: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -1639,37 +1748,40 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	8,  // 3: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
 	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	26, // 6: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
-	26, // 7: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
-	26, // 8: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
-	27, // 9: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
-	3,  // 10: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	6,  // 11: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	21, // 12: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
-	24, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	9,  // 14: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	11, // 15: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
-	13, // 16: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	14, // 17: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	16, // 18: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	18, // 19: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	20, // 20: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
-	5,  // 21: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 22: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	22, // 23: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
-	25, // 24: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	10, // 25: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	12, // 26: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
-	15, // 27: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	15, // 28: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	17, // 29: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	19, // 30: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	23, // 31: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 6: tidemark.peer.v1.RemoveMembersRequest.expected_processes:type_name -> tidemark.peer.v1.ProcessIDs
+	28, // 7: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
+	28, // 8: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
+	28, // 9: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
+	29, // 10: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 11: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	6,  // 12: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	23, // 13: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
+	26, // 14: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	10, // 15: tidemark.peer.v1.FleetAdmin.ListProcessIDs:input_type -> tidemark.peer.v1.ListProcessIDsRequest
+	9,  // 16: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	13, // 17: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
+	15, // 18: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	16, // 19: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	18, // 20: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	20, // 21: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	22, // 22: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
+	5,  // 23: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	7,  // 24: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	24, // 25: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
+	27, // 26: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	11, // 27: tidemark.peer.v1.FleetAdmin.ListProcessIDs:output_type -> tidemark.peer.v1.ProcessIDs
+	12, // 28: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	14, // 29: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
+	17, // 30: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	17, // 31: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	19, // 32: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	21, // 33: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	25, // 34: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1685,7 +1797,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -243,6 +243,7 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	FleetAdmin_ListProcessIDs_FullMethodName     = "/tidemark.peer.v1.FleetAdmin/ListProcessIDs"
 	FleetAdmin_RemoveMembers_FullMethodName      = "/tidemark.peer.v1.FleetAdmin/RemoveMembers"
 	FleetAdmin_GetSettingVersions_FullMethodName = "/tidemark.peer.v1.FleetAdmin/GetSettingVersions"
 	FleetAdmin_SetMaxStaleness_FullMethodName    = "/tidemark.peer.v1.FleetAdmin/SetMaxStaleness"
@@ -258,6 +259,8 @@ const (
 //
 // FleetAdmin changes the roster and its settings. A replica answers UNAVAILABLE.
 type FleetAdminClient interface {
+	// ListProcessIDs is linearizable. Older releases answer UNIMPLEMENTED or PERMISSION_DENIED.
+	ListProcessIDs(ctx context.Context, in *ListProcessIDsRequest, opts ...grpc.CallOption) (*ProcessIDs, error)
 	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(ctx context.Context, in *RemoveMembersRequest, opts ...grpc.CallOption) (*RemoveMembersResponse, error)
 	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
@@ -279,6 +282,16 @@ type fleetAdminClient struct {
 
 func NewFleetAdminClient(cc grpc.ClientConnInterface) FleetAdminClient {
 	return &fleetAdminClient{cc}
+}
+
+func (c *fleetAdminClient) ListProcessIDs(ctx context.Context, in *ListProcessIDsRequest, opts ...grpc.CallOption) (*ProcessIDs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProcessIDs)
+	err := c.cc.Invoke(ctx, FleetAdmin_ListProcessIDs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *fleetAdminClient) RemoveMembers(ctx context.Context, in *RemoveMembersRequest, opts ...grpc.CallOption) (*RemoveMembersResponse, error) {
@@ -357,6 +370,8 @@ func (c *fleetAdminClient) RecordKnownNodes(ctx context.Context, in *RecordKnown
 //
 // FleetAdmin changes the roster and its settings. A replica answers UNAVAILABLE.
 type FleetAdminServer interface {
+	// ListProcessIDs is linearizable. Older releases answer UNIMPLEMENTED or PERMISSION_DENIED.
+	ListProcessIDs(context.Context, *ListProcessIDsRequest) (*ProcessIDs, error)
 	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error)
 	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
@@ -380,6 +395,9 @@ type FleetAdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedFleetAdminServer struct{}
 
+func (UnimplementedFleetAdminServer) ListProcessIDs(context.Context, *ListProcessIDsRequest) (*ProcessIDs, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListProcessIDs not implemented")
+}
 func (UnimplementedFleetAdminServer) RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMembers not implemented")
 }
@@ -420,6 +438,24 @@ func RegisterFleetAdminServer(s grpc.ServiceRegistrar, srv FleetAdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&FleetAdmin_ServiceDesc, srv)
+}
+
+func _FleetAdmin_ListProcessIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListProcessIDsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetAdminServer).ListProcessIDs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetAdmin_ListProcessIDs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetAdminServer).ListProcessIDs(ctx, req.(*ListProcessIDsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _FleetAdmin_RemoveMembers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -555,6 +591,10 @@ var FleetAdmin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.peer.v1.FleetAdmin",
 	HandlerType: (*FleetAdminServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListProcessIDs",
+			Handler:    _FleetAdmin_ListProcessIDs_Handler,
+		},
 		{
 			MethodName: "RemoveMembers",
 			Handler:    _FleetAdmin_RemoveMembers_Handler,

@@ -22,7 +22,9 @@ const (
 )
 
 type GetPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests only grants_nonce and grants_version. Older releases ignore it.
+	IsVersionOnly bool `protobuf:"varint,1,opt,name=is_version_only,json=isVersionOnly,proto3" json:"is_version_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,13 @@ func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetPolicyRequest) GetIsVersionOnly() bool {
+	if x != nil {
+		return x.IsVersionOnly
+	}
+	return false
+}
+
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded access.Grants.
@@ -65,7 +74,9 @@ type Policy struct {
 	// True from a restore until ApproveAccess.
 	IsUnderReview bool `protobuf:"varint,3,opt,name=is_under_review,json=isUnderReview,proto3" json:"is_under_review,omitempty"`
 	// Random for each replacement of the grants, and possibly empty before the first. Older releases omit it.
-	GrantsNonce   *string `protobuf:"bytes,4,opt,name=grants_nonce,json=grantsNonce,proto3,oneof" json:"grants_nonce,omitempty"`
+	GrantsNonce *string `protobuf:"bytes,4,opt,name=grants_nonce,json=grantsNonce,proto3,oneof" json:"grants_nonce,omitempty"`
+	// The hash of the grants that were saved with grants_nonce. Older releases omit it.
+	GrantsVersion string `protobuf:"bytes,5,opt,name=grants_version,json=grantsVersion,proto3" json:"grants_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +135,13 @@ func (x *Policy) GetIsUnderReview() bool {
 func (x *Policy) GetGrantsNonce() string {
 	if x != nil && x.GrantsNonce != nil {
 		return *x.GrantsNonce
+	}
+	return ""
+}
+
+func (x *Policy) GetGrantsVersion() string {
+	if x != nil {
+		return x.GrantsVersion
 	}
 	return ""
 }
@@ -474,13 +492,15 @@ var File_internal_transport_peerpb_security_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_security_proto_rawDesc = "" +
 	"\n" +
-	"(internal/transport/peerpb/security.proto\x12\x10tidemark.peer.v1\"\x12\n" +
-	"\x10GetPolicyRequest\"\xc1\x01\n" +
+	"(internal/transport/peerpb/security.proto\x12\x10tidemark.peer.v1\":\n" +
+	"\x10GetPolicyRequest\x12&\n" +
+	"\x0fis_version_only\x18\x01 \x01(\bR\risVersionOnly\"\xe8\x01\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06grants\x18\x01 \x01(\fR\x06grants\x12>\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.RevocationR\vrevocations\x12&\n" +
 	"\x0fis_under_review\x18\x03 \x01(\bR\risUnderReview\x12&\n" +
-	"\fgrants_nonce\x18\x04 \x01(\tH\x00R\vgrantsNonce\x88\x01\x01B\x0f\n" +
+	"\fgrants_nonce\x18\x04 \x01(\tH\x00R\vgrantsNonce\x88\x01\x01\x12%\n" +
+	"\x0egrants_version\x18\x05 \x01(\tR\rgrantsVersionB\x0f\n" +
 	"\r_grants_nonce\"W\n" +
 	"\n" +
 	"Revocation\x12'\n" +

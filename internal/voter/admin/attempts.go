@@ -38,12 +38,18 @@ type trackedConnection struct {
 }
 
 func (c trackedConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	var server peer.Peer // gRPC sets it only if the call was given to a connection.
+	var server peer.Peer
 	err := c.ClientConnInterface.Invoke(ctx, method, request, response, append(options, grpc.Peer(&server))...)
-	if status.Code(err) == codes.Unavailable && server.Addr != nil && findRedirect(err) == nil {
+	if HasUnknownOutcome(err, server) {
 		c.attempts.hasUnknownOutcome = true
 	}
 	return err
+}
+
+// HasUnknownOutcome reports whether a call that returned err will be repeated although it may have taken effect.
+// server is the result of its grpc.Peer option, which gRPC sets only if the call was given to a connection.
+func HasUnknownOutcome(err error, server peer.Peer) bool {
+	return status.Code(err) == codes.Unavailable && server.Addr != nil && findRedirect(err) == nil
 }
 
 // findRedirect returns nil unless a node has answered that it did not carry out the call.

@@ -37,13 +37,17 @@ func (s *Server) waitForLatestPolicy(ctx context.Context) error {
 }
 
 // GetPolicy returns the grants and the revocations in the journal.
-func (s *Server) GetPolicy(ctx context.Context, _ *peerpb.GetPolicyRequest) (*peerpb.Policy, error) {
+func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest) (*peerpb.Policy, error) {
 	if err := s.waitForLatestPolicy(ctx); err != nil {
 		return nil, err
 	}
+	state := s.Store.GetHead().State
+	response := &peerpb.Policy{GrantsNonce: new(access.GetGrantsNonce(state)), GrantsVersion: access.GetGrantsVersion(state)}
+	if request.GetIsVersionOnly() {
+		return response, nil
+	}
 	policy := s.Permissions.GetPolicy()
-	response := &peerpb.Policy{Grants: []byte(policy.Grants.GetRow().Value), IsUnderReview: policy.IsUnderReview()}
-	response.GrantsNonce = new(access.GetGrantsNonce(s.Store.GetHead().State))
+	response.Grants, response.IsUnderReview = []byte(policy.Grants.GetRow().Value), policy.IsUnderReview()
 	for _, revocation := range policy.ListRevocations() {
 		response.Revocations = append(response.Revocations, &peerpb.Revocation{
 			KeyFingerprint: hex.EncodeToString([]byte(revocation.KeyFingerprint)), Description: revocation.Description,
@@ -77,6 +81,11 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	}
 	s.Logger.Info("administrator applies permissions", "name", auth.GetClient(ctx).Name, "grant_count", len(grants.ListGrants()), "error", err)
 	return &peerpb.PolicyChange{Cursor: s.Store.GetHead().Cursor}, err
+}
+
+// IsGrantsConflict reports whether ReplaceGrants saved nothing because of a concurrent change, and may be repeated with a new nonce.
+func IsGrantsConflict(err error) bool {
+	return findRedirect(err) != nil && status.Convert(err).Message() == errConcurrentChange.Error()
 }
 
 // ApproveAccess ends the review of a restored cluster. During it, only the reviewer can call this.

@@ -1,0 +1,14 @@
+# K338: the delayed first attempt of `fleet remove` removes the node's next process
+
+**Found by** an independent model tester of the fixes to the operator's tools. A proxy held the request, and the CLI succeeded on another voter. The node started again and was cut off. Then the request arrived,
+and a confirmation neither waited for the node nor named it, while it served the old value (3 of 3).
+
+**Cause.** As in K311 and K329, the request did not name the state that it was meant for. The voter selected the rows by name on arrival.
+
+**Fix.** The CLI reads the IDs of the processes once, with the new `ListProcessIDs`, and sends them in each attempt. The voter refuses a request that would remove any other process.
+
+**Cost.** One more call and one more barrier. Without names, 8 bytes for each member in both directions.
+
+**Limits.** The CLI and the voter need this release. Placeholders and the merged rows `earlier-members-of-REGION` have no process ID, so the condition does not distinguish their versions.
+
+**Test.** `roster.TestDelayedRemovalLeavesALaterProcessListed`, with a mutation.
