@@ -25,7 +25,24 @@ func (v fakeFleetVoter) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.No
 	return v.status, nil
 }
 
-func (v fakeFleetVoter) RemoveMembers(context.Context, *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
+// ListProcessIDs answers as an older release does, except for the name "restarted".
+func (v fakeFleetVoter) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
+	if len(request.Names) == 1 && request.Names[0] == "restarted" {
+		return new(peerpb.ProcessIDs), nil
+	}
+	return v.UnimplementedFleetAdminServer.ListProcessIDs(ctx, request)
+}
+
+func TestFleetRemoveSendsTheExpectedProcesses(t *testing.T) {
+	t.Parallel()
+	endpoint := serveFleetVoters(t, batch.FormatVersion3)
+	require.NotContains(t, runWithoutTLS(t, exitSuccess, "fleet", "remove", "restarted", "--endpoint", endpoint), "voter-0")
+}
+
+func (v fakeFleetVoter) RemoveMembers(_ context.Context, request *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
+	if request.ExpectedProcesses != nil {
+		return new(peerpb.RemoveMembersResponse), nil
+	}
 	return &peerpb.RemoveMembersResponse{RemovedNames: []string{v.status.Peer.Name}}, nil
 }
 

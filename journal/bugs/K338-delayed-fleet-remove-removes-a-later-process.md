@@ -11,4 +11,4 @@ and a confirmation neither waited for the node nor named it, while it served the
 
 **Limits.** The CLI and the voter need this release. Placeholders and the merged rows `earlier-members-of-REGION` have no process ID, so the condition does not distinguish their versions.
 
-**Test.** `roster.TestDelayedRemovalLeavesALaterProcessListed`, with a mutation.
+**Tests.** `roster.TestDelayedRemovalLeavesALaterProcessListed`, with a mutation, and `cli.TestFleetRemoveSendsTheExpectedProcesses`. The real-process case passes.
