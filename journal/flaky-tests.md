@@ -44,6 +44,22 @@ to anyone. They now hold a bound socket that does not listen (`internal/testing/
 
 The checker's values were all random, so no test with real processes stored a compressed value. A third are now compressible.
 
+## A run with `-full`
+
+Each test ran alone on 5d4468e, on 8 or 14 cores of a busy machine, where the flag asks for 16. 69 passed, the soak was skipped, and four failed.
+
+| Test | Cause |
+|---|---|
+| `TestFirstReleaseIsRefusedByNameAndUpgradesAfterAFullStop` | [K320](bugs/K320-retry-refused-during-the-first-upgrade.md) |
+| `TestEveryRouteStaysWithinAMemoryCap` | [K335](bugs/K335-keep-alive-retains-request.md). Without `-cgroup` the node knows no limit, so its combined loads still reach 2,538 MiB |
+| `TestOverloadIsRefusedWithinAMemoryCap` | The replica exited at 1,883 MB, perhaps through [K325](bugs/K325-stale-gc-percent.md). Eight more runs had no exit, and failed because they offered at most 174,000 of 180,000 writes/s |
+| `TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt` | A slow replay, below |
+
+## Under a load average above 200
+
+A run of `.ci/run` on d4116c9, beside other clusters, failed five tests of `./test` and once `TestUpgradeFromFormatVersion1ForgetsNoReplica`. The causes were not established.
+The guesses are the 5 s limit on a connection's first request, and a port that another cluster had taken. The next run, with less load, passed.
+
 ## A joiner's watch with `-full`
 
 `TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt -full` failed on 8 cores of a busy machine: 60 s after the workload ended, a watch was at cursor 397,624 of 481,714, and not stale.

@@ -9,6 +9,9 @@ Independent model testers showed K6, K7, K20, K28 and K44-K148 on f9fbdff with 1
 | The cases, 10 at a time on 11 cores of a busy machine | 0ede85d | 135 of 135 pass |
 | The controls, 9 at a time on 9 cores | 854e9e2 | 135 of 135 pass |
 | The scripts of K35 to K39, on 9 cores | 854e9e2 | 36 of 37 pass. The large deletes changed the writer in one of four rounds, which is K37 |
+| F1, three times on 6 cores | 5d4468e | All pass, with stale notices within 0.46, 0.78 and 1.63 s. The CPUs allowed 2,900 to 5,700 of the 20,000 writes/s, and only the third run had joiners' watches open at the fault |
+| F2, on 6 cores | 5d4468e | It passes: 4,118 saved increments, all in the journal |
+| F3, on 6 cores | 5d4468e | The first run was stopped at a memory limit of 50 GiB, with 27 of 30 GB copied. The second joined in 120 s under 20,000 writes/s, with every record right |
 
 An earlier run, on 021e275 with 13 at a time on 8 cores, missed two time bounds. K136's `no leader` took 2.02 s in one of eight trials, which K230 then fixed, and K148's copy took 7.2 s instead of 5.
 

@@ -323,8 +323,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K322](K322-put-shows-a-suspended-value.md): an etcd put with `prev_kv` returns the value of a suspended key
 - [K323](K323-retained-watch-fails-as-trimmed.md): a watch fails as trimmed at a cursor that its node retains
 - [K324](K324-failed-voter-reports-admitted.md): a voter with a failed disk reports that it is admitted
+- [K325](K325-stale-gc-percent.md): a busy node keeps the garbage allowance of a smaller heap
 - [K326](K326-history-copy-omits-replaced-values.md): a copy of the history silently omits replaced values
 - [K327](K327-cloned-voter-copies-no-history.md): a voter that is rebuilt from a clone of a replica's store copies no history
 - [K328](K328-retention-overtakes-a-history-copy.md): the copy of a full archive stops once the other voters' retention overtakes it
 - [K329](K329-delayed-force-quorum-forces-a-later-outage.md): the delayed first attempt of `force-quorum` forces a later outage, and loses a saved write
+- [K330](K330-rejoin-joins-an-unrelated-cluster.md): `fleet rejoin` makes a replica join an unrelated cluster
+- [K331](K331-rejoin-selects-the-discarded-cluster.md): a rejoining replica selects the cluster that it has just discarded
+- [K332](K332-rejoin-forgets-the-new-voters.md): a replica discards its data, and forgets the voter that allowed it
+- [K333](K333-late-upgrade-removes-ttl.md): a conditional put through a node that applies the upgrade from format version 1 late removes a TTL
+- [K334](K334-late-upgrade-with-an-earlier-release.md): K333 remains if a node runs an earlier release during `admin upgrade` from format version 1 (open)
+- [K335](K335-keep-alive-retains-request.md): an idle keep-alive stream keeps its last request in memory
 - [K336](K336-slow-voter-connects-the-others.md): a slow disk on the writer and a cut link between its followers stop writes
+- [K337](K337-repeat-after-a-lost-response-undoes-a-withdrawal.md): the repeat of a command whose response was lost undoes a later change
+- [K338](K338-delayed-fleet-remove-removes-a-later-process.md): the delayed first attempt of `fleet remove` removes the node's next process
