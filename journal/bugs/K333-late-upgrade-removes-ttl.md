@@ -18,3 +18,6 @@ K320's two special cases stay, because an earlier release as the writer or the f
 **Limit.** K334.
 
 **Tests.** `forward.TestWriteBuiltForFormatVersion1KeepsTheTTL` and `forward.TestCloseRequestReturnsTheResultOfAWriteBuiltForFormatVersion1`.
+
+**A further cost,** found by an independent model tester of the fix. A write that waits for a scan during the upgrade is delayed by 2 s, or 10 s if it is bulk (5 of 6 runs), because its immediate resend counts as a duplicate.
+Unmarking it at the upgrade was not tried: the first copy would then have to leave the second one's mark alone, or the write could be ordered twice.

@@ -8,6 +8,7 @@
 
 **Cost.** After three such epochs, a new writer whose disk hangs holds the role for 5 s instead of 1.
 
-**Still open.** On real processes, writes resume only after 22 s with syncs of 1.3 s, and 30 s with 2 s, one run each. The writer would need to know which voters reach each other, which has not been tried.
+**Still open.** On real processes, writes resume only after 22 s with syncs of 1.3 s, and 30 s with 2 s, one run each. An independent model tester of the fix measured 103 s with 2.6 s, and no write in 100 s with 3 s.
+The writer would need to know which voters reach each other, which has not been tried.
 
 **Test.** `consensus.TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood` fails without the fix. Its check of the first 8 s is expected to fail.
