@@ -35,11 +35,8 @@ func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError)
 	voters := transport.NewPool(n.options.VoterNetwork)
 	defer voters.Close()
 	addresses := slices.Clone(n.options.Seeds)
-	// replaced.successor may belong to an unrelated cluster that reuses an address, so the old voters' addresses are probed too.
-	for _, voter := range slices.Concat(replaced.successor.Voters, peerpb.ListVoters(n.options.Store.GetHead().Membership)) {
-		if !slices.Contains(addresses, voter.Address) {
-			addresses = append(addresses, voter.Address)
-		}
+	for _, voter := range replaced.successor.Voters {
+		addresses = append(addresses, voter.Address)
 	}
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		if successor := probeSuccessor(ctx, voters, addresses[attemptCount%len(addresses)], replaced.oldClusterID); successor != nil {

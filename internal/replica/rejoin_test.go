@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -192,19 +192,92 @@ func TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName(t *testing.T) {
 	c.waitUntilLive(replica)
 }
 
+// newIdleReplica returns a Replicator that is not running, with one voter in its store's membership per element of voterStatuses.
+func newIdleReplica(t *testing.T, seedAddress string, voterStatuses ...*peerpb.NodeStatus) *Replicator {
+	membership := new(batch.Membership)
+	for index, status := range voterStatuses {
+		membership.Voters = append(membership.Voters, batch.Voter{Name: fmt.Sprint("voter-", index), Region: voterRegion, Address: serveStatus(t, status)})
+	}
+	opened := (&testCluster{t: t}).openStore(faultfs.NewMemory(0), false)
+	t.Cleanup(func() { _ = opened.Close() })
+	if len(voterStatuses) > 0 {
+		require.NoError(t, opened.Apply(batchtest.NewJournal().StartEpoch(membership)))
+	}
+	stoppedClock, network := new(clock.Manual), transport.Network{Dialer: new(net.Dialer)}
+	replica := New(Options{
+		Seeds: []string{seedAddress}, Store: opened, Liveness: liveness.NewTracker(stoppedClock), Clock: stoppedClock, Network: network, VoterNetwork: network,
+	})
+	t.Cleanup(func() { replica.pool.Close() })
+	return replica
+}
+
+func newSuccessorStatus(id, oldID batch.ClusterID) *peerpb.NodeStatus {
+	return &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: id[:], RejoiningClusterIds: []string{oldID.String()}}
+}
+
+type probeHookServer struct {
+	fixedStatusServer
+	onProbe func()
+}
+
+func (s probeHookServer) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+	s.onProbe()
+	return s.status, nil
+}
+
+// pollForRejoin returns the result of two polling rounds of WaitForRejoin. The seed does not allow the rejoin,
+// and a voter of a third cluster, at an old voter's address, does. The replica's cluster name is testClusterName.
+func pollForRejoin(t *testing.T, seedClusterName string) *peerpb.NodeStatus {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	seed := &peerpb.NodeStatus{IsVoter: true, ClusterId: []byte{8}, ClusterName: seedClusterName}
+	listener, err := net.Listen("tcp", testnode.ReserveAddress(t))
+	require.NoError(t, err)
+	var probeCount atomic.Int32
+	server := transport.NewServer(nil)
+	peerpb.RegisterInspectionServer(server, probeHookServer{fixedStatusServer{status: seed}, func() {
+		if probeCount.Add(1) > 2 {
+			cancel()
+		}
+	}})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	replica := newIdleReplica(t, listener.Addr().String(), newSuccessorStatus(batch.ClusterID{9}, batchtest.ClusterID))
+	replica.options.ClusterName = testClusterName
+	return replica.WaitForRejoin(ctx, &ReplacedError{oldClusterID: batchtest.ClusterID.String(), successor: seed})
+}
+
+func TestWaitForRejoinIgnoresARetiredVoterAddress(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, pollForRejoin(t, testClusterName))
+}
+
 func TestWaitForRejoinProbesTheOldVoterAddresses(t *testing.T) {
 	t.Parallel()
-	successor := &peerpb.NodeStatus{IsVoter: true, ClusterId: []byte{9}, RejoiningClusterIds: []string{batchtest.ClusterID.String()}}
-	membership := &batch.Membership{Voters: []batch.Voter{{Name: "voter", Region: voterRegion, Address: serveStatus(t, successor)}}}
-	opened := (&testCluster{t: t}).openStore(faultfs.NewMemory(0), false)
-	defer opened.Close()
-	require.NoError(t, opened.Apply(batchtest.NewJournal().StartEpoch(membership)))
-	unrelated := &peerpb.NodeStatus{IsVoter: true, ClusterId: []byte{8}}
-	replica := New(Options{Seeds: []string{serveStatus(t, unrelated)}, Store: opened, VoterNetwork: transport.Network{Dialer: new(net.Dialer)}})
-	defer replica.pool.Close()
+	var err error
+	if pollForRejoin(t, "unrelated") == nil {
+		err = errors.New("the replica misses fleet rejoin")
+	}
+	knownbug.ExpectFailure(t, "K330", err, "misses fleet rejoin")
+}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	actual := replica.WaitForRejoin(ctx, &ReplacedError{oldClusterID: batchtest.ClusterID.String(), successor: unrelated})
-	require.Equal(t, successor.ClusterId, actual.GetClusterId())
+func TestEmptyRejoiningReplicaAcceptsASecondRestore(t *testing.T) {
+	t.Parallel()
+	firstID := batch.ClusterID{8}
+	second := newSuccessorStatus(batch.ClusterID{9}, firstID)
+	replica := newIdleReplica(t, serveStatus(t, second))
+	replica.selectedSeed.Store(newSuccessorStatus(firstID, batchtest.ClusterID))
+	replica.selectCluster(t.Context())
+	knownbug.ExpectFailure(t, "K340", replica.checkCluster(second), fmt.Sprintf("expected ID %x", firstID[:]))
+}
+
+func TestStaleSeedOfTheDiscardedClusterProvesNoReplacement(t *testing.T) {
+	t.Parallel()
+	discardedID := batch.ClusterID{8}
+	seed := &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: discardedID[:], StaleReason: "no writer"}
+	ownVoter := newSuccessorStatus(batchtest.ClusterID, discardedID)
+	ownVoter.StaleReason = "no writer"
+	replica := newIdleReplica(t, serveStatus(t, seed), ownVoter, nil, nil)
+	knownbug.ExpectFailure(t, "K341", replica.checkClusterExists(t.Context()), "run tidemark fleet rejoin "+batchtest.ClusterID.String())
 }

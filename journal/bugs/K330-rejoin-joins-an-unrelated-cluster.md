@@ -12,15 +12,16 @@ the probes that proved the replacement, and `WaitForRejoin` polled only the seed
 **Fix.**
 - The status of the voter that allowed the rejoin becomes the reopened replica's selected seed. It fixes the cluster ID, and lists the new voters. This replaces K310's waiver.
   If `--cluster` names another cluster, the seeds decide as before.
-- `WaitForRejoin` also polls the addresses of the old voters.
+
+**Still open.** The variant: the replica keeps its data and refuses reads. Polling the old voters' addresses in `WaitForRejoin` fixed it, but caused wrong answers (K339) and was undone.
+`replica.TestWaitForRejoinProbesTheOldVoterAddresses` is expected to fail.
 
 **Cost.** A replica that obeys the `fleet rejoin` of a drill (K310) joins the drill, even if its seeds belong to the running cluster.
-Each old voter's address that is neither a seed nor a new voter's adds 0.5 s to a round of polls, or 2 s if calls to it time out.
 
 **Limit.** The status is kept in memory. A replica that restarts between discarding and joining is an empty replica, which trusts its seeds unless it has `--cluster`.
 Before the command, the replica's error message may name the unrelated cluster.
 
-**Test.** `TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport`, `TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName` and
-`TestWaitForRejoinProbesTheOldVoterAddresses` in `internal/replica`. Each fails under its mutation.
+**Test.** `TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport` and `TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName`
+in `internal/replica`. Each fails under its mutation.
 
 **Real processes.** The case failed in 3 of 3 runs before the fix. After it the replica joins the restored cluster with one, three and four voters at new addresses, and the control passes.

@@ -398,9 +398,4 @@ var fleetMutations = []mutation{
 		[]edit{{"replica/replicator.go", "options.Successor.GetClusterName()", "options.ClusterName"}},
 		"replica.TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName",
 	},
-	{
-		"fleet: wait for fleet rejoin without probing the old voter addresses",
-		[]edit{{"replica/rejoin.go", "peerpb.ListVoters(n.options.Store.GetHead().Membership)", "nil"}},
-		"replica.TestWaitForRejoinProbesTheOldVoterAddresses",
-	},
 }
