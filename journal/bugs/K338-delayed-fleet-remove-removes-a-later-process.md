@@ -12,3 +12,15 @@ and a confirmation neither waited for the node nor named it, while it served the
 **Limits.** The CLI and the voter need this release. Placeholders and the merged rows `earlier-members-of-REGION` have no process ID, so the condition does not distinguish their versions.
 
 **Tests.** `roster.TestDelayedRemovalLeavesALaterProcessListed`, with a mutation, and `cli.TestFleetRemoveSendsTheExpectedProcesses`. The real-process case passes.
+
+## Still open: a process that was running throughout the command
+
+**Found by** an independent model tester of this fix. `fleet remove NAME` removed only the old entry of a name that a new process also had. That process was then cut off,
+and the delayed first attempt removed it. `put --wait-fleet` succeeded with `expired: []` while the node answered the old value, marked stale.
+`--silent-for 5s` did the same to an unrelated node; there the delay must exceed the duration. Each case failed 2 of 2, and 1 of 1 before the fix. Each passed if the request arrived before the partition.
+
+**Cause.** `ListProcessIDs` returns running processes too, so `expectsProcess` accepts them later.
+
+**No fix was tried**, because it was found just before the release. The tester's idea, untested: omit from the list the processes that are running, or not yet silent for the duration.
+
+**Test.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand` is expected to fail in both cases.
