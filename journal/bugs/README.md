@@ -337,3 +337,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K336](K336-slow-voter-connects-the-others.md): a slow disk on the writer and a cut link between its followers stop writes
 - [K337](K337-repeat-after-a-lost-response-undoes-a-withdrawal.md): the repeat of a command whose response was lost undoes a later change
 - [K338](K338-delayed-fleet-remove-removes-a-later-process.md): the delayed first attempt of `fleet remove` removes the node's next process
+- [K339](K339-rejoin-obeys-a-retired-address.md): a waiting replica obeys any voter at a retired address
+- [K340](K340-second-restore-blocks-a-rejoining-replica.md): with TLS, a second restore before the first review blocks rejoining replicas
+- [K341](K341-discarded-cluster-taken-for-a-successor.md): a rejoined replica takes the cluster that it discarded for its successor
+- [K342](K342-takeover-reports-a-restore.md): a `migrate-etcd` that takes over under load falsely reports that etcd was restored (open)
+- [K343](K343-late-upgrade-omits-a-compared-key.md): K150 remains through a node that applies `admin upgrade` late (open)
