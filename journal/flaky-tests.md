@@ -83,3 +83,9 @@ A later start of the watch, or a deadline that moves with its progress, would we
 
 `go test -p 1 ./...` changes no bound, workload or seed. It only keeps 40 packages, some of which use every core, from
 running beside the tests that check the 2 s bound of I9. The late stale notices show what starvation does to those.
+
+## A handover under the race detector
+
+`TestHandoverThroughAnyVoterRefusesNoWrite` failed in a run of `.ci/run` on cc464d9, with `b became the writer, not c`. No voter logged anything for 1.15 s after the previous handover, epoch 5 had no writer, and b won epoch 6.
+**The cause is not established.** The guess is that the successor stalled for longer than its election timeout, beside seven other packages under the race detector.
+It did not repeat in 480 runs under the race detector, 40 at a time. Neither the test nor the product was changed, so it can fail again.
