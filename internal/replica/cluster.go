@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -57,6 +59,10 @@ func (n *Replicator) getClusterName() string {
 func (n *Replicator) hasOtherClusterID(status *peerpb.NodeStatus) bool {
 	own := n.getClusterID()
 	return own != nil && len(status.GetClusterId()) > 0 && !bytes.Equal(own, status.ClusterId)
+}
+
+func (n *Replicator) hasOtherClusterName(status *peerpb.NodeStatus) bool {
+	return areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName)
 }
 
 // areDifferentNames treats "" as unknown.
@@ -175,43 +181,57 @@ func checkSeedMajority(seeds []string, answers []*peerpb.NodeStatus, selected *p
 		describeCluster(selected), memberCount, len(seeds))
 }
 
-// monitorCluster stops a replica whose data belongs to a cluster that it must not serve.
+// monitorCluster stops a replica whose data belongs to a cluster that it must not serve,
+// and an empty replica whose selected cluster has a successor that allows the rejoin.
 func (n *Replicator) monitorCluster(ctx context.Context) {
 	var staleCheckTime time.Duration
 	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
 		upstream, now := n.view.Load().Upstream, n.options.Clock.GetElapsed()
-		isLive := n.options.Liveness.GetState().Live
-		isDue := upstream == nil || upstream.IsLeaving || !isLive && now >= staleCheckTime
+		isLive, isEmpty := n.options.Liveness.GetState().Live, n.options.Store.GetHead().ClusterID.IsZero()
+		isDue := !isEmpty && (upstream == nil || upstream.IsLeaving) || !isLive && now >= staleCheckTime
 		if isLive || isDue {
 			staleCheckTime = now + clock.AddJitter(staleCheckInterval)
 		}
-		if !isDue || n.options.Store.GetHead().ClusterID.IsZero() {
+		if !isDue || n.getClusterID() == nil {
 			continue
 		}
 		err := n.checkClusterExists(ctx)
 		if replaced, isReplaced := errors.AsType[*ReplacedError](err); isReplaced {
 			n.options.Liveness.SetFault(clusterFault, replaced.Error())
+			if isEmpty && n.findRejoinVoter(ctx, replaced) == nil {
+				continue // An empty replica serves nothing, and can still join the selected cluster if that returns.
+			}
 			n.replacement <- replaced
 			n.Leave(ctx) // The node keeps running until it may rejoin, so its children would not lose their upstream.
 			return
 		}
+		n.options.Liveness.ClearFault(clusterFault)
 		n.stopOnMismatch(err)
 	}
+}
+
+// getOwnCluster returns the ID, the voters and the rejoining cluster IDs of the store's cluster, or of the one that an empty replica has selected.
+func (n *Replicator) getOwnCluster() (id []byte, voters []*peerpb.Peer, predecessorIDs []string) {
+	if head := n.options.Store.GetHead(); !head.ClusterID.IsZero() {
+		return head.ClusterID[:], peerpb.ListVoters(head.Membership), roster.ListRejoiningClusterIDs(head.State)
+	}
+	seed := n.selectedSeed.Load()
+	return seed.GetClusterId(), seed.GetVoters(), seed.GetRejoiningClusterIds()
 }
 
 // checkClusterExists returns a *ReplacedError if another cluster has replaced the store's,
 // and store.ErrClusterMismatch if the store's cluster does not have the configured name.
 func (n *Replicator) checkClusterExists(ctx context.Context) error {
-	head, addresses := n.options.Store.GetHead(), slices.Clone(n.options.Seeds)
-	for _, voter := range peerpb.ListVoters(head.Membership) {
+	ownID, ownVoters, predecessorIDs := n.getOwnCluster()
+	addresses := slices.Clone(n.options.Seeds)
+	for _, voter := range ownVoters {
 		addresses = append(addresses, voter.Address)
 	}
-	var foreign *peerpb.NodeStatus
 	var foreignResults []probeResult
 	var seedCount, voterCount, ownVoterCount int
 	for result := range n.probeAddresses(ctx, addresses) {
 		status := result.status // A node that does not answer proves nothing.
-		switch isOwn := bytes.Equal(status.GetClusterId(), head.ClusterID[:]); {
+		switch isOwn := bytes.Equal(status.GetClusterId(), ownID); {
 		case isOwn && areDifferentNames(n.options.ClusterName, status.ClusterName):
 			return fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName)
 		case isOwn && status.IsLive():
@@ -220,16 +240,18 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 			ownVoterCount++
 		case !n.hasOtherClusterID(status):
 		case result.index >= len(n.options.Seeds):
-			foreign, voterCount = status, voterCount+1
+			voterCount++
 			foreignResults = append(foreignResults, result)
-		case !areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName):
-			foreign, seedCount = status, seedCount+1
+		case !status.IsLive() && slices.Contains(predecessorIDs, hex.EncodeToString(status.ClusterId)):
+			// The seed has data from before a restore. A live predecessor counts, because the restore may have been rolled back.
+		case !n.hasOtherClusterName(status):
+			seedCount++
 			foreignResults = append(foreignResults, result)
 		}
 	}
-	oldClusterID, slotCount := head.ClusterID.String(), len(addresses)-len(n.options.Seeds)
+	oldClusterID, slotCount := hex.EncodeToString(ownID), len(addresses)-len(n.options.Seeds)
 	if seedCount == len(n.options.Seeds) || 2*voterCount > slotCount {
-		return &ReplacedError{oldClusterID: oldClusterID, successor: foreign}
+		return &ReplacedError{oldClusterID: oldClusterID, successor: n.selectSuccessor(foreignResults, slotCount)}
 	}
 	// One voter suffices after "fleet rejoin". A restore drill may include that command, so evidence that the store's cluster still runs overrides it.
 	if n.options.Liveness.GetState().Live || 2*ownVoterCount > slotCount {
@@ -248,4 +270,31 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// selectSuccessor returns the status in results whose cluster most likely replaced the replica's, which has slotCount voters.
+// It prefers a seed, then a cluster at most voter addresses, then one without another name, then the one at more voter addresses.
+func (n *Replicator) selectSuccessor(results []probeResult, slotCount int) (successor *peerpb.NodeStatus) {
+	voterCounts := make(map[string]int)
+	for _, result := range results {
+		if result.index >= len(n.options.Seeds) {
+			voterCounts[string(result.status.ClusterId)]++
+		}
+	}
+	var bestRank []int
+	for _, result := range results {
+		priority, voterCount := 0, voterCounts[string(result.status.ClusterId)]
+		switch {
+		case result.index < len(n.options.Seeds):
+			priority = 3
+		case voterCount > slotCount/2:
+			priority = 2
+		case !n.hasOtherClusterName(result.status):
+			priority = 1
+		}
+		if rank := []int{priority, voterCount, -result.index}; slices.Compare(rank, bestRank) > 0 {
+			successor, bestRank = result.status, rank
+		}
+	}
+	return successor
 }

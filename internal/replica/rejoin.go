@@ -28,9 +28,20 @@ func (e *ReplacedError) Unwrap() error { return store.ErrClusterMismatch }
 // GetReplacementChannel returns a channel that receives one error if the replica must stop serving because its cluster was replaced.
 func (n *Replicator) GetReplacementChannel() <-chan *ReplacedError { return n.replacement }
 
-// WaitForRejoin returns the status of the first voter that says that the replicas of the store's cluster may
+// WaitForRejoin returns the status of the first live voter that says that the replicas of the store's cluster may
 // discard their data, or nil when ctx ends. Until then the data is kept: it may hold writes that the backup lacks.
 func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError) *peerpb.NodeStatus {
+	for ctx.Err() == nil {
+		if successor := n.findRejoinVoter(ctx, replaced); successor != nil {
+			return successor
+		}
+	}
+	return nil
+}
+
+// findRejoinVoter probes each seed and each voter of replaced.successor once. It returns the status of the first
+// live voter that allows the rejoin, or nil. A stale voter may belong to an abandoned restore.
+func (n *Replicator) findRejoinVoter(ctx context.Context, replaced *ReplacedError) *peerpb.NodeStatus {
 	// A replica's certificate must not be enough to erase other replicas.
 	voters := transport.NewPool(n.options.VoterNetwork)
 	defer voters.Close()
@@ -38,8 +49,8 @@ func (n *Replicator) WaitForRejoin(ctx context.Context, replaced *ReplacedError)
 	for _, voter := range replaced.successor.Voters {
 		addresses = append(addresses, voter.Address)
 	}
-	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
-		if successor := probeSuccessor(ctx, voters, addresses[attemptCount%len(addresses)], replaced.oldClusterID); successor != nil {
+	for _, address := range addresses {
+		if successor := probeSuccessor(ctx, voters, address, replaced.oldClusterID); successor != nil && successor.IsLive() {
 			return successor
 		}
 		clock.Sleep(ctx, clock.AddJitter(replacementCheckInterval))

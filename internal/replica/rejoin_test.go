@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/tree"
@@ -262,22 +265,122 @@ func TestWaitForRejoinProbesTheOldVoterAddresses(t *testing.T) {
 	knownbug.ExpectFailure(t, "K330", err, "misses fleet rejoin")
 }
 
+func TestWaitForRejoinSkipsAStaleVoter(t *testing.T) {
+	t.Parallel()
+	abandoned, restored := newSuccessorStatus(batch.ClusterID{8}, batchtest.ClusterID), newSuccessorStatus(batch.ClusterID{9}, batchtest.ClusterID)
+	abandoned.StaleReason = "no writer"
+	replaced := &ReplacedError{
+		oldClusterID: batchtest.ClusterID.String(), successor: &peerpb.NodeStatus{Voters: []*peerpb.Peer{{Address: serveStatus(t, restored)}}},
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.Equal(t, restored.ClusterId, newIdleReplica(t, serveStatus(t, abandoned)).WaitForRejoin(ctx, replaced).GetClusterId())
+}
+
+func TestSuccessorDoesNotDependOnProbeOrder(t *testing.T) {
+	newStatus := func(id byte, clusterName string) *peerpb.NodeStatus {
+		return &peerpb.NodeStatus{ClusterId: []byte{id}, ClusterName: clusterName}
+	}
+	restored, drill := newStatus(6, testClusterName), newStatus(7, testClusterName)
+	renamed, unrelated := newStatus(8, "renamed"), newStatus(9, "unrelated")
+	const slotCount = 5
+	type probeStatuses [1 + slotCount]*peerpb.NodeStatus // Index 0 is the seed.
+	cases := map[string]struct {
+		statuses probeStatuses
+		expected *peerpb.NodeStatus
+	}{
+		"unrelated cluster at more addresses": {probeStatuses{nil, unrelated, unrelated, restored}, restored},
+		"drill at fewer addresses":            {probeStatuses{nil, drill, restored, restored}, restored},
+		"drill at most addresses but no seed": {probeStatuses{restored, drill, drill, drill}, restored},
+		"renamed cluster at most addresses":   {probeStatuses{nil, drill, renamed, renamed, renamed}, renamed},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			replica := &Replicator{options: Options{ClusterName: testClusterName, Seeds: []string{"seed"}}}
+			var results []probeResult
+			for index, status := range testCase.statuses {
+				if status != nil {
+					results = append(results, probeResult{index: index, status: status})
+				}
+			}
+			for offset := range results {
+				require.Same(t, testCase.expected, replica.selectSuccessor(slices.Concat(results[offset:], results[:offset]), slotCount))
+			}
+		})
+	}
+}
+
+// monitorEmptyReplica runs monitorCluster on an empty replica that has selected the cluster selectedID, and whose only seed reports seed.
+func monitorEmptyReplica(t *testing.T, selectedID batch.ClusterID, seed *peerpb.NodeStatus) *Replicator {
+	replica := newIdleReplica(t, serveStatus(t, seed))
+	replica.selectedSeed.Store(newSuccessorStatus(selectedID, batchtest.ClusterID))
+	(&testCluster{t: t}).runUntilCleanup(replica.monitorCluster)
+	return replica
+}
+
 func TestEmptyRejoiningReplicaAcceptsASecondRestore(t *testing.T) {
 	t.Parallel()
 	firstID := batch.ClusterID{8}
 	second := newSuccessorStatus(batch.ClusterID{9}, firstID)
-	replica := newIdleReplica(t, serveStatus(t, second))
-	replica.selectedSeed.Store(newSuccessorStatus(firstID, batchtest.ClusterID))
-	replica.selectCluster(t.Context())
-	knownbug.ExpectFailure(t, "K340", replica.checkCluster(second), fmt.Sprintf("expected ID %x", firstID[:]))
+	replica := monitorEmptyReplica(t, firstID, second)
+	advanceClockUntil(t, replica, "the replica finds the replacement", func() bool { return len(replica.GetReplacementChannel()) > 0 })
+	require.Equal(t, second.ClusterId, replica.WaitForRejoin(t.Context(), <-replica.GetReplacementChannel()).GetClusterId())
+}
+
+func TestEmptyReplicaKeepsItsClusterWithoutFleetRejoin(t *testing.T) {
+	t.Parallel()
+	firstID := batch.ClusterID{8}
+	replica := monitorEmptyReplica(t, firstID, newSuccessorStatus(batch.ClusterID{9}, batchtest.ClusterID))
+	advisesRejoin := func() bool {
+		return strings.Contains(replica.options.Liveness.GetState().Reason, "run tidemark fleet rejoin "+firstID.String())
+	}
+	advanceClockUntil(t, replica, "the reason names the command", advisesRejoin)
+
+	reachable := newSuccessorStatus(firstID, batchtest.ClusterID)
+	reachable.Voters = []*peerpb.Peer{{Address: serveStatus(t, newSuccessorStatus(firstID, batchtest.ClusterID))}}
+	replica.selectedSeed.Store(reachable)
+	advanceClockUntil(t, replica, "the fault is cleared", func() bool { return !advisesRejoin() })
+	require.Empty(t, replica.GetReplacementChannel())
+}
+
+// advanceClockUntil makes a check of monitorCluster due on a replica from newIdleReplica until condition is true.
+func advanceClockUntil(t *testing.T, replica *Replicator, description string, condition func() bool) {
+	(&testCluster{t: t}).waitUntil(description, func() bool {
+		replica.options.Clock.(*clock.Manual).Advance(staleCheckInterval)
+		return condition()
+	})
 }
 
 func TestStaleSeedOfTheDiscardedClusterProvesNoReplacement(t *testing.T) {
 	t.Parallel()
 	discardedID := batch.ClusterID{8}
-	seed := &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: discardedID[:], StaleReason: "no writer"}
-	ownVoter := newSuccessorStatus(batchtest.ClusterID, discardedID)
-	ownVoter.StaleReason = "no writer"
-	replica := newIdleReplica(t, serveStatus(t, seed), ownVoter, nil, nil)
-	knownbug.ExpectFailure(t, "K341", replica.checkClusterExists(t.Context()), "run tidemark fleet rejoin "+batchtest.ClusterID.String())
+	newStatus := func(id batch.ClusterID, staleReason string) *peerpb.NodeStatus {
+		return &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: id[:], StaleReason: staleReason}
+	}
+	discarded, own := newStatus(discardedID, "no writer"), newStatus(batchtest.ClusterID, "no writer")
+	type voterStatuses [3]*peerpb.NodeStatus
+	cases := map[string]struct {
+		seed               *peerpb.NodeStatus
+		voters             voterStatuses
+		expectsReplacement bool
+	}{
+		"retired address":                   {discarded, voterStatuses{own}, false},
+		"one reverted voter":                {discarded, voterStatuses{discarded}, false},
+		"control with most voters reverted": {discarded, voterStatuses{discarded, discarded}, true},
+		"control with a live seed":          {newStatus(discardedID, ""), voterStatuses{}, true},
+		"control with a third cluster":      {newStatus(batch.ClusterID{9}, "no writer"), voterStatuses{own}, true},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			replica, journal := newIdleReplica(t, serveStatus(t, testCase.seed), testCase.voters[:]...), batchtest.NewJournal()
+			journal.StartEpoch(replica.options.Store.GetHead().Membership)
+			journal.ChangeState(clusterstate.Change{Table: clusterstate.Settings, Key: "rejoining-cluster " + discardedID.String(), Value: discardedID.String()})
+			require.NoError(t, replica.options.Store.Apply(journal.Seal(nil)))
+			if err := replica.checkClusterExists(t.Context()); testCase.expectsReplacement {
+				require.ErrorAs(t, err, new(*ReplacedError))
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
 }

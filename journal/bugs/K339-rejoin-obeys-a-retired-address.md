@@ -10,9 +10,9 @@
 
 **Fix.** That polling is undone. The replica polls only its seeds and the voters of the cluster that it saw replace its own.
 
-**Cost.** K330's variant is open again: a replica that takes an unrelated cluster for the successor can miss the command, and refuses reads.
+**Cost.** A part of K330's variant stays open: a replica that takes an unrelated cluster for the successor can miss the command, and refuses reads.
 
-**Limit.** As before, a waiting replica obeys such a voter at one of its seeds.
+**Limit.** A waiting replica obeys such a voter at one of its seeds, if that voter is live (K330).
 
 **Test.** `replica.TestWaitForRejoinIgnoresARetiredVoterAddress` fails without the fix.
 

@@ -8,6 +8,15 @@
 **Cause.** `checkClusterExists` takes foreign answers at all seeds for a replacement, although that seed has no quorum and a voter of the replica's cluster answers.
 `WaitForRejoin` never checks whether the replica's cluster is live again.
 
-**Still open.** No fix was tried: it was found just before the release. Keep lost voters out of `--join`.
+**Fix.** A stale seed proves no replacement if the replica's own cluster has run `fleet rejoin` for that seed's cluster. The replica reads that list from its store, so no voter needs to answer.
 
-**Test.** `replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement` is expected to fail.
+**Rejected.** Resuming when the replica's cluster is live again. After a real restore, old voters that boot would revive replicas that the operator has attested to refuse reads.
+
+**Cost.** If a restore is rolled back to the old data directories, a replica that reaches only stale seeds of the old cluster keeps serving stale reads until one of them is live.
+
+**Limit.** The discarded cluster still counts at most of the voters' addresses, or if it is live at every seed, because a rollback looks the same. So does a cluster for which `fleet rejoin` was never run.
+The replica then keeps its data, and refuses reads until it is restarted.
+
+**Test.** `replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement` has two mutations, of which one undoes the fix.
+
+**Real processes.** The case failed before the fix. After it, it passes with and without TLS, and with the seed's disk reverted in place. After a rollback, a replica refuses reads and then obeys `fleet rejoin`.

@@ -398,4 +398,39 @@ var fleetMutations = []mutation{
 		[]edit{{"replica/replicator.go", "options.Successor.GetClusterName()", "options.ClusterName"}},
 		"replica.TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName",
 	},
+	{
+		"fleet: take a stale seed of a predecessor for a successor",
+		[]edit{{"replica/cluster.go", "!status.IsLive() && slices.Contains(predecessorIDs", "false && slices.Contains(predecessorIDs"}},
+		"replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement",
+	},
+	{
+		"fleet: ignore a live seed of a predecessor",
+		[]edit{{"replica/cluster.go", "!status.IsLive() && slices.Contains(predecessorIDs", "slices.Contains(predecessorIDs"}},
+		"replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement",
+	},
+	{
+		"fleet: take the last answer for the successor",
+		[]edit{{"replica/cluster.go", "slices.Compare(rank, bestRank) > 0", "slices.Compare(rank, bestRank) != 0"}},
+		"replica.TestSuccessorDoesNotDependOnProbeOrder",
+	},
+	{
+		"fleet: prefer a drill at most voter addresses to a seed",
+		[]edit{{"replica/cluster.go", "priority = 3", "priority = 1"}},
+		"replica.TestSuccessorDoesNotDependOnProbeOrder",
+	},
+	{
+		"fleet: obey the fleet rejoin of a stale voter",
+		[]edit{{"replica/rejoin.go", " && successor.IsLive()", ""}},
+		"replica.TestWaitForRejoinSkipsAStaleVoter",
+	},
+	{
+		"fleet: ignore a second restore on an empty replica",
+		[]edit{{"replica/cluster.go", "!isDue || n.getClusterID() == nil", "!isDue || isEmpty"}},
+		"replica.TestEmptyRejoiningReplicaAcceptsASecondRestore",
+	},
+	{
+		"fleet: stop an empty replica before fleet rejoin",
+		[]edit{{"replica/cluster.go", "isEmpty && n.findRejoinVoter(ctx, replaced) == nil", "false"}},
+		"replica.TestEmptyReplicaKeepsItsClusterWithoutFleetRejoin",
+	},
 }
