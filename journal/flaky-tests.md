@@ -87,5 +87,27 @@ running beside the tests that check the 2 s bound of I9. The late stale notices 
 ## A handover under the race detector
 
 `TestHandoverThroughAnyVoterRefusesNoWrite` failed in a run of `.ci/run` on cc464d9, with `b became the writer, not c`. No voter logged anything for 1.15 s after the previous handover, epoch 5 had no writer, and b won epoch 6.
-**The cause is not established.** The guess is that the successor stalled for longer than its election timeout, beside seven other packages under the race detector.
-It did not repeat in 480 runs under the race detector, 40 at a time. Neither the test nor the product was changed, so it can fail again.
+
+**Cause.** The test's disks. A log segment grows from 1 to 4 MiB after about 256 writes, which all three voters reach together, near the last handover. A real file is sparse, but
+`faultfs.Memory` allocates 12 MiB for it. Under the race detector that stalled all three disks for 0.7 s in an undisturbed run. If no vote is durable within 600 ms, the successor's election
+times out, and the slots take turns: after epoch 5, b is first. The product behaves [as documented](../docs/replication.md#handover), and its error is true.
+
+For the original run this is an inference, because it has no trace of the disks. There each voter took 0.31 s to start, which allocates a third as much. The usual time is 0.06 s.
+
+| Forced at the last handover, under the race detector | Result |
+|---|---|
+| SIGSTOP of the process for 1.1 s | c wins, 8 of 8. A pause adds only 100 ms to the timeouts |
+| c's disk stalls for 0.8 s | c wins, 8 of 8 |
+| c's core blocks for 1.2 s, so it misses the announcement and the timeout of 1 s | a wins epoch 5, 8 of 8 |
+| c's core blocks for 1.1 s once it stands | b wins epoch 6, 7 of 8. The original log does not exclude this, but no cause of such a block is known |
+| All disks stall for 0.8 s at the vote | b wins epoch 6, 7 of 8 |
+| The handover begins near the growth | c wins, 60 of 60 |
+| The same, and each MiB that `faultfs` allocates takes 60 ms more, as those start times imply | b wins epoch 6 in 7 of 100, and 4 more refuse writes |
+| The same, with segments of 64 KiB | c wins epoch 5 and no write is refused, 100 of 100 |
+
+By reading, a lost report is repeated within 50 ms, and a handover from a to a only pins the writer.
+
+**Fix.** The test uses segments of 64 KiB. Its load, handovers, assertions and timeouts are unchanged. Any other stall of 600 ms in an election can still fail it.
+`voter/consensus.TestHandoverStaysPlannedIfStalledVotesOutlastTheElection` covers the stall in virtual time.
+
+In 3 of the 22 forced stalls that b won, its epoch was unplanned and writes were refused, as in any failover. By reading, b had seen c's epoch before a's announcement, which it then ignores.

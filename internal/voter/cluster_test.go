@@ -39,6 +39,8 @@ type testCluster struct {
 	t      *testing.T
 	nodes  []*testNode
 	limits consensus.Limits
+	// logSegmentSize is 0 for the default size.
+	logSegmentSize int64
 }
 
 type testNode struct {
@@ -63,8 +65,12 @@ type testNode struct {
 
 // startCluster returns three admitted voters in three regions.
 func startCluster(t *testing.T, limits consensus.Limits) *testCluster {
+	return startClusterWithSegmentSize(t, limits, 0)
+}
+
+func startClusterWithSegmentSize(t *testing.T, limits consensus.Limits, logSegmentSize int64) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, limits: limits}
+	c := &testCluster{t: t, limits: limits, logSegmentSize: logSegmentSize}
 	var slots []config.Slot
 	for _, name := range []string{"a", "b", "c"} {
 		slots = append(slots, c.addNode(name).getSlot())
@@ -105,8 +111,8 @@ func (n *testNode) startNode() {
 	n.ttlClock = new(ttlclock.Estimator)
 	n.ttlClock.RestoreSample(n.restoredTTLSample)
 	n.voter, err = voter.New(voter.Options{
-		TTLClock: n.ttlClock,
-		Config:   &n.config, FS: n.fs, Clock: clock.System{}, Network: n.linkNetwork, Store: n.store,
+		TTLClock: n.ttlClock, LogSegmentSize: n.cluster.logSegmentSize,
+		Config: &n.config, FS: n.fs, Clock: clock.System{}, Network: n.linkNetwork, Store: n.store,
 		Liveness: n.liveness, CatchUp: copier.CatchUp, Logger: logger, Limits: n.cluster.limits,
 	})
 	require.NoError(t, err)

@@ -24,7 +24,10 @@ import (
 )
 
 func TestHandoverThroughAnyVoterRefusesNoWrite(t *testing.T) {
-	c := startCluster(t, consensus.DefaultLimits)
+	// With the default size, all logs grow from 1 to 4 MiB near the last handover. faultfs.Memory has no
+	// sparse files, and under the race detector that allocation can outlast consensus.ElectionTimeout.
+	const logSegmentSize = 64 << 10
+	c := startClusterWithSegmentSize(t, consensus.DefaultLimits, logSegmentSize)
 	stopLoad := c.nodes[0].startLoad()
 	for _, successor := range []string{"b", "c", "a", "a", "c"} {
 		change, err := callAdmin(c.nodes[1], peerpb.AdminClient.HandOver, &peerpb.HandOverRequest{Successor: successor})

@@ -50,6 +50,8 @@ type Options struct {
 	ResumeFile *ResumeFile
 	// Limits defaults to consensus.DefaultLimits.
 	Limits consensus.Limits
+	// LogSegmentSize is as SegmentSize in wal.Options.
+	LogSegmentSize int64
 }
 
 // Voter runs successive incarnations of one voter.
@@ -130,7 +132,7 @@ func New(options Options) (*Voter, error) {
 }
 
 func (v *Voter) getDiskOptions() DiskOptions {
-	return DiskOptions{FS: v.options.FS, Config: v.options.Config, Store: v.options.Store, Salt: rand.Uint64()}
+	return DiskOptions{FS: v.options.FS, Config: v.options.Config, Store: v.options.Store, Salt: rand.Uint64(), SegmentSize: v.options.LogSegmentSize}
 }
 
 // openDisk recovers the log and replaces the core. The previous Disk must be closed.

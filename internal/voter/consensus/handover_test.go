@@ -34,6 +34,23 @@ func TestPlannedHandoverExplainsOnlyTheEndOfItsOwnEpoch(t *testing.T) {
 	require.False(t, c.getLastCause().Planned)
 }
 
+func TestHandoverStaysPlannedIfStalledVotesOutlastTheElection(t *testing.T) {
+	c := newQuietCluster(t, 3)
+	_, epoch, err := c.getMachine("A").HandOver("C")
+	require.NoError(t, err)
+	for _, v := range c.voters {
+		v.isDiskStalled = true
+	}
+	c.waitForRole("C", RoleCandidate)
+	c.advanceTime(ElectionTimeout + 2*ReportInterval)
+	for _, v := range c.voters {
+		v.isDiskStalled = false
+	}
+	require.Equal(t, epoch+1, c.waitForWriter("ABC").machine.state.Epoch)
+	require.NotContains(t, c.writers, epoch)
+	require.True(t, c.getLastCause().Planned)
+}
+
 func TestStarvedWriterHandsOverAtItsThirdLateCycle(t *testing.T) {
 	c := newWideAreaCluster(t)
 	c.advanceTime(2 * successorTrialDuration)
