@@ -303,4 +303,4 @@ It suggested exempting only that last timer, and checking the conditions again a
 `-seeds 100000 -first-seed 550000000` on 5a1b398 had no fork, lost write or wrong answer in 133,333 schedules. An earlier start of that range, on fe80c20, was stopped without a failure to include a later fix.
 
 Seed 4845014491 fails with `no write through voter5 was saved`. Its trace resembles [K305](bugs/K305-simulator-waits-for-its-own-timer.md): the operator's waits and three moves use 56 of the 60 s, and the last timer ends 0.25 s before the limit.
-That is just outside K305's exemption, and too short for a write with this seed's delays. All three voters were admitted and saving batches meanwhile. We changed neither the check nor the product.
+That is just outside K305's exemption, and too short for a write with this seed's delays. All three voters were admitted and saving batches meanwhile. The exemption now follows from the seed's delays ([K346](bugs/K346-simulator-leaves-no-time-for-its-write.md)).

@@ -41,8 +41,8 @@ func (s *simulation) checkRecovery() {
 		s.runUntil(s.now + recoveryStep)
 		// A series of moves continues after the faults end, and each waits out a reservation.
 		timeout = recoveryTimeout + s.faults.reservedDuration
-		// The probe writes need one recoveryStep. If moveEndTime leaves less than that, they begin before it.
-		isTimerExempt = s.faults.moveEndTime > startTime+timeout-recoveryStep
+		// If moveEndTime leaves too little time for the probe writes, they begin before it.
+		isTimerExempt = s.faults.moveEndTime > startTime+timeout-s.scenario.getProbeDuration()
 		if s.faults.isMoving && (!isTimerExempt || s.now < startTime+timeout-probeWindow) {
 			unmet = "a move has not completed"
 		} else {
@@ -52,6 +52,14 @@ func (s *simulation) checkRecovery() {
 	if isTimerExempt {
 		s.recheckRecovery(min(s.faults.moveEndTime+probeWindow, startTime+timeout+maxFaultDuration))
 	}
+}
+
+// getProbeDuration returns the time that the simulated delays add to a write, in whole steps of recoveryStep.
+// A write passes up to four links (to the writer, to a follower, back, and to its node), and
+// waits for the outstanding disk task and its own, on the writer and on a follower.
+func (s *scenario) getProbeDuration() time.Duration {
+	latency := 4*s.regionDelay + 4*s.syncDuration
+	return min((latency + recoveryStep - 1).Truncate(recoveryStep), probeWindow)
 }
 
 // recheckRecovery requires every condition again, with new writes, between moveEndTime and deadline.

@@ -96,14 +96,41 @@ func TestRecoveryExemptsOnlyTheTimerOfOldMachines(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMoveRecovery(t, testCase.expectedError, func(s *simulation, voters []*machine) {
-				old := voters[0]
-				s.retireTwin(old, s.startTwin(old), func() {})
-				s.scheduleEvent(time.Duration(testCase.bootTime)*time.Millisecond, func() { s.bootOldMachines([]*machine{old}, nil) })
-				for _, m := range s.listVoters() {
-					s.scheduleEvent(time.Duration(testCase.hangStart)*time.Millisecond, func() { m.isDiskHung = true })
-					s.scheduleEvent(time.Duration(testCase.hangEnd)*time.Millisecond, func() { m.isDiskHung = false })
-				}
+				s.scheduleBootAndDiskHang(voters[0], testCase.bootTime, testCase.hangStart, testCase.hangEnd)
 			})
 		})
+	}
+}
+
+func TestTimerExemptionDependsOnSimulatedDelays(t *testing.T) {
+	const timeoutError, recheckError = "no progress 1m0s after the faults ended", "no progress after the old machines booted"
+	// The times are milliseconds, as above. delay is both regionDelay and syncDuration.
+	for name, testCase := range map[string]struct {
+		delay, bootTime, hangStart, hangEnd int
+		expectedError                       string
+	}{
+		"WriteOutlastsLastStep":      {80, 55_750, 0, 0, ""},
+		"WritesResumeAfterTimeout":   {80, 55_750, 58_900, 60_100, timeoutError},
+		"WritesStopAfterExemptTimer": {80, 55_750, 59_800, 61_000, recheckError},
+		"LongDelaysFitAfterTimer":    {80, 55_150, 59_200, 60_100, timeoutError},
+		"ShortDelaysFitAfterTimer":   {2, 55_750, 59_700, 60_100, timeoutError},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMoveRecovery(t, testCase.expectedError, func(s *simulation, voters []*machine) {
+				delay := time.Duration(testCase.delay) * time.Millisecond
+				s.scenario.regionDelay, s.scenario.syncDuration = delay, delay
+				s.scheduleBootAndDiskHang(voters[0], testCase.bootTime, testCase.hangStart, testCase.hangEnd)
+			})
+		})
+	}
+}
+
+// scheduleBootAndDiskHang moves old, boots it at bootTime, and hangs all disks from hangStart to hangEnd, in milliseconds from now.
+func (s *simulation) scheduleBootAndDiskHang(old *machine, bootTime, hangStart, hangEnd int) {
+	s.retireTwin(old, s.startTwin(old), func() {})
+	s.scheduleEvent(time.Duration(bootTime)*time.Millisecond, func() { s.bootOldMachines([]*machine{old}, nil) })
+	for _, m := range s.listVoters() {
+		s.scheduleEvent(time.Duration(hangStart)*time.Millisecond, func() { m.isDiskHung = true })
+		s.scheduleEvent(time.Duration(hangEnd)*time.Millisecond, func() { m.isDiskHung = false })
 	}
 }
