@@ -61,6 +61,11 @@ var ttlMutations = []mutation{
 		"serving/service.TestNewProofEndsTheDoubleCountingOfAnOutage",
 	},
 	{
+		"ttl: sample a batch of format version 1",
+		[]edit{{estimatorFile, "return s.Uptime != 0 || s.Downtime.Epoch != 0", "return true"}},
+		"store/ttlclock.TestSampleOfFormatVersion1DoesNotStopTheClockAfterAnUpgrade",
+	},
+	{
 		"ttl: back up without the latest proof",
 		[]edit{{"serving/service/cluster_state.go", "ObserveProof(provenAt,", "ObserveProof(0*provenAt,"}},
 		"serving/service.TestNewProofEndsTheDoubleCountingOfAnOutage",

@@ -39,6 +39,9 @@ func (s *Sample) belongsTo(clusterID batch.ClusterID) bool {
 	return s != nil && s.ClusterID == clusterID
 }
 
+// hasClock is false for a batch of format version 1. The uptime jumps at the upgrade, so such a sample bounds nothing.
+func (s *Sample) hasClock() bool { return s.Uptime != 0 || s.Downtime.Epoch != 0 }
+
 func (s *Sample) projectUptime(now time.Duration) time.Duration {
 	age := now - s.ProvenAt
 	return s.Uptime + age + age/driftDivisor
@@ -65,15 +68,18 @@ func (e *Estimator) ObserveProof(provenAt time.Duration, head *store.Head) {
 	downtime := lease.GetDowntime(head.State)
 	// The first batch of an epoch still lacks the time for which there was no writer.
 	lacksElectionTime := head.FormatVersion >= batch.FormatVersion3 && downtime.Epoch != head.Epoch
-	if provenAt > 0 && !lacksElectionTime {
-		e.addSample(Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime})
+	sample := Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime}
+	if provenAt > 0 && !lacksElectionTime && sample.hasClock() {
+		e.addSample(sample)
 	}
 }
 
 // RestoreSample continues with the sample of the previous process. It must precede every other call.
 func (e *Estimator) RestoreSample(sample *Sample) {
-	e.restored = sample
-	e.best.Store(sample)
+	if sample.hasClock() {
+		e.restored = sample
+		e.best.Store(sample)
+	}
 }
 
 // addSample keeps sample if it tightens the bound, and allocates only then.

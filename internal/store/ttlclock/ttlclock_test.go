@@ -59,6 +59,29 @@ func TestOnlyALowerBoundIsKnownWithoutAUsableProof(t *testing.T) {
 	}
 }
 
+func TestSampleOfFormatVersion1DoesNotStopTheClockAfterAnUpgrade(t *testing.T) {
+	oldHead := &store.Head{ClusterID: batchtest.ClusterID, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}
+	upgradedHead := newHead(time.Hour, lease.Downtime{Epoch: 2})
+	for name, observe := range map[string]func(*Estimator){
+		"proof": func(e *Estimator) { e.ObserveProof(time.Second, oldHead) },
+		"file":  func(e *Estimator) { e.RestoreSample(&Sample{ClusterID: batchtest.ClusterID, ProvenAt: time.Second}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var estimator Estimator
+			observe(&estimator)
+			estimator.ObserveProof(2*time.Second, upgradedHead)
+			require.Equal(t, lease.Reading{Time: lease.RoundDown(time.Hour) + 10_010}, estimator.Estimate(12*time.Second, upgradedHead))
+		})
+	}
+}
+
+func TestNewClusterHasASampleBeforeItsUptimeAdvances(t *testing.T) {
+	var estimator Estimator
+	head := newHead(0, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(time.Second, head)
+	require.Equal(t, lease.Reading{Time: 1001}, estimator.Estimate(2*time.Second, head))
+}
+
 func TestHeadThatIsOlderThanTheSampleGetsItsDowntime(t *testing.T) {
 	var estimator Estimator
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, lease.Downtime{Total: 60_000, Epoch: 2, HasGap: true}))
