@@ -2842,9 +2842,13 @@ type WatchResponse struct {
 	// A node that is paused meanwhile cannot say so: treat the watch as stale if no
 	// response follows within this time plus 600 ms, or within 1.5 s if that is less.
 	// Absent on a stale node, in a replay from an archive, and through HTTP.
-	StaleAfterMs  *uint32 `protobuf:"varint,3,opt,name=stale_after_ms,json=staleAfterMs,proto3,oneof" json:"stale_after_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StaleAfterMs *uint32 `protobuf:"varint,3,opt,name=stale_after_ms,json=staleAfterMs,proto3,oneof" json:"stale_after_ms,omitempty"`
+	// Also treat the watch as stale if no response follows within this time, after
+	// which the node may be 2 s behind the writer. The node sends its next response
+	// within half of it. Absent where stale_after_ms is, and on older nodes.
+	SilenceTimeoutMs *uint32 `protobuf:"varint,4,opt,name=silence_timeout_ms,json=silenceTimeoutMs,proto3,oneof" json:"silence_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -2894,6 +2898,13 @@ func (x *WatchResponse) GetEvents() []*Event {
 func (x *WatchResponse) GetStaleAfterMs() uint32 {
 	if x != nil && x.StaleAfterMs != nil {
 		return *x.StaleAfterMs
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetSilenceTimeoutMs() uint32 {
+	if x != nil && x.SilenceTimeoutMs != nil {
+		return *x.SilenceTimeoutMs
 	}
 	return 0
 }
@@ -3546,12 +3557,14 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12!\n" +
-	"\fwith_authors\x18\x04 \x01(\bR\vwithAuthors\"\xa6\x01\n" +
+	"\fwith_authors\x18\x04 \x01(\bR\vwithAuthors\"\xf0\x01\n" +
 	"\rWatchResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tidemark.v1.EventR\x06events\x12)\n" +
-	"\x0estale_after_ms\x18\x03 \x01(\rH\x00R\fstaleAfterMs\x88\x01\x01B\x11\n" +
-	"\x0f_stale_after_ms\"\xb9\x01\n" +
+	"\x0estale_after_ms\x18\x03 \x01(\rH\x00R\fstaleAfterMs\x88\x01\x01\x121\n" +
+	"\x12silence_timeout_ms\x18\x04 \x01(\rH\x01R\x10silenceTimeoutMs\x88\x01\x01B\x11\n" +
+	"\x0f_stale_after_msB\x15\n" +
+	"\x13_silence_timeout_ms\"\xb9\x01\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

@@ -2309,6 +2309,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilenceTimeoutMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SilenceTimeoutMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StaleAfterMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StaleAfterMs))
 		i--
@@ -3687,6 +3692,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 	}
 	if m.StaleAfterMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StaleAfterMs))
+	}
+	if m.SilenceTimeoutMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SilenceTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9798,6 +9806,26 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StaleAfterMs = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceTimeoutMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilenceTimeoutMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

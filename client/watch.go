@@ -35,10 +35,14 @@ type timedUpdate struct {
 
 // getSilenceTimeout is shorter if the node is about to become stale, since a paused node cannot send that notice.
 func getSilenceTimeout(response *api.WatchResponse) time.Duration {
-	if response.StaleAfterMs == nil {
-		return watchSilenceTimeout
+	timeout := watchSilenceTimeout
+	if response.StaleAfterMs != nil {
+		timeout = min(timeout, time.Duration(response.GetStaleAfterMs())*time.Millisecond+staleNoticeTimeout)
 	}
-	return min(time.Duration(response.GetStaleAfterMs())*time.Millisecond+staleNoticeTimeout, watchSilenceTimeout)
+	if response.SilenceTimeoutMs != nil {
+		timeout = min(timeout, time.Duration(response.GetSilenceTimeoutMs())*time.Millisecond)
+	}
+	return timeout
 }
 
 // Event is one change to one key.

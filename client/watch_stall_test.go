@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -20,7 +19,6 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 var errWatchReopened = errors.New("the client has reopened the watch")
@@ -75,36 +73,31 @@ func TestWatchKeepsAStalledReplayUntilTheNodeEndsIt(t *testing.T) {
 	require.ErrorIs(t, awaitFirstEvent(t, startServer(t, &node)), client.ErrTrimmed)
 }
 
-// awaitSilenceNotice returns the stale reason of a watch whose node is paused after one live response, and the time since that response.
-func awaitSilenceNotice(t *testing.T, staleAfter time.Duration) (reason string, delay time.Duration) {
+// awaitSilenceNotice returns the stale reason of a watch whose node is paused after one live response.
+func awaitSilenceNotice(t *testing.T, staleAfter time.Duration, silenceTimeoutMs *uint32) string {
 	node := singleWatchNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{})}
 	node.serveWatch = func(_ *api.WatchRequest, stream api.Tidemark_WatchServer) error {
-		err := stream.Send(&api.WatchResponse{Header: &api.Header{ClusterId: "a", Cursor: 1}, StaleAfterMs: new(uint32(staleAfter.Milliseconds()))})
+		err := stream.Send(&api.WatchResponse{
+			Header: &api.Header{ClusterId: "a", Cursor: 1}, StaleAfterMs: new(uint32(staleAfter.Milliseconds())), SilenceTimeoutMs: silenceTimeoutMs,
+		})
 		<-stream.Context().Done()
 		return err
 	}
 	getUpdate := startWatch(t, connectClient(t, startServer(t, &node)), 1)
 	waitUntilLive(getUpdate)
-	liveTime := time.Now()
-	return getUpdate().StaleReason, time.Since(liveTime)
+	return getUpdate().StaleReason
 }
 
 func TestWatchTimesOutSoonerIfItsNodeIsAboutToBecomeStale(t *testing.T) {
 	t.Parallel()
 	for staleAfter, expectedTimeout := range map[time.Duration]string{100 * time.Millisecond: "700ms", time.Second: "1.5s"} {
-		reason, _ := awaitSilenceNotice(t, staleAfter)
-		require.Equal(t, "no response from a node for "+expectedTimeout, reason)
+		require.Equal(t, "no response from a node for "+expectedTimeout, awaitSilenceNotice(t, staleAfter, nil))
 	}
 }
 
 func TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused(t *testing.T) {
 	t.Parallel()
-	const maxProofAge, proofAge = 1900 * time.Millisecond, 1800 * time.Millisecond
-	var err error
-	if _, delay := awaitSilenceNotice(t, maxProofAge-proofAge); proofAge+delay > 2*time.Second {
-		err = fmt.Errorf("the watch is stale only %v after the last proof", proofAge+delay)
-	}
-	knownbug.ExpectFailure(t, "K17", err, "the watch is stale only")
+	require.Equal(t, "no response from a node for 150ms", awaitSilenceNotice(t, 100*time.Millisecond, new(uint32(150))))
 }
 
 func TestWatchKeepsItsStreamDuringALargeResponseOnASlowLink(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -18,6 +19,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -72,6 +74,20 @@ func TestFailoverEndsNoWatchThatRequiresALeader(t *testing.T) {
 	s.injectAction(devcluster.ActionKill, devcluster.TargetWriter)
 	load.waitForRounds(10 * len(survivors))
 	require.NoError(t, load.stopCallers())
+}
+
+func TestEtcdWatcherOfAPausedNodeGetsANotice(t *testing.T) {
+	s := startCluster(t, devcluster.Options{})
+	const name = "ap-south-replica-1"
+	etcdClient := testnode.ConnectEtcdClient(t, s.getNode(name).Address)
+	watch := etcdClient.Watch(clientv3.WithRequireLeader(t.Context()), "key", clientv3.WithCreatedNotify())
+	require.True(t, (<-watch).Created)
+	s.injectAction(devcluster.ActionPause, name)
+	defer s.injectAction(devcluster.ActionResume, name)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	receiveValue(ctx, watch)
+	knownbug.ExpectFailure(t, "K17", ctx.Err(), context.DeadlineExceeded.Error())
 }
 
 // clientRound writes value, and checks that a read and a watch show it.

@@ -32,9 +32,18 @@ The same trials took 1.50 to 1.58 s. A shorter fixed timeout would have to be un
 
 **Test.** `client.TestWatchTimesOutSoonerIfItsNodeIsAboutToBecomeStale`, `native.TestWatchResponseSaysWhenALiveNodeBecomesStale` and `liveness.TestLiveDurationEndsAtTheFirstTimeout`.
 
-**Open.** A replica that lags or is deep in a distant tree may be live until 1.9 s after its last proof. A client cannot time out in less than the 500 ms between two responses, so if that replica is paused the notice can take 2.5 s.
-`client.TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused` is expected to fail. More frequent responses from such replicas were not tried: they add load where CPU time is short.
-The time that a response spends in transit adds to the timer. etcd's clients have no such timer, and an HTTP watch does not get the field.
+## A paused replica with an old proof
 
-**Second reading.** A model reader found one fix left to try for the Go client: a node sends its next response before `stale_after_ms` ends, and says so in a new field, so that the client can drop its 600 ms.
-That changes the protocol, and leaves 100 ms for transit and scheduling before a healthy watch is marked stale. No server change can help the etcd clients of a paused node.
+A replica that lags or is deep in a distant tree may be live until 1.9 s after its last proof. A client could not time out in less than the 500 ms between two responses, so the notice could take 2.5 s.
+
+**Fix,** after the idea of a model reader. Each live response has `silence_timeout_ms`, which ends 1.95 s after the node's proof, and the node responds again within half of it.
+A change of the client alone was rejected: the watches of a healthy, distant replica would be stale between any two responses.
+
+**Cost.** One more optional field. An idle watch gets more responses while its node's proof is older than 0.95 s: about four a second at 1.5 s, and 40 at the limit. There, 25 ms of jitter mark it stale.
+
+**Test.** `client.TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused`, `native.TestWatchOfANodeWithAnOldProofGetsAShortTimeoutAndEarlyHeartbeats` and `liveness.TestNoticeTimeoutEndsWithinTwoSecondsOfTheProof`, the second with a mutation.
+
+## Open
+
+No change of the server can help the etcd clients of a paused node, which have no such timer. An HTTP watch gets neither field.
+`test.TestEtcdWatcherOfAPausedNodeGetsANotice` is expected to fail. The time that a response spends in transit adds to the Go client's timer.

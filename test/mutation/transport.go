@@ -25,6 +25,11 @@ var transportMutations = []mutation{
 		"replica/liveness.TestReportedFailoverPrecedesTheBacklog",
 	},
 	{
+		"watch: send no heartbeat before the silence timeout",
+		[]edit{{"serving/service/watch.go", "earlyHeartbeat = time.After(delay)", ""}},
+		"serving/native.TestWatchOfANodeWithAnOldProofGetsAShortTimeoutAndEarlyHeartbeats",
+	},
+	{
 		"transport: send no ping after a GOAWAY",
 		[]edit{{"serving/server/connection.go", "go c.closeWhenSilent()", ""}},
 		"serving/server.TestDrainingConnectionLastsOnlyWhileItAnswersPings",

@@ -202,3 +202,15 @@ func TestLiveDurationEndsAtTheFirstTimeout(t *testing.T) {
 	r.clock.Advance(time.Second)
 	require.Zero(t, r.GetLiveDuration())
 }
+
+func TestNoticeTimeoutEndsWithinTwoSecondsOfTheProof(t *testing.T) {
+	r := newLiveReplica(t)
+	r.ObserveProofTime(0)
+	require.Zero(t, r.GetNoticeTimeout())
+	r.clock.Advance(time.Second)
+	r.ObserveProofTime(r.clock.GetElapsed())
+	r.clock.Advance(1800 * time.Millisecond)
+	require.Equal(t, 150*time.Millisecond, r.GetNoticeTimeout())
+	r.clock.Advance(time.Second)
+	require.Equal(t, minNoticeTimeout, r.GetNoticeTimeout())
+}

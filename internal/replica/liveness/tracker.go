@@ -26,6 +26,8 @@ const (
 	// flapping while an upstream delivers only now and then.
 	recoveryDelay = 200 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
+	// minNoticeTimeout is half of the time between maxProofAge and the bound of I9.
+	minNoticeTimeout = 50 * time.Millisecond
 
 	startingReason = "no saved batch has been applied since this node started"
 	behindReason   = "behind the head of the journal"
@@ -134,6 +136,16 @@ func (t *Tracker) ObserveProofLifetime(lifetime time.Duration) {
 func (t *Tracker) GetLiveDuration() time.Duration {
 	staleTime := min(t.staleAt.Load(), cmp.Or(t.proofExpiryTime.Load(), math.MaxInt64))
 	return max(time.Duration(staleTime)-t.clock.GetElapsed(), 0)
+}
+
+// GetNoticeTimeout returns the time after which the watcher of a live node must take silence for staleness
+// to keep the bound of I9, since a paused node sends no notice. It returns 0 without a proof.
+func (t *Tracker) GetNoticeTimeout() time.Duration {
+	provenAt := t.GetProofTime()
+	if provenAt <= 0 {
+		return 0
+	}
+	return max(provenAt+maxProofAge-t.clock.GetElapsed(), 0) + minNoticeTimeout
 }
 
 // SetFault makes the node stale for reason until ClearFault is called with the same source.

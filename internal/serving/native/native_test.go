@@ -14,6 +14,8 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
@@ -280,4 +282,21 @@ func TestWatchResumesAfterACursorUnlessItIsTrimmed(t *testing.T) {
 	_, err = stream.Recv()
 	require.Equal(t, codes.OutOfRange, status.Code(err))
 	require.ErrorContains(t, err, fmt.Sprint(lastCursor))
+}
+
+func TestWatchOfANodeWithAnOldProofGetsAShortTimeoutAndEarlyHeartbeats(t *testing.T) {
+	livenessClock := new(clock.Manual)
+	livenessClock.Advance(time.Minute)
+	node := testnode.Start(t, testnode.Options{LivenessClock: livenessClock})
+	node.Liveness.ObserveProofTime(time.Minute - 1890*time.Millisecond)
+	stream, err := api.NewTidemarkClient(node.Connect(t, nil)).Watch(testnode.NewContext(t), &api.WatchRequest{})
+	require.NoError(t, err)
+	const responseCount = 30
+	startTime := time.Now()
+	for range responseCount {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, 60, response.GetSilenceTimeoutMs())
+	}
+	require.Less(t, time.Since(startTime), (responseCount-3)*service.HeartbeatInterval, "only regular heartbeats arrived")
 }

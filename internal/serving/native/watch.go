@@ -13,8 +13,8 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// staleAfterField is api.WatchResponse.StaleAfterMs.
-const staleAfterField = 3
+// These are api.WatchResponse.StaleAfterMs and SilenceTimeoutMs.
+const staleAfterField, silenceTimeoutField = 3, 4
 
 // EventFormats is an encoding of events, without and with their authors.
 type EventFormats struct{ plain, withAuthors *service.EventFormat }
@@ -51,6 +51,7 @@ func (s *Server) Watch(request *api.WatchRequest, stream api.Tidemark_WatchServe
 		}
 		response.Tail = appendMessage(response.Tail, headerField, header)
 		response.Tail = wire.AppendVarintField(response.Tail, staleAfterField, uint64(update.LiveDuration.Milliseconds()))
+		response.Tail = wire.AppendVarintField(response.Tail, silenceTimeoutField, uint64(update.SilenceTimeout.Milliseconds()))
 		return stream.SendMsg(&response)
 	})
 }

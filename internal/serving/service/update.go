@@ -30,6 +30,8 @@ type Update struct {
 	IsPartial bool
 	// LiveDuration, unless it is 0, is the time after which the node becomes stale without news.
 	LiveDuration time.Duration
+	// SilenceTimeout, unless it is 0, is the result of liveness.Tracker.GetNoticeTimeout. RunWatch sends its next update within half of it.
+	SilenceTimeout time.Duration
 }
 
 // readEvents advances the watch toward lastCursor by one update. It takes time in

@@ -111,8 +111,13 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 		if err != nil {
 			return err
 		}
+		var earlyHeartbeat <-chan time.Time
+		if delay := update.SilenceTimeout / 2; 0 < delay && delay < HeartbeatInterval {
+			earlyHeartbeat = time.After(delay)
+		}
 		select {
 		case <-ready:
+		case <-earlyHeartbeat:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -202,6 +207,7 @@ func (w *Watch) PollThrough(targetCursor uint64) (Update, error) {
 	update.Header, update.IsPartial = w.getHeader(), w.isPartial
 	if !update.IsStale() {
 		update.LiveDuration = max(w.service.options.Liveness.GetLiveDuration(), time.Millisecond)
+		update.SilenceTimeout = w.service.options.Liveness.GetNoticeTimeout()
 	}
 	return update, nil
 }
