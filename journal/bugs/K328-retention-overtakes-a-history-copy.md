@@ -10,8 +10,14 @@
 
 **Cost.** One more query every 10 s for a gap that no voter has.
 
-**Still open.** While a voter is unreachable, such a gap is not skipped, since that voter may hold the only copy. Also, each absence waits 6 s for a paused voter. Under writes the start that a new voter has found is removed in that time, so it copies nothing until the pause or the writes end.
-No answer is wrong. No fix was tried for this part; left to try is a start some files after the oldest.
-`archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive` is expected to fail.
-
 **Test.** `archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap`, with a mutation. The tester's case with real processes now passes.
+
+## While another voter is paused
+
+**Cause.** Such a gap was not skipped, since that voter may hold the only copy. Also, each absence waits 6 s for a paused voter. Under writes the start that a new voter had found was removed in that time, so it copied nothing until the pause or the writes ended.
+
+**Fix.** The copy splits the gap, so that the skipped changes are requested again ([K344](K344-copy-skips-an-unreadable-history-file.md)). If the start that it found is already removed, it begins halfway between that start and the gap's end.
+
+**Cost.** The older half can still wait until the pause or the writes end, while the other voters' retention removes it.
+
+**Test.** `archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive`, with a mutation.

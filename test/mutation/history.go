@@ -22,7 +22,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: publish a copied file whose gap a purge has removed",
-		[]edit{{"store/archive/copy.go", "current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id", "current.fileID == 0 && false"}},
+		[]edit{{"store/archive/copy.go", "current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != target.fileID", "current.fileID == 0 && false"}},
 		"store/archive.TestPurgeDuringACopyRemovesItsFile",
 	},
 	{
@@ -32,7 +32,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: copy only from the first cursor",
-		[]edit{{"store/archive/copy.go", `if target.isOldest &&`, `if false &&`}},
+		[]edit{{"store/archive/copy.go", `case target.isOldest:`, `case false:`}},
 		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",
 	},
 	{
@@ -67,8 +67,38 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: skip changes that an unreachable voter may have",
-		[]edit{{"store/archive/copy.go", `errors.Is(err, ErrNotArchivedByAnyVoter)`, `errors.Is(err, ErrNotArchived)`}},
+		[]edit{{"store/archive/copy.go", `case isAbsenceConfirmed:`, `default:`}},
 		"store/archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap",
+	},
+	{
+		"history: report the changes of an unread file as absent",
+		[]edit{{archiveFile, `unread: a.unread, `, ``}},
+		"store/archive.TestUnreadFileIsNotReportedAsAbsent",
+	},
+	{
+		"history: confirm the absence of only the first skipped change",
+		[]edit{{"store/archive/copy.go", `errors.Is(absence, ErrNotArchivedByAnyVoter)`, `true`}},
+		"store/archive.TestSkippedChangesAreCopiedAfterTheirSourceRecovers",
+	},
+	{
+		"history: confirm the absence of only the last skipped change",
+		[]edit{{"store/archive/copy.go", `errors.Is(err, ErrNotArchivedByAnyVoter)`, `true`}},
+		"store/archive.TestSkippedChangesAreCopiedAfterTheirSourceRecovers",
+	},
+	{
+		"history: leave no file ID for the first part of a split gap",
+		[]edit{{"store/archive/copy.go", `target.fileID + minSplitIDCount`, `target.fileID`}},
+		"store/archive.TestSkippedChangesAreCopiedAfterTheirSourceRecovers",
+	},
+	{
+		"history: omit the first part of a new voter's split gap after a restart",
+		[]edit{{archiveFile, `file.id == 1+minSplitIDCount`, `false`}},
+		"store/archive.TestSplitGapBeforeTheOldestFileIsCopiedAfterARestart",
+	},
+	{
+		"history: split a gap only at a start that the retention has removed",
+		[]edit{{"store/archive/copy.go", `cursor += (target.lastCursor - cursor) / 2`, ``}},
+		"store/archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive",
 	},
 	{
 		"history: take a corrupt oldest file for expired",

@@ -58,6 +58,8 @@ type contents struct {
 	// files is in cursor order. The last one may be unfinished, and then has unfinishedEntries.
 	files             []*summary
 	unfinishedEntries []byte
+	// unread is Archive.unread.
+	unread []summary
 	// The archive has passed every change through cursor. Those through expiredCursor are older than MaxAge, or purged.
 	cursor, expiredCursor uint64
 	lacksSpace            bool
@@ -222,6 +224,9 @@ func (a *Archive) loadFiles() error {
 				"after_cursor", file.afterCursor, "last_cursor", file.lastCursor, "store_cursor", recoveredHead.Cursor)
 			err = a.directory.Remove(name)
 		default:
+			if len(a.files) == 0 && file.id == 1+minSplitIDCount {
+				a.startCursor = batch.Genesis.Cursor // splitGap may have left a gap before this file.
+			}
 			a.files, a.cursor = append(a.files, file), file.lastCursor
 		}
 		if err != nil {
@@ -320,7 +325,7 @@ func (a *Archive) discardFile() {
 }
 
 func (a *Archive) publishContents() {
-	next := &contents{files: a.files, cursor: a.cursor, expiredCursor: a.expiredCursor, lacksSpace: a.lacksSpace}
+	next := &contents{files: a.files, unread: a.unread, cursor: a.cursor, expiredCursor: a.expiredCursor, lacksSpace: a.lacksSpace}
 	if a.builder != nil && len(a.builder.entries) > 0 {
 		next.files, next.unfinishedEntries = append(slices.Clip(a.files), new(a.builder.summary)), a.builder.entries
 	}

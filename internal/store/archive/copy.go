@@ -16,8 +16,10 @@ import (
 
 const (
 	gapCheckInterval = time.Second
+	// minSplitIDCount is the minimum number of file IDs for each part of a split gap.
+	minSplitIDCount = 4096
 	// reservedIDCount is the number of file IDs that are skipped at a gap, so that its copies keep the IDs in cursor order.
-	reservedIDCount = 4096
+	reservedIDCount = 8 * minSplitIDCount
 	// lastFileLimitFactor lets one copy hold all changes of a full file, and the records that they replaced.
 	lastFileLimitFactor = 3
 )
@@ -32,6 +34,8 @@ type gap struct {
 	fileID uint32
 	// isLastID is true if no other ID is unused before the next file, as after the removal of a corrupt one.
 	isLastID bool
+	// canSplit is true if the unused IDs suffice for two gaps.
+	canSplit bool
 	// isOldest is true if no file precedes the gap.
 	isOldest bool
 }
@@ -69,36 +73,48 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 			copier.maxIndexSize *= lastFileLimitFactor
 			copier.maxFileDuration = math.MaxInt64 // A file that was written during a catch-up can span any duration.
 		}
-		err := a.copyFile(ctx, copier, target, target.afterCursor)
-		// No file ID remains for the skipped changes, so a voter that may have them must not be unreachable.
-		if !target.isOldest && errors.Is(err, ErrNotArchivedByAnyVoter) {
-			if cursor, isFound := findCopyStart(ctx, readPage, target); isFound {
-				err = a.copyFile(ctx, copier, target, cursor)
+		err := a.copyFile(ctx, copier, target, target.afterCursor, target.fileID)
+		if errors.Is(err, ErrNotArchived) {
+			cursor, absence := findCopyStart(ctx, readPage, target)
+			isAbsenceConfirmed := errors.Is(err, ErrNotArchivedByAnyVoter) && (errors.Is(absence, ErrNotArchivedByAnyVoter) || errors.Is(absence, ErrExpired))
+			switch {
+			case absence == nil:
+			case !isAbsenceConfirmed && target.canSplit:
+				minCursor, err = a.splitGap(ctx, copier, target, cursor)
+			case target.isOldest:
+				a.advanceStartCursor(cursor)
+				continue
+			case isAbsenceConfirmed: // No file ID remains for the skipped changes.
+				err = a.copyFile(ctx, copier, target, cursor, target.fileID)
 			}
 		}
 		if err != nil {
-			if target.isOldest && errors.Is(err, ErrNotArchived) && a.advanceStartCursor(ctx, readPage, target) {
-				continue
-			}
 			minCursor, failure = target.lastCursor, fmt.Errorf("copy the changes after cursor %d: %w", target.afterCursor, err)
 		}
 	}
 }
 
-// advanceStartCursor moves startCursor to the result of findCopyStart, and reports whether there is one.
-func (a *Archive) advanceStartCursor(ctx context.Context, readPage ReadPageFunc, target gap) bool {
-	cursor, isFound := findCopyStart(ctx, readPage, target)
-	if isFound {
-		a.mutex.Lock()
-		a.startCursor = max(a.startCursor, cursor)
-		a.mutex.Unlock()
+// splitGap adds one file to target, with changes after cursor, and returns the file's afterCursor.
+// The earlier changes remain a gap with unused IDs, since a voter that has failed may have them.
+func (a *Archive) splitGap(ctx context.Context, copier gapCopier, target gap, cursor uint64) (afterCursor uint64, err error) {
+	fileID := target.fileID + minSplitIDCount
+	if err := a.copyFile(ctx, copier, target, cursor, fileID); !errors.Is(err, ErrNotArchived) {
+		return cursor, err
 	}
-	return isFound
+	// The source's retention has passed cursor while findCopyStart waited for an unresponsive voter.
+	cursor += (target.lastCursor - cursor) / 2
+	return cursor, a.copyFile(ctx, copier, target, cursor, fileID)
 }
 
-// findCopyStart returns the cursor before the consecutive changes that readPage has at the end of target.
-// isFound is false if those are all or none of target.
-func findCopyStart(ctx context.Context, readPage ReadPageFunc, target gap) (cursor uint64, isFound bool) {
+func (a *Archive) advanceStartCursor(cursor uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.startCursor = max(a.startCursor, cursor)
+}
+
+// findCopyStart returns the cursor before the consecutive changes that readPage has at the end of target,
+// and the ErrNotArchived for that cursor. absence is nil if those are all or none of target, or after another error.
+func findCopyStart(ctx context.Context, readPage ReadPageFunc, target gap) (cursor uint64, absence error) {
 	// No change matches Until, so a page passes all consecutive files of an archive without reading them.
 	query := Query{
 		Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(target.afterCursor), End: NewPositionAfter(target.lastCursor),
@@ -110,10 +126,12 @@ func findCopyStart(ctx context.Context, readPage ReadPageFunc, target gap) (curs
 			query.Advance(page)
 			continue
 		}
-		cursor = query.GetNextCursor()
-		return cursor, errors.Is(err, ErrNotArchived) && cursor != target.lastCursor
+		if cursor = query.GetNextCursor(); errors.Is(err, ErrNotArchived) && cursor != target.lastCursor {
+			return cursor, err
+		}
+		break
 	}
-	return 0, false
+	return 0, nil
 }
 
 // findGap returns the first gap from minCursor on that has an unused file ID. The caller holds the mutex.
@@ -132,6 +150,7 @@ func (a *Archive) findGap(minCursor uint64) (_ gap, isFound bool) {
 			found.afterCursor, found.isOldest = max(found.afterCursor, a.startCursor), true
 		}
 		if minCursor <= found.afterCursor && found.afterCursor < found.lastCursor && found.fileID < next.id {
+			found.canSplit = next.id-found.fileID >= 2*minSplitIDCount
 			return found, true
 		}
 		previous = next
@@ -150,13 +169,13 @@ func (a *Archive) skipTrimmedChanges(trimCursor uint64) {
 }
 
 // copyFile adds one file to target, with the changes after afterCursor.
-func (a *Archive) copyFile(ctx context.Context, copier gapCopier, target gap, afterCursor uint64) error {
+func (a *Archive) copyFile(ctx context.Context, copier gapCopier, target gap, afterCursor uint64, fileID uint32) error {
 	query := Query{Keys: kv.NewPrefixRange(nil), Start: NewPositionAfter(afterCursor), End: NewPositionAfter(target.lastCursor), WithDetails: true}
 	page, err := copier.readDetails(ctx, query)
 	if err != nil {
 		return err
 	}
-	copier.summary = summary{id: target.fileID, clusterID: a.options.Store.GetHead().ClusterID, afterCursor: afterCursor}
+	copier.summary = summary{id: fileID, clusterID: a.options.Store.GetHead().ClusterID, afterCursor: afterCursor}
 	if copier.writer, err = a.directory.Create(copier.getName()); err != nil {
 		return err
 	}
@@ -174,7 +193,7 @@ func (a *Archive) copyFile(ctx context.Context, copier gapCopier, target gap, af
 func (a *Archive) insertFile(file *summary, target gap) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if current, _ := a.findGap(target.afterCursor); current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != file.id {
+	if current, _ := a.findGap(target.afterCursor); current.afterCursor != target.afterCursor || current.lastCursor < file.lastCursor || current.fileID != target.fileID {
 		return a.directory.Remove(file.getName())
 	}
 	index := slices.IndexFunc(a.files, func(next *summary) bool { return next.id > file.id })

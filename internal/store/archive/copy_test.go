@@ -288,23 +288,26 @@ func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 
 // The peer's archive begins after the first cursor, as after a restore, an upgrade or an expiry.
 func TestNewVoterCopiesFromThePeersOldestChange(t *testing.T) {
-	peer, f := newFixture(t, 1, Options{}), newFixture(t, 2, Options{})
-	peer.writeGap(3)
-	startCursor := peer.journal.GetCursor()
-	for index := range 3 {
-		peer.put("key", fmt.Sprint(index))
-		require.NoError(t, peer.archive.flushFile())
+	for _, unusedIDCount := range []uint32{reservedIDCount, minSplitIDCount} {
+		peer, f := newFixture(t, 1, Options{}), newFixture(t, 2, Options{})
+		peer.writeGap(3)
+		startCursor := peer.journal.GetCursor()
+		for index := range 3 {
+			peer.put("key", fmt.Sprint(index))
+			require.NoError(t, peer.archive.flushFile())
+		}
+		f.journal = peer.journal
+		for _, b := range peer.batches {
+			require.NoError(t, f.store.Apply(b))
+		}
+		f.trimUnarchivedChanges()
+		f.archive.lastID = unusedIDCount
+		require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+		query := peer.newQuery(allKeys, startCursor)
+		changes, err := f.readAll(query)
+		require.NoError(t, err)
+		require.Equal(t, peer.listExpected(query), changes)
 	}
-	f.journal = peer.journal
-	for _, b := range peer.batches {
-		require.NoError(t, f.store.Apply(b))
-	}
-	f.trimUnarchivedChanges()
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
-	query := peer.newQuery(allKeys, startCursor)
-	changes, err := f.readAll(query)
-	require.NoError(t, err)
-	require.Equal(t, peer.listExpected(query), changes)
 }
 
 // corruptValue flips a bit of value in the history file that holds it.
@@ -500,6 +503,7 @@ func TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap(t *testing.T) {
 	removedCursor := f.journal.GetCursor()
 	f.writeGap(3)
 	peer := f.newPeer()
+	f.archive.lastID = minSplitIDCount // The gap has too few IDs for a split, like one of an earlier release.
 	copyGaps := func(absence error) error {
 		return f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
 			if query.GetNextCursor() <= removedCursor {
@@ -537,5 +541,80 @@ func TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive(t *testing.T) {
 		query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
 		return peer.readPage(ctx, query)
 	})
-	knownbug.ExpectFailure(t, "K328", err, ErrNotArchived.Error())
+	require.NoError(t, err)
+	query := f.newQuery(allKeys, (removedCursor+f.journal.GetCursor())/2)
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.NotEmpty(t, changes)
+	require.Equal(t, f.listExpected(query), changes)
+
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	changes, err = f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
+// copySecondHalfOfGap writes a gap and copies its second half. A query of the first half fails with ascendingError or descendingError.
+func (f *fixture) copySecondHalfOfGap(ascendingError, descendingError error) (peer *fixture) {
+	f.writeGap(3)
+	skippedCursor := f.journal.GetCursor()
+	f.writeGap(3)
+	peer = f.newPeer()
+	require.NoError(f.t, f.archive.CopyGaps(f.t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		if query.GetNextCursor() > skippedCursor {
+			query.Start.Cursor = max(query.Start.Cursor, skippedCursor+1)
+			return peer.readPage(ctx, query)
+		}
+		if query.IsDescending {
+			return Page{}, descendingError
+		}
+		return Page{}, ascendingError
+	}))
+	query := f.newQuery(allKeys, skippedCursor)
+	changes, err := f.readAll(query)
+	require.NoError(f.t, err)
+	require.Equal(f.t, f.listExpected(query), changes)
+	return peer
+}
+
+func TestSkippedChangesAreCopiedAfterTheirSourceRecovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOldestGap                     bool
+		ascendingError, descendingError error
+	}{
+		"new voter":                  {true, ErrNotArchived, ErrNotArchived},
+		"no absence is confirmed":    {false, ErrNotArchived, ErrNotArchived},
+		"the first one is confirmed": {false, ErrNotArchivedByAnyVoter, ErrNotArchived},
+		"the last one is confirmed":  {false, ErrNotArchived, ErrNotArchivedByAnyVoter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, Options{})
+			if !test.isOldestGap {
+				f.put("key", "before the gap")
+			}
+			peer := f.copySecondHalfOfGap(test.ascendingError, test.descendingError)
+			if !test.isOldestGap {
+				require.NoError(t, f.store.Close())
+				f.openNode()
+				require.NoError(t, f.runArchive())
+			}
+			require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+			changes, err := f.readAll(f.newQuery(allKeys, 1))
+			require.NoError(t, err)
+			require.Equal(t, f.changes, changes)
+		})
+	}
+}
+
+func TestSplitGapBeforeTheOldestFileIsCopiedAfterARestart(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer := f.copySecondHalfOfGap(ErrNotArchived, ErrNotArchived)
+	require.NoError(t, f.store.Close())
+	f.openNode()
+	f.archive.startCursor = f.journal.GetCursor() // Open sets this once a checkpoint has made the trim durable.
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
 }

@@ -95,9 +95,16 @@ func (c *contents) findFile(cursor uint64) *summary {
 	return c.files[index]
 }
 
+// newAbsenceError is not ErrNotArchived if an unread file may have cursor, since another voter's copy would then omit that change permanently.
 func (c *contents) newAbsenceError(cursor uint64) error {
 	if cursor <= c.expiredCursor {
 		return fmt.Errorf("cursor %d: %w", cursor, ErrExpired)
+	}
+	for _, unread := range c.unread {
+		nextIndex := sort.Search(len(c.files), func(i int) bool { return c.files[i].id > unread.id })
+		if unread.afterCursor < cursor && (nextIndex == len(c.files) || cursor <= c.files[nextIndex].afterCursor) {
+			return fmt.Errorf("cursor %d may be in %v, which was unreadable when the voter started", cursor, unread.getName())
+		}
 	}
 	return fmt.Errorf("cursor %d: %w", cursor, ErrNotArchived)
 }

@@ -60,6 +60,39 @@ func TestHistoryFileOutlivesAPassingReadError(t *testing.T) {
 	require.Equal(t, f.changes, changes)
 }
 
+func TestUnreadFileIsNotReportedAsAbsent(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.writeGap(1)
+	earlierGapCursor := f.journal.GetCursor()
+	var cursors []uint64
+	for _, value := range []string{"first", "second", "third"} {
+		f.put("key", value)
+		cursors = append(cursors, f.journal.GetCursor())
+		require.NoError(t, f.archive.flushFile())
+	}
+	f.writeGap(1)
+	laterGapCursor := f.journal.GetCursor()
+	f.put("key", "fourth")
+	require.NoError(t, f.archive.Close())
+	require.NoError(t, f.store.Close())
+	name := f.archive.files[1].getName().String()
+	f.fs.SetUnreadable(archiveDirectory+"/"+name, 0, syscall.EIO)
+	f.openNode()
+	require.NoError(t, f.runArchive())
+
+	readChange := func(cursor, undoCursor uint64) error {
+		_, err := f.archive.ReadPage(Query{Keys: allKeys, Start: Position{Cursor: cursor}, End: NewPositionAfter(cursor), UndoCursor: undoCursor})
+		return err
+	}
+	for _, err := range []error{readChange(cursors[1], 0), readChange(cursors[2], cursors[1])} {
+		require.NotErrorIs(t, err, ErrNotArchived)
+		require.ErrorContains(t, err, name)
+	}
+	require.NoError(t, readChange(cursors[2], 0))
+	require.ErrorIs(t, readChange(earlierGapCursor, 0), ErrNotArchived)
+	require.ErrorIs(t, readChange(laterGapCursor, 0), ErrNotArchived)
+}
+
 func TestPurgeRemovesAnUnreadFile(t *testing.T) {
 	f, path := newFixtureWithUnreadFile(t)
 	f.journal.ChangeState(store.NewPurgeRow(f.changes[0].Cursor))
