@@ -23,9 +23,14 @@ Requiring an answer from every voter was rejected on paper: the oldest files of 
 **Regression of fix 2.** An independent model tester of that fix truncated two adjacent files that held deletes of 14, 10 and 18 MB, under a copy limit of 25 MB. The first copy now ended after the first delete. The other two shared the gap's last file ID, whose limit had not been raised, so the third could not be reverted.
 That file now has the same limit as any other copy, the copy limit plus one file size, and its maximum size grows by as much. `archive.TestCopyWithTheLastIDHasTheSameCopyLimit` shows it, with a mutation.
 
+**Cause 3 in a copy of a copy.** The same tester deleted 6 MB under a copy limit of 4 MB, and later three small keys, which could not be reverted after the fourth disk replacement.
+The first copy merges both source files and reports one `Uptime`, so the next sent one query, which the first missing record ended.
+
+The copier now repeats such a page with the new field `skips_missing_records`, and the source returns the records that it has. That costs one more query for each page with a missing record. A source of an earlier release ignores the field, and its copy omits the same records as before.
+Resuming at the next transaction was rejected on paper, since it costs a query for each transaction without records.
+`archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne` shows it, with two mutations. The tester's case with real processes now passes.
+
 **Still open.** In both cases `revert` fails as trimmed once the other archives are gone. No answer is wrong.
 1. The file with a gap's last ID cannot be split, so its transactions share that limit. Fix 2 can move transactions into that file, so the regression is narrowed, not excluded. A limit for each transaction was rejected on paper: replaced records could fill the file before the gap ends, and no ID would remain for the other changes.
    `archive.TestCopyWithTheLastIDAppliesTheLimitToEachTransaction` is expected to fail.
-2. Cause 3 remains in a copy of a copy. The same tester deleted 6 MB under a copy limit of 4 MB, and later three small keys, which could not be reverted after the fourth disk replacement. The first copy merges both source files and reports one `Uptime`, so the next sends one query, which the first missing record ends. Why the fourth replacement already suffices is not verified.
-   No fix was tried. Left to try are resuming the query at the next transaction, which costs a query for each transaction without records, and ending the file after a missing record, which uses more file IDs.
-   `archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne` is expected to fail.
+2. By the code, a page whose records are incomplete on every voter comes from one voter, although another may have some that this one lacks.

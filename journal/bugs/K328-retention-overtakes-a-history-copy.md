@@ -20,4 +20,4 @@
 
 **Cost.** The older half can still wait until the pause or the writes end, while the other voters' retention removes it.
 
-**Test.** `archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive`, with a mutation.
+**Test.** `archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive`, with a mutation. In the tester's case with real processes, a pause of 40 s, the new voter copied the newer half within 20 s, and the rest after the pause.

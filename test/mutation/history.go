@@ -101,6 +101,16 @@ var historyMutations = []mutation{
 		"store/archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive",
 	},
 	{
+		"history: copy no replaced record after a missing one",
+		[]edit{{"store/archive/copy.go", `query.SkipsMissingRecords = true`, ``}},
+		"store/archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne",
+	},
+	{
+		"history: omit missing records from every undo",
+		[]edit{{"store/archive/read.go", `!r.query.SkipsMissingRecords || `, ``}},
+		"store/archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne",
+	},
+	{
 		"history: take a corrupt oldest file for expired",
 		[]edit{{"store/archive/archive.go", `a.startCursor = batch.Genesis.Cursor // The file's`, `_ = a.startCursor // The file's`}},
 		"store/archive.TestCopyReplacesACorruptOldestFile",

@@ -173,6 +173,12 @@ func TestDetailsAreEncoded(t *testing.T) {
 	require.Equal(t, details, decodePage(encodePage(archive.Page{Details: details})).Details)
 }
 
+func TestSkipsMissingRecordsIsEncoded(t *testing.T) {
+	for _, query := range []archive.Query{{WithDetails: true}, {SkipsMissingRecords: true}} {
+		require.Equal(t, query, decodeQuery(encodeQuery(query)))
+	}
+}
+
 func TestServerRefusesAnotherCluster(t *testing.T) {
 	_, err := NewServer(openStore(t, [3]codes.Code{}).Reader, nil).ReadArchive(t.Context(), &peerpb.ArchiveQuery{ClusterId: make([]byte, 16)})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))

@@ -79,7 +79,7 @@ func encodeQuery(query archive.Query) *peerpb.ArchiveQuery {
 	return &peerpb.ArchiveQuery{
 		Key: query.Keys.Key, KeyEnd: query.Keys.End, Start: encodePosition(query.Start), End: encodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.EncodeTime(query.Since), Until: archive.EncodeTime(query.Until), Limit: uint32(query.Limit), UndoCursor: query.UndoCursor,
-		WithDetails: query.WithDetails,
+		WithDetails: query.WithDetails, SkipsMissingRecords: query.SkipsMissingRecords,
 	}
 }
 
@@ -87,7 +87,7 @@ func decodeQuery(query *peerpb.ArchiveQuery) archive.Query {
 	return archive.Query{
 		Keys: kv.Range{Key: query.Key, End: query.KeyEnd}, Start: decodePosition(query.Start), End: decodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.DecodeTime(query.Since), Until: archive.DecodeTime(query.Until), Limit: int(query.Limit), UndoCursor: query.UndoCursor,
-		WithDetails: query.WithDetails,
+		WithDetails: query.WithDetails, SkipsMissingRecords: query.SkipsMissingRecords,
 	}
 }
 

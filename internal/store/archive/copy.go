@@ -274,7 +274,7 @@ func (c *gapCopier) findFileEnd(page Page) int {
 }
 
 // appendPageRecords adds the records that the changes of page replaced, and returns the number of those changes that belong in the file.
-// One missing record fails a whole query, so each source file, which Uptime identifies, has its own.
+// One missing record fails a whole query on a voter of an earlier release, so each source file, which Uptime identifies, has its own.
 func (c *gapCopier) appendPageRecords(ctx context.Context, query Query, page Page) (count int, err error) {
 	for i, detail := range page.Details {
 		if i+1 < len(page.Details) && page.Details[i+1].Uptime == detail.Uptime {
@@ -298,7 +298,7 @@ func (c *gapCopier) appendPageRecords(ctx context.Context, query Query, page Pag
 func (c *gapCopier) appendReplacedRecords(ctx context.Context, query Query) (lastCursor uint64, err error) {
 	query.UndoCursor = c.afterCursor
 	for !query.IsFinished() && c.getCurrentSize() < c.copyLimit {
-		page, err := c.readDetails(ctx, query)
+		page, err := c.readReplacedRecords(ctx, query)
 		if errors.Is(err, ErrNotArchived) {
 			break
 		} else if err != nil {
@@ -320,6 +320,16 @@ func (c *gapCopier) appendReplacedRecords(ctx context.Context, query Query) (las
 		query.Advance(page)
 	}
 	return lastCursor, nil
+}
+
+// readReplacedRecords returns the next page of the undo query. If no voter has all of its records, it returns those that one voter has.
+func (c *gapCopier) readReplacedRecords(ctx context.Context, query Query) (Page, error) {
+	page, err := c.readDetails(ctx, query)
+	if errors.Is(err, ErrNotArchived) {
+		query.SkipsMissingRecords = true
+		return c.readDetails(ctx, query)
+	}
+	return page, err
 }
 
 func (c *gapCopier) appendCopiedChange(change *Change, detail ChangeDetail) {

@@ -420,7 +420,10 @@ func TestCopyLimitAppliesToEachTransaction(t *testing.T) {
 func TestMissingRecordDoesNotOmitThoseOfOtherFiles(t *testing.T) {
 	f := newFixture(t, 1, Options{MaxBytes: 4 << 20})
 	peer, cursor := f.writeDeletesInGap(1, 20, 1)
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
+		query.SkipsMissingRecords = false // The peer runs an earlier release.
+		return peer.readPage(ctx, query)
+	}))
 	f.checkUndoMatchesPeer(peer, "0/", cursor)
 	f.checkUndoMatchesPeer(peer, "2/", cursor)
 }
@@ -480,7 +483,8 @@ func TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne(t *testing.T) {
 	secondCopy.trimUnarchivedChanges()
 	require.NoError(t, secondCopy.archive.CopyGaps(t.Context(), firstCopy.readPage))
 	require.Len(t, secondCopy.archive.files, 1)
-	knownbug.ExpectFailure(t, "K326", secondCopy.getUndoError("1/", cursor), ErrNotArchived.Error())
+	secondCopy.checkUndoMatchesPeer(peer, "1/", cursor)
+	require.ErrorIs(t, secondCopy.getUndoError("", cursor), ErrNotArchived)
 }
 
 func TestVoterWithAClonedStoreCopiesTheHistory(t *testing.T) {

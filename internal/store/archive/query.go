@@ -60,6 +60,8 @@ type Query struct {
 	UndoCursor uint64
 	// WithDetails requests Page.Details.
 	WithDetails bool
+	// SkipsMissingRecords makes an undo omit each change whose replaced record is absent, instead of failing with ErrNotArchived.
+	SkipsMissingRecords bool
 }
 
 // IsFinished reports whether no change lies between Start and End.

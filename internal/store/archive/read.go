@@ -127,12 +127,13 @@ func (r *pageReader) readFile(file *summary) error {
 	for i := range selected.entries {
 		e := &selected.entries[i]
 		change, err := r.readChange(file, e)
-		if err != nil {
+		if err == nil {
+			r.page.Changes, r.size = append(r.page.Changes, change), r.size+getPageCost(e.key, e.author, len(change.Value))
+			if r.query.WithDetails {
+				r.page.Details = append(r.page.Details, ChangeDetail{Index: e.Index, PreviousVersion: e.previousVersion, HasLease: e.kind == kindLeasedPut, Uptime: file.lastUptime})
+			}
+		} else if !r.query.SkipsMissingRecords || !errors.Is(err, ErrNotArchived) {
 			return err
-		}
-		r.page.Changes, r.size = append(r.page.Changes, change), r.size+getPageCost(e.key, e.author, len(change.Value))
-		if r.query.WithDetails {
-			r.page.Details = append(r.page.Details, ChangeDetail{Index: e.Index, PreviousVersion: e.previousVersion, HasLease: e.kind == kindLeasedPut, Uptime: file.lastUptime})
 		}
 		r.advanceTo(r.query.getBoundAfter(e.Position))
 		if r.isFull() && i < len(selected.entries)-1 {

@@ -34,13 +34,15 @@ type ArchiveQuery struct {
 	End          *ChangePosition `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	IsDescending bool            `protobuf:"varint,7,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
 	// Times are in Unix nanoseconds, and 0 stands for none.
-	Since         int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
-	Limit         uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
-	UndoCursor    uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
-	WithDetails   bool   `protobuf:"varint,12,opt,name=with_details,json=withDetails,proto3" json:"with_details,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Since       int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
+	Until       int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
+	Limit       uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
+	UndoCursor  uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
+	WithDetails bool   `protobuf:"varint,12,opt,name=with_details,json=withDetails,proto3" json:"with_details,omitempty"`
+	// A voter of an earlier release ignores this, and fails with NOT_FOUND.
+	SkipsMissingRecords bool `protobuf:"varint,13,opt,name=skips_missing_records,json=skipsMissingRecords,proto3" json:"skips_missing_records,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveQuery) Reset() {
@@ -153,6 +155,13 @@ func (x *ArchiveQuery) GetUndoCursor() uint64 {
 func (x *ArchiveQuery) GetWithDetails() bool {
 	if x != nil {
 		return x.WithDetails
+	}
+	return false
+}
+
+func (x *ArchiveQuery) GetSkipsMissingRecords() bool {
+	if x != nil {
+		return x.SkipsMissingRecords
 	}
 	return false
 }
@@ -429,7 +438,7 @@ var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\x87\x03\n" +
+	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xbb\x03\n" +
 	"\fArchiveQuery\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x16\n" +
@@ -445,7 +454,8 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	" \x01(\rR\x05limit\x12\x1f\n" +
 	"\vundo_cursor\x18\v \x01(\x04R\n" +
 	"undoCursor\x12!\n" +
-	"\fwith_details\x18\f \x01(\bR\vwithDetails\">\n" +
+	"\fwith_details\x18\f \x01(\bR\vwithDetails\x122\n" +
+	"\x15skips_missing_records\x18\r \x01(\bR\x13skipsMissingRecords\">\n" +
 	"\x0eChangePosition\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x01\n" +

@@ -49,6 +49,16 @@ func (m *ArchiveQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsMissingRecords {
+		i--
+		if m.SkipsMissingRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.WithDetails {
 		i--
 		if m.WithDetails {
@@ -431,6 +441,9 @@ func (m *ArchiveQuery) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoCursor))
 	}
 	if m.WithDetails {
+		n += 2
+	}
+	if m.SkipsMissingRecords {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -865,6 +878,26 @@ func (m *ArchiveQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithDetails = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsMissingRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsMissingRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
