@@ -8,7 +8,7 @@
 precede the call.
 
 **Cost.** A field of the forwarded write, and two numbers in the entry of each etcd write. It needs format version 3; until `admin upgrade` the head's clock is
-used. It is also used for a transaction in flight across the upgrade ([K343](K343-late-upgrade-omits-a-compared-key.md)).
+used. [K343](K343-late-upgrade-omits-a-compared-key.md) covers a transaction in flight across the upgrade.
 
 **Test.** `etcd.TestTransactionReadsTheTemporaryKeyThatItsCompareFound`. With real processes, 0 of 4,690 transactions over 177 expiries disagreed. The control
 passes.

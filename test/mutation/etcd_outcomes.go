@@ -97,6 +97,11 @@ var etcdOutcomeMutations = []mutation{
 		"serving/etcd.TestTransactionReadsTheTemporaryKeyThatItsCompareFound",
 	},
 	{
+		"etcd outcomes: omit a key that expired after a transaction in flight across an upgrade",
+		[]edit{{"serving/service/write.go", "isUpperBound = ", "isUpperBound = false && "}},
+		"serving/etcd.TestTransactionInFlightAcrossAnUpgradeOmitsNoKeyThatItsCompareFound",
+	},
+	{
 		"etcd outcomes: report the store's revision to a watch that is behind",
 		[]edit{{"serving/etcd/watch.go", "min(header.Cursor, completeCursor)", "min(header.Cursor)"}},
 		"serving/etcd.TestCreatedResponseIsSafeToResumeFrom",

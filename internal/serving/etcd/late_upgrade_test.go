@@ -1,8 +1,8 @@
 package etcd_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,7 +13,6 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/faultfs"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -29,31 +28,48 @@ func startFormatVersion2Node(t *testing.T) *testnode.Instance {
 	return node
 }
 
-func TestTransactionInFlightAcrossAnUpgradeReadsTheKeyThatItsCompareFound(t *testing.T) {
+// commitAcrossUpgrade submits a transaction in format version 2, which the writer orders after the upgrade.
+// Its compare finds the key "grant". The TTL clock then advances by sealDelay before the node builds the response.
+func commitAcrossUpgrade(t *testing.T, operation clientv3.Op, sealDelay time.Duration) (response *clientv3.TxnResponse, err error) {
 	node, ctx := startFormatVersion2Node(t), testnode.NewContext(t)
 	client := testnode.ConnectEtcdClient(t, node.Address)
 	putTemporaryGrant(t, node)
 
-	// The node submits the transaction in format version 2, and the writer orders it after the upgrade.
 	node.Writer.SetPaused(true)
-	results := make(chan error, 2)
-	node.Forwarder.Submit(forward.Request{UpgradeVersion: batch.FormatVersion3}, func(result forward.Result) { results <- result.Err })
-	var response *clientv3.TxnResponse
+	upgradeResult, committed := make(chan error, 1), make(chan struct{})
+	node.Forwarder.Submit(forward.Request{UpgradeVersion: batch.FormatVersion3}, func(result forward.Result) { upgradeResult <- result.Err })
 	go func() {
-		var err error
-		response, err = client.Txn(ctx).If(clientv3.Compare(clientv3.Version("grant"), ">", 0)).Then(clientv3.OpGet("grant"), clientv3.OpPut("audit", "")).Commit()
-		results <- err
+		defer close(committed)
+		response, err = client.Txn(ctx).If(clientv3.Compare(clientv3.Version("grant"), ">", 0)).Then(operation, clientv3.OpPut("audit", "")).Commit()
 	}()
 	testnode.WaitUntil(t, "the writer holds the transaction", node.Writer.HoldsTransaction)
-	node.Writer.SetSealDelay(grantTTL)
+	node.Writer.SetSealDelay(sealDelay)
 	node.Writer.SetPaused(false)
-	require.NoError(t, errors.Join(<-results, <-results))
+	require.NoError(t, <-upgradeResult)
+	<-committed
 	require.EqualValues(t, batch.FormatVersion3, node.Service.GetFormatVersion())
-	require.True(t, response.Succeeded)
+	audit, readError := client.Get(ctx, "audit")
+	require.NoError(t, readError)
+	require.Len(t, audit.Kvs, 1)
+	return response, err
+}
 
-	var violation error
-	if len(response.Responses[0].GetResponseRange().Kvs) == 0 {
-		violation = errors.New(`the range omits key "grant", which the compare found`)
+func TestTransactionInFlightAcrossAnUpgradeOmitsNoKeyThatItsCompareFound(t *testing.T) {
+	for name, operation := range map[string]clientv3.Op{
+		"get":    clientv3.OpGet("grant"),
+		"range":  clientv3.OpGet("g", clientv3.WithPrefix()),
+		"count":  clientv3.OpGet("g", clientv3.WithPrefix(), clientv3.WithCountOnly()),
+		"delete": clientv3.OpDelete("grant"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			response, err := commitAcrossUpgrade(t, operation, 0)
+			require.NoError(t, err)
+			require.True(t, response.Succeeded)
+			require.EqualValues(t, 1, response.Responses[0].GetResponseRange().GetCount()+response.Responses[0].GetResponseDeleteRange().GetDeleted())
+
+			_, err = commitAcrossUpgrade(t, operation, grantTTL)
+			require.ErrorContains(t, err, "the transaction was saved")
+			require.ErrorContains(t, err, "may have expired after the write")
+		})
 	}
-	knownbug.ExpectFailure(t, "K343", violation, "the range omits key")
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,6 +17,9 @@ import (
 // ErrTTLUndecided refuses a read of a key that may or may not have expired. Either answer could be wrong.
 var ErrTTLUndecided = errors.New("the read covers a key with a TTL")
 
+// errExpiryOrderUnknown replaces the omission of an expired key if readTime.isUpperBound.
+var errExpiryOrderUnknown = fmt.Errorf("%w, which may have expired after the write; the node sent the write before it applied the format upgrade", ErrTTLUndecided)
+
 // readTime is the TTL clock of one read. All steps of the read use the same value, and one that meets no TTL never computes it.
 type readTime struct {
 	once    sync.Once
@@ -26,6 +30,8 @@ type readTime struct {
 	head          *store.Head
 	// provenAt is the proof that observeProvenHead returned with head. It is unused if isAfterCommit.
 	provenAt time.Duration
+	// isUpperBound is true if the view must agree with a write that was evaluated at an unknown time up to reading.
+	isUpperBound bool
 }
 
 // observeProvenHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
@@ -84,7 +90,11 @@ func (v View) checkDeadline(leaseID int64) (isExpired bool, err error) {
 	if reading.IsUndecided(leaseID) {
 		return false, v.newUndecidedError()
 	}
-	return lease.HasExpired(leaseID, reading.Time), nil
+	isExpired = lease.HasExpired(leaseID, reading.Time)
+	if isExpired && v.state.time.isUpperBound {
+		return false, errExpiryOrderUnknown
+	}
+	return isExpired, nil
 }
 
 // countUnexpired is Count without the check of permissions.
@@ -103,6 +113,11 @@ func (v View) countUnexpired(keys kv.Range) (int, error) {
 	}
 	reading := v.GetTTLClock()
 	count, err := saved.CountUnexpired(keys, v.cursor, reading.Time)
+	if err == nil && v.state.time.isUpperBound {
+		if countWithExpired, err := saved.CountUnexpired(keys, v.cursor, 0); err != nil || countWithExpired != count {
+			return 0, cmp.Or(err, errExpiryOrderUnknown)
+		}
+	}
 	if err != nil || !reading.IsLowerBound {
 		return int(count), err
 	}

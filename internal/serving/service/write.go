@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -111,6 +112,8 @@ func (s *Service) ReadBeforeWrite(ctx context.Context, request *WriteRequest, re
 	return s.runWriteView(ctx, request, View{cursor: cursor, isBeforeWrite: true}, func(view View) error {
 		if request.ReturnsTTLClock {
 			view.SetTTLClock(lease.DecodeReading(result.Numbers))
+		} else {
+			view.state.time.isUpperBound = view.state.time.head.FormatVersion >= batch.FormatVersion3
 		}
 		return readView(view)
 	})
