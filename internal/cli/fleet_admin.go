@@ -19,6 +19,9 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
+// removalTimeout is the default --timeout of fleet remove. It covers two searches for running members while a voter does not answer.
+const removalTimeout = 20 * time.Second
+
 func newFleetRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove [NAME...]",
@@ -32,6 +35,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(command)
+	flags.timeout, command.Flag("timeout").DefValue = removalTimeout, removalTimeout.String()
 	silentFor := command.Flags().Duration("silent-for", 0, "remove only nodes that have been silent for this `duration`; without NAME, all such nodes")
 	isDataErased := command.Flags().Bool("data-erased", false, "attest that the nodes' data directories are gone, which a node with --serve-stale requires")
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -41,7 +45,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 		request := &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased}
 		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
 			if request.ExpectedProcesses == nil {
-				request.ExpectedProcesses, err = voter.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: names})
+				request.ExpectedProcesses, err = voter.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: names, SilentForNanos: request.SilentForNanos})
 			}
 			// An older voter lacks the method, and a remover's permission for it.
 			if code := status.Code(err); err != nil && code != codes.Unimplemented && code != codes.PermissionDenied {

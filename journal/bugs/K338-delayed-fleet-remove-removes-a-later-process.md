@@ -13,14 +13,22 @@ and a confirmation neither waited for the node nor named it, while it served the
 
 **Tests.** `roster.TestDelayedRemovalLeavesALaterProcessListed`, with a mutation, and `cli.TestFleetRemoveSendsTheExpectedProcesses`. The real-process case passes.
 
-## Still open: a process that was running throughout the command
+## Second case: a process that was running throughout the command
 
 **Found by** an independent model tester of this fix. `fleet remove NAME` removed only the old entry of a name that a new process also had. That process was then cut off,
 and the delayed first attempt removed it. `put --wait-fleet` succeeded with `expired: []` while the node answered the old value, marked stale.
 `--silent-for 5s` did the same to an unrelated node; there the delay must exceed the duration. Each case failed 2 of 2, and 1 of 1 before the fix. Each passed if the request arrived before the partition.
 
-**Cause.** `ListProcessIDs` returns running processes too, so `expectsProcess` accepts them later.
+**Cause.** `ListProcessIDs` returned running processes too, so `expectsProcess` accepted them later.
 
-**No fix was tried**, because it was found just before the release. The tester's idea, untested: omit from the list the processes that are running, or not yet silent for the duration.
+**Fix.** With `--silent-for`, or a name that has several rows, `ListProcessIDs` searches for running members as the removal does, and lists only the processes that it would remove.
+Other commands need no search, because they succeed only if they remove every listed row. A removal with `--silent-for` skips an unlisted process instead of failing, since a member can reach the duration between the two calls.
 
-**Test.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand` is expected to fail in both cases.
+**Rejected.** The silence on one voter is no sufficient filter, because a member may report to another voter.
+
+**Cost.** Those commands search twice, which usually takes 2 s more. The default `--timeout` of `fleet remove` is therefore 20 s instead of 10 s.
+
+**Limits.** A process that was silent when it was listed stays in the condition, even if it returns before the command ends. Two rows of one process, under different certificate names, share an ID.
+
+**Tests.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand`, with a mutation, and `roster.TestRemovalBySilenceSkipsAnUnlistedProcess`. In the first, the running process now reports throughout the listing, which takes time.
+Both real-process cases pass, with the proxy holding the removal and not the listing. So do the tester's three cases of the first fix.

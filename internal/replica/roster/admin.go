@@ -111,24 +111,50 @@ func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate
 	return s.saveUpdate(ctx, change.StateUpdate)
 }
 
-// ListProcessIDs returns the condition for a RemoveMembers of request.Names.
+// ListProcessIDs returns the condition for a RemoveMembers with the same selection. It omits
+// the processes that a successful attempt would keep, so that a delayed one cannot remove them.
 func (s adminServer) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
 	if err := s.checkNode(batch.FormatVersion2); err != nil {
 		return nil, err
 	}
-	if _, err := s.agent.PassBarrier(ctx); err != nil {
+	index, err := s.agent.PassBarrier(ctx)
+	if err != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	state, processes := s.agent.options.Store.GetHead().State, new(peerpb.ProcessIDs)
+	state, processes, isNameListed := s.agent.options.Store.GetHead().State, new(peerpb.ProcessIDs), map[string]bool{}
 	for _, table := range clusterstate.MemberTables {
 		for _, value := range state.GetRows(table).ListFrom("") {
 			if entry := peerpb.DecodeRosterEntry(value); len(request.Names) == 0 || slices.Contains(request.Names, entry.GetName()) {
-				processes.Ids = append(processes.Ids, entry.GetProcessID())
+				processes.Ids, isNameListed[entry.GetName()] = append(processes.Ids, entry.GetProcessID()), true
 			}
+		}
+	}
+	// If each name has one row, a removal by name alone either removes all of them or is refused.
+	hasSharedName := len(request.Names) > 0 && len(processes.Ids) > len(isNameListed)
+	if hasSharedName || request.SilentForNanos > 0 {
+		if processes.Ids, err = s.listSilentProcessIDs(ctx, request, index); err != nil {
+			return nil, err
 		}
 	}
 	slices.Sort(processes.Ids)
 	return processes, nil
+}
+
+// listSilentProcessIDs returns the processes that RemoveMembers would remove after the barrier at index.
+func (s adminServer) listSilentProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest, index uint64) (processIDs []uint64, err error) {
+	a, removal := s.agent, Removal{RemoveMembersRequest: &peerpb.RemoveMembersRequest{Names: request.Names, SilentForNanos: request.SilentForNanos}}
+	if err := a.findRunningMembers(ctx, &removal, index); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	var rows []removedRow
+	a.usePositions(func(now time.Duration) { rows, err = a.positions.selectRows(removal, now) })
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	for _, row := range rows {
+		processIDs = append(processIDs, row.GetProcessID())
+	}
+	return processIDs, nil
 }
 
 // RemoveMembers first asks the fleet to report, to find the members that are running.

@@ -115,6 +115,14 @@ func (v *testVoter) addReplica(table clusterstate.Table) {
 
 // removeReplica advances the clock and calls onHeartbeat until the removal has ended.
 func (v *testVoter) removeReplica(onHeartbeat func(), otherNames ...string) error {
+	return v.runWithHeartbeats(onHeartbeat, func(ctx context.Context) error {
+		_, err := v.admin.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: append(otherNames, "replica")})
+		return err
+	})
+}
+
+// runWithHeartbeats advances the clock and calls onHeartbeat until call has returned.
+func (v *testVoter) runWithHeartbeats(onHeartbeat func(), call func(context.Context) error) error {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	ctx, cancel := context.WithTimeout(v.t.Context(), testTimeout)
@@ -125,8 +133,7 @@ func (v *testVoter) removeReplica(onHeartbeat func(), otherNames ...string) erro
 			onHeartbeat()
 		}
 	})
-	_, err := v.admin.RemoveMembers(ctx, &peerpb.RemoveMembersRequest{Names: append(otherNames, "replica")})
-	return err
+	return call(ctx)
 }
 
 func (v *testVoter) listKnownNames() (names []string) {
@@ -170,10 +177,12 @@ func TestSilentMemberThatAnswersAProbeIsNotRemoved(t *testing.T) {
 func TestDelayedRemovalLeavesALaterProcessListed(t *testing.T) {
 	v := startTestVoter(t, batchtest.NewJournal())
 	buildRequest := func() *peerpb.RemoveMembersRequest {
-		names := []string{"replica"}
-		processes, err := v.admin.ListProcessIDs(t.Context(), &peerpb.ListProcessIDsRequest{Names: names})
-		require.NoError(t, err)
-		return &peerpb.RemoveMembersRequest{Names: names, ExpectedProcesses: processes}
+		request := &peerpb.RemoveMembersRequest{Names: []string{"replica"}}
+		require.NoError(t, v.runWithHeartbeats(func() {}, func(ctx context.Context) (err error) {
+			request.ExpectedProcesses, err = v.admin.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: request.Names})
+			return err
+		}))
+		return request
 	}
 	planRemoval := func(request *peerpb.RemoveMembersRequest) (RemovalPlan, error) {
 		j := newTestJournal(t)

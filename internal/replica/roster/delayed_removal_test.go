@@ -1,7 +1,7 @@
 package roster
 
 import (
-	"fmt"
+	"context"
 	"testing"
 	"time"
 
@@ -9,7 +9,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -26,11 +25,18 @@ func TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand(t *testing.T) {
 				clusterstate.Change{Table: clusterstate.Roster, Key: "running", Value: running.Encode()},
 			)})
 			require.NoError(t, err)
-			// The running process has reported to the voter before the CLI lists the processes.
-			agent, position := v.admin.agent, &peerpb.ConfirmedPosition{Index: v.store.GetHead().Index, MemberIds: []byte{5, 0, 0, 0, 0, 0, 0, 0}}
-			agent.usePositions(func(now time.Duration) { agent.positions.recordPosition("", position, now) })
-			request.ExpectedProcesses, err = v.admin.ListProcessIDs(t.Context(), &peerpb.ListProcessIDsRequest{Names: request.Names})
-			require.NoError(t, err)
+			// The running process reports to the voter while the CLI lists the processes.
+			agent, position := v.admin.agent, &peerpb.ConfirmedPosition{MemberIds: []byte{5, 0, 0, 0, 0, 0, 0, 0}}
+			sendReport := func() {
+				position.Index = v.store.GetHead().Index
+				agent.usePositions(func(now time.Duration) { agent.positions.recordPosition("", position, now) })
+				_, _ = v.saveRequest(t.Context(), Request{}) // A barrier cannot fail. Only a report of a later index counts as activity.
+			}
+			sendReport()
+			require.NoError(t, v.runWithHeartbeats(sendReport, func(ctx context.Context) (err error) {
+				request.ExpectedProcesses, err = v.admin.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: request.Names, SilentForNanos: request.SilentForNanos})
+				return err
+			}))
 
 			j.head.State = v.store.GetHead().State
 			planAttempt := func(isReachable bool) (RemovalPlan, error) {
@@ -46,11 +52,23 @@ func TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand(t *testing.T) {
 			require.NotEmpty(t, j.head.State.GetRows(clusterstate.Roster).GetValue("running"))
 
 			// The first attempt arrives during a partition. A refusal and an empty plan are both correct.
-			var violation error
-			if delayed, err := planAttempt(false); err == nil && len(delayed.RemovedNames) > 0 {
-				violation = fmt.Errorf("the delayed attempt removes the running process of %q", delayed.RemovedNames)
-			}
-			knownbug.ExpectFailure(t, "K338", violation, "removes the running process")
+			delayed, _ := planAttempt(false)
+			require.Empty(t, delayed.Updates)
 		})
 	}
+}
+
+func TestRemovalBySilenceSkipsAnUnlistedProcess(t *testing.T) {
+	j := newTestJournal(t)
+	listed, unlisted := &peerpb.RosterEntry{MemberId: 3, Name: "listed"}, &peerpb.RosterEntry{MemberId: 5, Name: "unlisted"}
+	j.applyUpdate(peerpb.NewStateUpdate(
+		clusterstate.Change{Table: clusterstate.Roster, Key: listed.Name, Value: listed.Encode()},
+		clusterstate.Change{Table: clusterstate.Roster, Key: unlisted.Name, Value: unlisted.Encode()},
+	))
+	request := &peerpb.RemoveMembersRequest{SilentForNanos: int64(time.Second), ExpectedProcesses: &peerpb.ProcessIDs{Ids: []uint64{listed.GetProcessID()}}}
+	removal := Removal{RemoveMembersRequest: request, Liveness: j.startConfirmation()}
+	j.clock.Advance(responseTimeout)
+	plan, err := j.positions.PlanRemoval(removal, j.clock.GetElapsed(), j.random)
+	require.NoError(t, err)
+	require.Equal(t, []string{listed.Name}, plan.RemovedNames)
 }

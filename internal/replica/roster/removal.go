@@ -41,7 +41,7 @@ func (r Removal) selectsEntry(entry *peerpb.RosterEntry, silence time.Duration) 
 	return !isPlaceholder && silence >= time.Duration(r.SilentForNanos)
 }
 
-// expectsProcess is false for a process that registered after the attestation, which a delayed request must not remove.
+// expectsProcess is false for a process that registered or was running after the attestation, which a delayed request must not remove.
 func (r Removal) expectsProcess(processID uint64) bool {
 	_, isListed := slices.BinarySearch(r.ExpectedProcesses.GetIds(), processID)
 	return isListed || r.ExpectedProcesses == nil
@@ -53,10 +53,13 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 	if err != nil {
 		return RemovalPlan{}, err
 	}
+	if removal.SilentForNanos != 0 { // A member can reach that silence after ListProcessIDs, which is no error.
+		rows = slices.DeleteFunc(rows, func(selected removedRow) bool { return !removal.expectsProcess(selected.GetProcessID()) })
+	}
 	for _, row := range rows {
 		switch {
 		case !removal.expectsProcess(row.GetProcessID()):
-			return RemovalPlan{}, fmt.Errorf("node %q has registered since the command started; repeat the command if that process is gone too", row.Name)
+			return RemovalPlan{}, fmt.Errorf("node %q has registered since the command started, or was running then; repeat the command if that process is gone too", row.Name)
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:
 			return RemovalPlan{}, fmt.Errorf("only an administrator may remove %q, which stands for nodes that the cluster does not know", row.Name)
 		case row.ServesStale && row.MaxStalenessNanos == 0 && !removal.IsDataErased:

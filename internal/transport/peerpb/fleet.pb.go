@@ -661,7 +661,7 @@ type RemoveMembersRequest struct {
 	SilentForNanos int64 `protobuf:"varint,2,opt,name=silent_for_nanos,json=silentForNanos,proto3" json:"silent_for_nanos,omitempty"`
 	// The caller attests that no process will start from the members' data directories.
 	IsDataErased bool `protobuf:"varint,3,opt,name=is_data_erased,json=isDataErased,proto3" json:"is_data_erased,omitempty"`
-	// If set, the request is refused if it would remove any other process. Older releases ignore it.
+	// If set, no other process is removed. Without silent_for_nanos, a request that selects one is refused. Older releases ignore it.
 	ExpectedProcesses *ProcessIDs `protobuf:"bytes,4,opt,name=expected_processes,json=expectedProcesses,proto3" json:"expected_processes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -725,12 +725,14 @@ func (x *RemoveMembersRequest) GetExpectedProcesses() *ProcessIDs {
 	return nil
 }
 
+// ListProcessIDsRequest has the selection of a RemoveMembersRequest. If both fields are empty, all members are listed.
 type ListProcessIDsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If empty, all members are listed.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Older releases ignore it.
+	SilentForNanos int64 `protobuf:"varint,2,opt,name=silent_for_nanos,json=silentForNanos,proto3" json:"silent_for_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListProcessIDsRequest) Reset() {
@@ -768,6 +770,13 @@ func (x *ListProcessIDsRequest) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *ListProcessIDsRequest) GetSilentForNanos() int64 {
+	if x != nil {
+		return x.SilentForNanos
+	}
+	return 0
 }
 
 // ProcessIDs identifies rows of the roster and of the expired members.
@@ -1633,9 +1642,10 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x10silent_for_nanos\x18\x02 \x01(\x03R\x0esilentForNanos\x12$\n" +
 	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\x12K\n" +
-	"\x12expected_processes\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.ProcessIDsR\x11expectedProcesses\"-\n" +
+	"\x12expected_processes\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.ProcessIDsR\x11expectedProcesses\"W\n" +
 	"\x15ListProcessIDsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x1e\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
+	"\x10silent_for_nanos\x18\x02 \x01(\x03R\x0esilentForNanos\"\x1e\n" +
 	"\n" +
 	"ProcessIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\"a\n" +

@@ -679,6 +679,11 @@ func (m *ListProcessIDsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentForNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentForNanos))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Names) > 0 {
 		for iNdEx := len(m.Names) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Names[iNdEx])
@@ -1683,6 +1688,9 @@ func (m *ListProcessIDsRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SilentForNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentForNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3464,6 +3472,25 @@ func (m *ListProcessIDsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Names = append(m.Names, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentForNanos", wireType)
+			}
+			m.SilentForNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentForNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
