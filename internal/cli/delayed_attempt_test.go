@@ -172,3 +172,33 @@ func TestDelayedRequestUndoesNoLaterReplacement(t *testing.T) {
 	require.ErrorContains(t, replayRequest(), "have changed since")
 	require.NotContains(t, shell.runCommand("admin voters", "", exitSuccess), "voter-4")
 }
+
+func TestDelayedRequestPurgesNoLaterHistory(t *testing.T) {
+	shell := startVoterShell(t)
+	replayRequest := recordLastRequest(t, shell.endpoint, "admin purge-history")
+	shell.runWrite("put a first-value")
+	shell.runWrite("put a second-value")
+	require.NoError(t, replayRequest())
+	require.Contains(t, shell.runCommand("history a", "", exitSuccess), "first-value")
+}
+
+func TestDelayedRequestEndsNoLaterSuspension(t *testing.T) {
+	shell, cluster := formatSecuredCluster(t)
+	stopVoters := func() {}
+	rebootVoters := func() {
+		stopVoters()
+		for _, settings := range cluster.Voters {
+			require.NoError(t, os.RemoveAll(filepath.Join(settings.DataDirectory, "ttl-clock")))
+		}
+		stopVoters = startBareMajority(shell, cluster)
+		shell.repeatWhileRefused("admin force-quorum")
+	}
+	rebootVoters()
+	shell.runWrite("put grant admin --ttl 1h")
+	rebootVoters()
+	replayRequest := recordLastRequest(t, shell.endpoint, "admin resume-ttls --outage 1m")
+	shell.runCommand("get grant --linearizable", "", exitSuccess)
+	rebootVoters()
+	require.Error(t, replayRequest())
+	require.Contains(t, shell.runCommand("get grant --linearizable", "", exitFailure), "admin resume-ttls")
+}

@@ -9,3 +9,6 @@
 **Cost.** One more lookup for such a put.
 
 **Test.** `service.TestEtcdPutShowsNoValueOfASuspendedKey`. The real-process case passes.
+
+**A watch is no such case.** With real processes, a watch's `prev_kv` showed a suspended value in the event that replaced or deleted it. That is intended: a watch reports saved changes and reads no clock,
+so that every watcher receives the same events. The delete at the end of a TTL has its expired value for the same reason (K149).

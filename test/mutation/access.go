@@ -55,6 +55,16 @@ var accessMutations = []mutation{
 		"cli.TestDelayedRequestUndoesNoSetting",
 	},
 	{
+		"access: purge the history that followed a delayed request",
+		[]edit{{"voter/admin/history.go", "if request.MaxVersion != nil {", "if false {"}},
+		"cli.TestDelayedRequestPurgesNoLaterHistory",
+	},
+	{
+		"access: end a later suspension of TTLs with a delayed request",
+		[]edit{{"voter/admin/ttls.go", "request.ExpectedVersion != nil &&", "false &&"}},
+		"cli.TestDelayedRequestEndsNoLaterSuspension",
+	},
+	{
 		"access: repeat a saved replacement of the grants with a new nonce",
 		[]edit{{"cli/permissions.go", "r.hasUnknownOutcome && hasChanged", "false && hasChanged"}},
 		"cli.TestRepeatAfterLostResponseUndoesNoWithdrawal",
@@ -73,6 +83,11 @@ var accessMutations = []mutation{
 		"access: remove a process that registered after the attestation",
 		[]edit{{"replica/roster/removal.go", "!removal.expectsProcess(row.GetProcessID())", "false"}},
 		"replica/roster.TestDelayedRemovalLeavesALaterProcessListed",
+	},
+	{
+		"access: list a running process as the condition of a removal",
+		[]edit{{"replica/roster/admin.go", "hasSharedName || request.SilentForNanos > 0", "hasSharedName && false"}},
+		"replica/roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand",
 	},
 	{
 		"access: check the base version only before the writer orders the change",

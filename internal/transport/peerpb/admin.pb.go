@@ -675,17 +675,109 @@ func (x *UpgradeResponse) GetFormatVersion() uint32 {
 	return 0
 }
 
-type ResumeTTLsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least the length of the outage that no voter could measure.
-	OutageNanos   int64 `protobuf:"varint,1,opt,name=outage_nanos,json=outageNanos,proto3" json:"outage_nanos,omitempty"`
+type GetStateVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *GetStateVersionRequest) Reset() {
+	*x = GetStateVersionRequest{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateVersionRequest) ProtoMessage() {}
+
+func (x *GetStateVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateVersionRequest.ProtoReflect.Descriptor instead.
+func (*GetStateVersionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+// StateVersion identifies the state that a command applies to, so that a delayed attempt does not act on a later one.
+type StateVersion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// It changes with the cluster ID and with the downtime row.
+	DowntimeVersion []byte `protobuf:"bytes,2,opt,name=downtime_version,json=downtimeVersion,proto3" json:"downtime_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StateVersion) Reset() {
+	*x = StateVersion{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateVersion) ProtoMessage() {}
+
+func (x *StateVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateVersion.ProtoReflect.Descriptor instead.
+func (*StateVersion) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StateVersion) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *StateVersion) GetDowntimeVersion() []byte {
+	if x != nil {
+		return x.DowntimeVersion
+	}
+	return nil
+}
+
+type ResumeTTLsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least the length of the outage that no voter could measure.
+	OutageNanos int64 `protobuf:"varint,1,opt,name=outage_nanos,json=outageNanos,proto3" json:"outage_nanos,omitempty"`
+	// If set, and TTLs are suspended under another downtime_version, the request is redirected.
+	ExpectedVersion *StateVersion `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *ResumeTTLsRequest) Reset() {
 	*x = ResumeTTLsRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +789,7 @@ func (x *ResumeTTLsRequest) String() string {
 func (*ResumeTTLsRequest) ProtoMessage() {}
 
 func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +802,7 @@ func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
@@ -718,6 +810,13 @@ func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
 		return x.OutageNanos
 	}
 	return 0
+}
+
+func (x *ResumeTTLsRequest) GetExpectedVersion() *StateVersion {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
 }
 
 type ResumeTTLsResponse struct {
@@ -730,7 +829,7 @@ type ResumeTTLsResponse struct {
 
 func (x *ResumeTTLsResponse) Reset() {
 	*x = ResumeTTLsResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +841,7 @@ func (x *ResumeTTLsResponse) String() string {
 func (*ResumeTTLsResponse) ProtoMessage() {}
 
 func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +854,7 @@ func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumeTTLsResponse) GetWasSuspended() bool {
@@ -766,14 +865,16 @@ func (x *ResumeTTLsResponse) GetWasSuspended() bool {
 }
 
 type PurgeHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, no change after its cursor is purged.
+	MaxVersion    *StateVersion `protobuf:"bytes,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeHistoryRequest) Reset() {
 	*x = PurgeHistoryRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +886,7 @@ func (x *PurgeHistoryRequest) String() string {
 func (*PurgeHistoryRequest) ProtoMessage() {}
 
 func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +899,14 @@ func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PurgeHistoryRequest) GetMaxVersion() *StateVersion {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return nil
 }
 
 type PurgeHistoryResponse struct {
@@ -811,7 +919,7 @@ type PurgeHistoryResponse struct {
 
 func (x *PurgeHistoryResponse) Reset() {
 	*x = PurgeHistoryResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +931,7 @@ func (x *PurgeHistoryResponse) String() string {
 func (*PurgeHistoryResponse) ProtoMessage() {}
 
 func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +944,7 @@ func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeHistoryResponse) GetCursor() uint64 {
@@ -885,14 +993,21 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x0eUpgradeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
 	"\x0fUpgradeResponse\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"6\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"\x18\n" +
+	"\x16GetStateVersionRequest\"Q\n" +
+	"\fStateVersion\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12)\n" +
+	"\x10downtime_version\x18\x02 \x01(\fR\x0fdowntimeVersion\"\x81\x01\n" +
 	"\x11ResumeTTLsRequest\x12!\n" +
-	"\foutage_nanos\x18\x01 \x01(\x03R\voutageNanos\"9\n" +
+	"\foutage_nanos\x18\x01 \x01(\x03R\voutageNanos\x12I\n" +
+	"\x10expected_version\x18\x02 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\x0fexpectedVersion\"9\n" +
 	"\x12ResumeTTLsResponse\x12#\n" +
-	"\rwas_suspended\x18\x01 \x01(\bR\fwasSuspended\"\x15\n" +
-	"\x13PurgeHistoryRequest\".\n" +
+	"\rwas_suspended\x18\x01 \x01(\bR\fwasSuspended\"V\n" +
+	"\x13PurgeHistoryRequest\x12?\n" +
+	"\vmax_version\x18\x01 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\n" +
+	"maxVersion\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\x9b\t\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xf8\t\n" +
 	"\x05Admin\x12W\n" +
 	"\n" +
 	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12I\n" +
@@ -905,7 +1020,8 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x14GetMembershipVersion\x12-.tidemark.peer.v1.GetMembershipVersionRequest\x1a#.tidemark.peer.v1.MembershipVersion\x12]\n" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12R\n" +
 	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
-	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12W\n" +
+	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12[\n" +
+	"\x0fGetStateVersion\x12(.tidemark.peer.v1.GetStateVersionRequest\x1a\x1e.tidemark.peer.v1.StateVersion\x12W\n" +
 	"\n" +
 	"ResumeTTLs\x12#.tidemark.peer.v1.ResumeTTLsRequest\x1a$.tidemark.peer.v1.ResumeTTLsResponse\x12]\n" +
 	"\fPurgeHistory\x12%.tidemark.peer.v1.PurgeHistoryRequest\x1a&.tidemark.peer.v1.PurgeHistoryResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
@@ -922,7 +1038,7 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*AdminRedirect)(nil),               // 0: tidemark.peer.v1.AdminRedirect
 	(*ListVotersRequest)(nil),           // 1: tidemark.peer.v1.ListVotersRequest
@@ -937,55 +1053,61 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ForceQuorumRequest)(nil),          // 10: tidemark.peer.v1.ForceQuorumRequest
 	(*UpgradeRequest)(nil),              // 11: tidemark.peer.v1.UpgradeRequest
 	(*UpgradeResponse)(nil),             // 12: tidemark.peer.v1.UpgradeResponse
-	(*ResumeTTLsRequest)(nil),           // 13: tidemark.peer.v1.ResumeTTLsRequest
-	(*ResumeTTLsResponse)(nil),          // 14: tidemark.peer.v1.ResumeTTLsResponse
-	(*PurgeHistoryRequest)(nil),         // 15: tidemark.peer.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),        // 16: tidemark.peer.v1.PurgeHistoryResponse
-	(*GetPolicyRequest)(nil),            // 17: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),        // 18: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil),   // 19: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),        // 20: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil),   // 21: tidemark.peer.v1.GetPermissionsFileRequest
-	(*Policy)(nil),                      // 22: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 23: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),             // 24: tidemark.peer.v1.PermissionsFile
+	(*GetStateVersionRequest)(nil),      // 13: tidemark.peer.v1.GetStateVersionRequest
+	(*StateVersion)(nil),                // 14: tidemark.peer.v1.StateVersion
+	(*ResumeTTLsRequest)(nil),           // 15: tidemark.peer.v1.ResumeTTLsRequest
+	(*ResumeTTLsResponse)(nil),          // 16: tidemark.peer.v1.ResumeTTLsResponse
+	(*PurgeHistoryRequest)(nil),         // 17: tidemark.peer.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),        // 18: tidemark.peer.v1.PurgeHistoryResponse
+	(*GetPolicyRequest)(nil),            // 19: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 20: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 21: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 22: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil),   // 23: tidemark.peer.v1.GetPermissionsFileRequest
+	(*Policy)(nil),                      // 24: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 25: tidemark.peer.v1.PolicyChange
+	(*PermissionsFile)(nil),             // 26: tidemark.peer.v1.PermissionsFile
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
 	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
 	7,  // 2: tidemark.peer.v1.ReplaceVoterRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
 	7,  // 3: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	1,  // 4: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	17, // 5: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	18, // 6: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	19, // 7: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	20, // 8: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	21, // 9: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
-	4,  // 10: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 11: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 12: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 13: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	11, // 14: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	13, // 15: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	15, // 16: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	2,  // 17: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	22, // 18: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	23, // 19: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	23, // 20: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	23, // 21: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	24, // 22: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 23: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 24: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 25: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5,  // 26: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	12, // 27: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	14, // 28: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	16, // 29: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	17, // [17:30] is the sub-list for method output_type
-	4,  // [4:17] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 4: tidemark.peer.v1.ResumeTTLsRequest.expected_version:type_name -> tidemark.peer.v1.StateVersion
+	14, // 5: tidemark.peer.v1.PurgeHistoryRequest.max_version:type_name -> tidemark.peer.v1.StateVersion
+	1,  // 6: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	19, // 7: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	20, // 8: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	21, // 9: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	22, // 10: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	23, // 11: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
+	4,  // 12: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 13: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 14: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 15: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	11, // 16: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	13, // 17: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
+	15, // 18: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 19: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	2,  // 20: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	24, // 21: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	25, // 22: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	25, // 23: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	25, // 24: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	26, // 25: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
+	5,  // 26: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 27: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 28: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	5,  // 29: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	12, // 30: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	14, // 31: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
+	16, // 32: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 33: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }
@@ -1000,7 +1122,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

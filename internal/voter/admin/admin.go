@@ -24,7 +24,7 @@ import (
 
 var (
 	errNotVoter     = errors.New("this node is not a voter")
-	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning, voter.ErrMembershipChanged}
+	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning, voter.ErrMembershipChanged, errDowntimeChanged}
 )
 
 // Server implements peerpb.AdminServer. A node that cannot carry out a request

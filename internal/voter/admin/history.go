@@ -12,8 +12,8 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// PurgeHistory makes every archive and every store drop the changes that were saved before the call.
-func (s *Server) PurgeHistory(ctx context.Context, _ *peerpb.PurgeHistoryRequest) (*peerpb.PurgeHistoryResponse, error) {
+// PurgeHistory makes every archive and every store drop the changes that were saved before the call, up to request.MaxVersion.
+func (s *Server) PurgeHistory(ctx context.Context, request *peerpb.PurgeHistoryRequest) (*peerpb.PurgeHistoryResponse, error) {
 	if err := s.saveRequest(ctx, forward.Request{}); err != nil { // A barrier.
 		return nil, err
 	}
@@ -21,8 +21,15 @@ func (s *Server) PurgeHistory(ctx context.Context, _ *peerpb.PurgeHistoryRequest
 	if head.FormatVersion < batch.FormatVersion3 {
 		return nil, status.Error(codes.FailedPrecondition, forward.ErrNotUpgraded.Error())
 	}
-	row := store.NewPurgeRow(head.Cursor)
+	cursor := head.Cursor
+	if request.MaxVersion != nil {
+		cursor = min(cursor, request.MaxVersion.Cursor)
+	}
+	if purgeCursor := head.GetPurgeCursor(); cursor <= purgeCursor {
+		return &peerpb.PurgeHistoryResponse{Cursor: purgeCursor}, nil
+	}
+	row := store.NewPurgeRow(cursor)
 	update := peerpb.NewStateUpdate(row)
 	update.Expected = peerpb.EncodeStateRows(head.State.GetRow(row.Table, row.Key)) // A concurrent purge may be later.
-	return &peerpb.PurgeHistoryResponse{Cursor: head.Cursor}, s.saveRequest(ctx, forward.Request{StateUpdate: update})
+	return &peerpb.PurgeHistoryResponse{Cursor: cursor}, s.saveRequest(ctx, forward.Request{StateUpdate: update})
 }
