@@ -90,11 +90,10 @@ func (v View) checkDeadline(leaseID int64) (isExpired bool, err error) {
 	if reading.IsUndecided(leaseID) {
 		return false, v.newUndecidedError()
 	}
-	isExpired = lease.HasExpired(leaseID, reading.Time)
-	if isExpired && v.state.time.isUpperBound {
+	if v.state.time.isUpperBound && lease.HasExpired(leaseID, reading.Time) {
 		return false, errExpiryOrderUnknown
 	}
-	return isExpired, nil
+	return lease.HasExpired(leaseID, reading.Time), nil
 }
 
 // countUnexpired is Count without the check of permissions.
