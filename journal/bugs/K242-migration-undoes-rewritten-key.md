@@ -16,8 +16,8 @@ A run that compares again also uses the versions in its memory. A replay saves s
 A key is a copy again once a comparison finds it equal to etcd's current value.
 
 That missed a put if a lagging migration then saved progress and ended: the next run copied an older change of etcd over it. A second model reader proposed to ask Tidemark's history.
-The progress now has `lag_cursor`: every write below it is older than every change that etcd has yet to deliver. A run notes a cursor, then reads etcd's revision, and saves that cursor once it has copied that revision.
-It does so when it compares and at each report. Before the next run replaces a key whose version is between `lag_cursor` and the last progress write, it checks that the transaction at that version also wrote the progress or a chunk log.
+The progress now has `lag_cursor`: a comparison has classified every write below it. A run notes a cursor, then reads etcd's revision, compares, and saves that cursor with its next progress.
+Before the next run replaces a key whose version is between `lag_cursor` and the last progress write, it checks that the transaction at that version also wrote the progress or a chunk log.
 It asks the archives, then reads at that exact cursor, which also works on nodes of 0.2.0. If neither answers, it stops.
 A key that a comparison found equal falls below `lag_cursor`, so it needs no record of its own.
 
@@ -25,35 +25,37 @@ An independent model tester of that fix found that a put during a comparison was
 so it found the key equal although etcd had changed it before the put. An equal key that another client wrote after the comparison began is now no copy, also during `--overwrite`.
 etcd's next change of it fails its condition, and the new comparison reports the conflict. Failing the condition was not enough: after a progress write, that comparison took the key for a copy again.
 
-## What remains
-Two cases in a comparison were found by reading this fix, and are shown by tests only. No fix was tried:
+Five more cases lost a write. All were found by reading those fixes:
 
-- etcd deletes a copied key before the comparison and recreates it during the comparison, and then a client deletes it in Tidemark. Neither listing has the key, so it is recreated.
-  A delete leaves no version, so a fix needs Tidemark's history whenever both sides have deleted a key.
-- A run takes over from one that is still running. Between its read of etcd's revision and its first write of the state, etcd changes a key, a client puts the copied value,
-  and the earlier run saves progress. The put counts as that run's copy. Treating every write in that interval as a conflict would stop ordinary takeovers.
+- **After the run has ended.** `lag_cursor` also advanced at each report, past puts that no comparison had seen. It now advances only with a comparison, so the rule that delayed it is gone, with its mutation. So that plain use needs no history,
+  the progress has `version_digest`, a sum of hashes of each copy's key and version. If Tidemark's versions give the same sum, every key is a copy. Only otherwise does the run ask the history, in ranges of 4,096 cursors.
+  The sum omits the keys that are written with the progress, whose version is the progress's own. The key of a chunk log ends with the part of the sum that its chunk replaced.
+  A comparison that finds conflicts logs every key that is no copy and advances `lag_cursor`, so resolving the conflict of a running migration needs no history either.
+  This also ends a regression of `lag_cursor`: a run that ended within a second of a change stopped the next one if the history was gone.
+- **During a takeover.** The earlier run saved progress after a put, between the new run's read of etcd's revision and its first write. The new run now reads the progress first,
+  and its write requires that version ([K342](K342-takeover-reports-a-restore.md)).
+- **Before the first write of a run with nothing to replay.** That write cleared `copy_cursor`, so a put after the read of etcd's revision counted as a copy. It now saves a cursor from before that read.
+- **A delete during a comparison.** etcd had deleted a copied key and recreated it after the compared revision, and then a client deleted it. Neither listing had the key.
+  A comparison that finds a copied key on neither side now saves no revision and is repeated. The second one starts after the delete, and reports the conflict.
+- **A replay whose watch broke before its first write.** The conflict log was not yet saved, and the next attempt took the versions in memory for copies. The log is now saved before the watch starts.
 
-A put of the copied value is missed if the running migration then saves progress, catches up and ends, and etcd changes the key after that put. That newer change is then copied, where the command should stop.
-An older change can still be copied if an earlier build wrote the progress last, because it drops `lag_cursor`. Two complete designs were rejected on paper:
+Three designs were rejected on paper:
 
 - The version of each copy in Tidemark. That doubles the operations of a transaction, so fewer of etcd's transactions stay atomic.
-- Tidemark's history since the previous comparison. A migration can run for longer than that is retained, and nodes of 0.2.0 have none.
-
-Two partial designs were also rejected on paper:
-
+- The history alone, or the digest alone. A migration can run for longer than the history is retained, and a digest does not show which key was put.
 - The cursors of the migration's own recent writes in its progress. Every write would repeat that list, which grows with the lag, and a limit on it leaves the same gap.
-- A digest of the copies' versions. It shows that some key was put but not which, and no longer matches once any conflict has been resolved.
+
+## Limits
+An earlier build that writes the progress drops `version_digest`, and advances or drops `lag_cursor`. A put that it missed stays undetected.
+A delete of a key that Tidemark lacks changes nothing, and a key that Tidemark both created and deleted counts as unchanged.
 
 ## Cost
-Two more fields in the progress, which earlier releases ignore. A program that writes the same values to both sides can now stop the migration with a conflict.
-One more read for each comparison, and at most one more write of the progress when the lag returns to 0.
-After a run that ended with a lag, the next one stops if etcd has changed a key that was copied during that lag, and the history of the lag is gone: by default after 7 days,
-after 1 hour without archives, or after a purge or a restore of Tidemark. A put of etcd's value or `--overwrite` resolves that.
+Three more fields in the progress, which earlier releases ignore, and 21 more bytes in the key of a chunk log. One more read for each comparison, and one more comparison if both sides deleted a copied key.
+A program that makes the same changes on both sides can now stop the migration with a conflict.
 
-The same holds after a run that only ever reported a lag of 0, for the keys that it copied after its last report, other than in its last write of the progress.
-`lag_cursor` follows the reports, which are one second apart, so that is usual if etcd's writers were active. Earlier builds resumed there: it is a regression, found by the same tester.
-The run stops, names one key and loses nothing. Saving the checkpoint at SIGINT was rejected on paper: it is valid only if etcd has no newer revision, so it does not help
-under load or after SIGKILL, and once the watch has ended, the revision may come from a restored etcd.
+A run stops if a client has written a copied key since the last comparison, etcd has changed a key that was copied since then, and the history of that copy is gone: by default after 7 days,
+after 1 hour without archives, or after a purge or a restore of Tidemark. It names one key and loses nothing. A put of etcd's value or `--overwrite` resolves that.
+The previous release knows `lag_cursor` but not the digest, so if it resumes this build's progress, it needs that history even without a client's write.
 
 If a client puts etcd's value during a comparison, etcd's next change of that key stops the run with a conflict, as it does for a put after the comparison.
 
@@ -62,7 +64,7 @@ In `cli/migration`: `TestReplaySkipsAKeyThatWasChangedBackInTidemark` and `TestR
 `TestRunningMigrationStopsAtAKeyThatWasChangedBackInTidemark`.
 With real processes the key's history had `allow` before the fix and not after it, also with two SIGKILLs of the replay.
 
-For the lag: `TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged` and `TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged`, with three mutations.
+For the lag: `TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged` and `TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged`, with two mutations.
 `TestLaggingMigrationResumes`, `TestLaggingMigrationResumesWithoutArchives`, `TestLaggingMigrationStopsIfTheHistoryIsTrimmed` and `TestMigrationThatEndedWithoutLagNeedsNoHistory` cover the cost.
 With real processes and a SIGKILL during the lag, the key became `allow` before the fix, and stayed `deny` with a conflict after it. Without the put the migration resumed, as it did after each of 16 SIGKILLs under load.
 Both ran with TLS under `deploy/permissions.toml`, and against voters of format version 2.
@@ -70,5 +72,7 @@ Both ran with TLS under `deploy/permissions.toml`, and against voters of format 
 For the comparison: `TestMigrationStopsAtAKeyThatWasPutDuringItsComparison`, with two mutations. `TestKeyThatWasPutBeforeTheComparisonIsFollowed` and
 `TestKeyThatAnEarlierRunCopiedDuringATakeoverIsFollowed` check for false conflicts. With real processes the key became `allow` before the fix, and stayed `deny` with a conflict after it.
 
-Expected to fail: `TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt`, `TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison`,
-`TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover` and `TestMigrationThatEndedBeforeItsNextReportNeedsNoHistory`.
+For the five later cases, in order, each with a mutation: `TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt`, `TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover`,
+`TestMigrationWithNothingToReplayKeepsAPutThatPrecedesItsFirstStateWrite`, `TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison` and `TestReplayStillSkipsARewrittenKeyAfterItsFirstWatchFails`.
+`TestRepeatedComparisonStillSkipsARewrittenKey` and `TestReplaySkipsARewrittenKeyAfterAConflictOfAnotherKey` have three more. The tests whose names end in `NeedsNoHistory` cover the cost.
+With real processes the key became `allow` in the first four cases before the fix, and kept the client's write with a conflict after it. Without that write each migration continued. The fifth is shown by its test only.

@@ -1,4 +1,4 @@
-# K342: a `migrate-etcd` that takes over under load falsely reports that etcd was restored (open)
+# K342: a `migrate-etcd` that takes over under load falsely reports that etcd was restored
 
 **Found by** an independent model tester of the latest fixes. etcd took a put about every 5 ms while one run followed it. A second run exited with
 "etcd was restored from an older copy after its revision 217 was copied: it is at revision 216" in 9 of 30 takeovers, and in 0 of 15 if the earlier run was stopped first.
@@ -6,9 +6,15 @@ It is not a regression: the build before those fixes failed 10 of 15.
 
 Nothing is lost, the earlier run continues, and a repeat works. But the message points to `--overwrite`, which undoes the changes made in Tidemark.
 
-**Cause.** `runAttempt` reads etcd's revision before `acquireState` reads the progress. The earlier run saves a newer revision in between, and `checkRevision` fails.
+**Cause.** `runAttempt` read etcd's revision before `acquireState` read the progress. The earlier run saved a newer revision in between, and `checkRevision` failed.
+If it saved one a moment later, the new run's first write failed its condition, and that run reported, also falsely, that another had taken over from it.
 
-**No fix was tried**, because it was found just before the release. The tester's idea, untested: read etcd's revision again before reporting a restore,
-and start the attempt again if it has reached the saved one.
+**Fix.** `startAttempt` reads the progress first, so etcd's revision is at least the saved one unless etcd was restored. A run that has not yet written the progress
+repeats these reads when its write fails the condition. The same order closes the takeover case of [K242](K242-migration-undoes-rewritten-key.md).
+Fencing the earlier run before reading etcd was rejected on paper: a command with the wrong etcd address would stop a healthy migration.
 
-**Test.** `migration.TestTakeoverAfterAnEarlierRunSavedANewerRevisionReportsNoRestore` is expected to fail.
+**Cost.** A takeover needs a pause in the earlier run's writes, which must now also cover the reads of etcd. Without one it stops after `--timeout`, and asks to stop the earlier run, which continues.
+That is to be expected if etcd changes more often than Tidemark commits.
+
+**Test.** In `cli/migration`: `TestTakeoverAfterAnEarlierRunSavedANewerRevisionReportsNoRestore` and `TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt`.
+With real processes and the tester's load, 0 of 15 takeovers reported a restore.

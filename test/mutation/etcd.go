@@ -29,7 +29,7 @@ var etcdMutations = []mutation{
 	},
 	{
 		"etcd: take every key for a copy after a compaction",
-		[]edit{{migrationResumeFile, "if digest != m.state.Digest {\n\t\treturn nil, fmt.Errorf(", "if false {\n\t\treturn nil, fmt.Errorf("}},
+		[]edit{{migrationResumeFile, "if digest != m.state.Digest {\n\t\treturn fmt.Errorf(", "if false {\n\t\treturn fmt.Errorf("}},
 		"cli/migration.TestResumeAfterCompactionDoesNotRecreateADeletedKey",
 	},
 	{

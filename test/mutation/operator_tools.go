@@ -190,19 +190,54 @@ var operatorToolMutations = []mutation{
 		"cli/migration.TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged",
 	},
 	{
-		"migration: advance the lag cursor before the copy reaches the checkpoint",
-		[]edit{{"cli/migration/state.go", `revision >= m.checkpoint.revision`, `true`}},
-		"cli/migration.TestNextRunDetectsAKeyThatWasChangedBackWhileTheMigrationLagged",
-	},
-	{
 		"migration: take a put during the comparison for a copy",
-		[]edit{{"cli/migration/rewritten_keys.go", `version >= m.checkpoint.lagCursor`, `false`}},
+		[]edit{{"cli/migration/rewritten_keys.go", `version >= m.comparisonCursor`, `false`}},
 		"cli/migration.TestMigrationStopsAtAKeyThatWasPutDuringItsComparison",
 	},
 	{
 		"migration: take a put during the previous comparison for a copy",
 		[]edit{{"cli/migration/resume.go", `copiedVersion == lostVersion`, `false`}},
 		"cli/migration.TestMigrationStopsAtAKeyThatWasPutDuringItsComparison",
+	},
+	{
+		"migration: read the state after etcd's revision",
+		[]edit{{"cli/migration/migration.go", `chunkLogs, err = m.acquireState(`, `saved, _ = m.readState(ctx, overwrites); chunkLogs, err = m.acquireState(`}},
+		"cli/migration.TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover",
+	},
+	{
+		"migration: ignore a mismatch of the version digest",
+		[]edit{{"cli/migration/rewritten_keys.go", `earlier.versionDigest == m.state.VersionDigest`, `true`}},
+		"cli/migration.TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt",
+	},
+	{
+		"migration: accept a delete on both sides after one comparison",
+		[]edit{{"cli/migration/deleted_keys.go", `previousKeys[key] == 0`, `previousKeys[key] == 0 && false`}},
+		"cli/migration.TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison",
+	},
+	{
+		"migration: keep the versions of a comparison that saved nothing",
+		[]edit{{"cli/migration/migration.go", `m.copied = previousVersions`, `_ = previousVersions`}},
+		"cli/migration.TestRepeatedComparisonStillSkipsARewrittenKey",
+	},
+	{
+		"migration: take a put before the first state write for a copy",
+		[]edit{{"cli/migration/state.go", `max(saved.Version, m.comparisonCursor-1)`, `0`}},
+		"cli/migration.TestMigrationWithNothingToReplayKeepsAPutThatPrecedesItsFirstStateWrite",
+	},
+	{
+		"migration: advance the lag cursor past an unverified key at a conflict",
+		[]edit{{"cli/migration/conflicts.go", `len(m.replay.unverifiedRecords) > 0`, `false`}},
+		"cli/migration.TestReplaySkipsARewrittenKeyAfterAConflictOfAnotherKey",
+	},
+	{
+		"migration: advance the lag cursor past an unlogged key at a conflict",
+		[]edit{{"cli/migration/conflicts.go", `m.conflicts[resolvedKey] = true`, `_ = resolvedKey`}},
+		"cli/migration.TestReplaySkipsARewrittenKeyAfterAConflictOfAnotherKey",
+	},
+	{
+		"migration: start a replay's watch before the rewritten keys are logged",
+		[]edit{{"cli/migration/replay.go", `return m.saveSkippedKeys(ctx)`, `return nil`}},
+		"cli/migration.TestReplayStillSkipsARewrittenKeyAfterItsFirstWatchFails",
 	},
 	{
 		"migration: ignore the deletes in Tidemark's history",

@@ -45,6 +45,16 @@ func (m *Migration) logSkippedKey(key keyHash) error {
 	return nil
 }
 
+// saveSkippedKeys saves the conflict log if logSkippedKey has added to it.
+func (m *Migration) saveSkippedKeys(ctx context.Context) error {
+	if !m.replay.hasUnsavedConflicts {
+		return nil
+	}
+	err := m.saveConflictLog(ctx)
+	m.replay.hasUnsavedConflicts = err != nil
+	return err
+}
+
 // getConflictLogKey ends in an invalid URL escape, so the result is not the state key of any prefix.
 func (m *Migration) getConflictLogKey() string { return m.getStateKey() + "%conflicts" }
 
@@ -72,6 +82,23 @@ func (m *Migration) saveConflictLog(ctx context.Context) error {
 	}
 	_, err := m.saveChanges(ctx, nil, client.NewPut(m.getConflictLogKey(), value))
 	return err
+}
+
+// saveComparisonResult saves the conflict log after a complete comparison. If the log holds every key that etcd has changed and that
+// is no copy, it also advances the state's LagCursor, so that the run after the conflicts are resolved needs no history.
+func (m *Migration) saveComparisonResult(ctx context.Context) error {
+	if len(m.replay.unverifiedRecords) > 0 || len(m.conflicts)+len(m.replay.resolvedKeys) >= maxConflictCount {
+		return m.saveConflictLog(ctx)
+	}
+	for _, resolvedKey := range m.replay.resolvedKeys {
+		m.conflicts[resolvedKey] = true
+	}
+	if err := m.saveConflictLog(ctx); err != nil {
+		return err
+	}
+	next := m.state
+	next.LagCursor = m.comparisonCursor
+	return m.saveState(ctx, nil, next)
 }
 
 // deleteResolvedConflictLog does nothing until the replay has ended.

@@ -8,6 +8,19 @@ import (
 	"github.com/dosmark/tidemark/client"
 )
 
+// checkAbsentKeys takes the expected versions of the keys that a comparison found on neither side. It returns errInterrupted unless the
+// previous comparison found the same for each copied one: a delete in Tidemark during this comparison can be newer than a put in etcd.
+func (m *Migration) checkAbsentKeys(absentKeys versionMap) error {
+	previousKeys := m.absentKeys
+	m.absentKeys = absentKeys
+	for key, expectedVersion := range absentKeys {
+		if expectedVersion != 0 && previousKeys[key] == 0 {
+			return fmt.Errorf("%w to verify that etcd has not recreated a key that both sides deleted", errInterrupted)
+		}
+	}
+	return nil
+}
+
 // skipIfDeletedInTidemark adds the key of change to the replay's skippedKeys if change would create it, both sides
 // have deleted it since, and so no comparison finds it. Only Tidemark's history shows that.
 func (m *Migration) skipIfDeletedInTidemark(ctx context.Context, change client.Operation, revision int64) (err error) {
@@ -34,22 +47,23 @@ func (m *Migration) skipIfDeletedInTidemark(ctx context.Context, change client.O
 func (m *Migration) listDeletedKeys(ctx context.Context) (map[keyHash]bool, error) {
 	migrationCursors, keys := map[uint64]bool{}, map[keyHash]bool{}
 	// Every transaction of a migration also writes its progress.
-	if err := m.visitHistory(ctx, m.getStateKey(), m.state.ResumeCursor, func(event client.Event) { migrationCursors[event.Cursor] = true }); err != nil {
+	if err := m.visitHistory(ctx, m.getStateKey(), m.state.ResumeCursor, 0, func(event client.Event) { migrationCursors[event.Cursor] = true }); err != nil {
 		return nil, err
 	}
-	return keys, m.visitHistory(ctx, m.Prefix, m.state.ResumeCursor, func(event client.Event) {
+	return keys, m.visitHistory(ctx, m.Prefix, m.state.ResumeCursor, 0, func(event client.Event) {
 		if event.Deleted && !migrationCursors[event.Cursor] {
 			keys[hashKey(event.Key)] = true
 		}
 	})
 }
 
-func (m *Migration) visitHistory(ctx context.Context, prefix string, afterCursor uint64, visit func(client.Event)) error {
+// visitHistory has no upper bound if throughCursor is 0.
+func (m *Migration) visitHistory(ctx context.Context, prefix string, afterCursor, throughCursor uint64, visit func(client.Event)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	pageTimer := time.AfterFunc(m.getTimeout(), func() { cancel(fmt.Errorf("no response for %v", m.getTimeout())) })
 	defer pageTimer.Stop()
-	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: afterCursor}) {
+	for page, err := range m.Destination.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: afterCursor, ThroughCursor: throughCursor}) {
 		if err != nil {
 			return err
 		}

@@ -153,11 +153,8 @@ func (m *Migration) verifyWatchedChanges(ctx context.Context, revision int64) er
 
 // saveChangeSet empties pending.
 func (m *Migration) saveChangeSet(ctx context.Context, pending *changeSet) error {
-	if m.replay.hasUnsavedConflicts {
-		if err := m.saveConflictLog(ctx); err != nil {
-			return err
-		}
-		m.replay.hasUnsavedConflicts = false
+	if err := m.saveSkippedKeys(ctx); err != nil {
+		return err
 	}
 	changes := slices.SortedFunc(maps.Values(pending.changes), func(a, b client.Operation) int { return strings.Compare(a.Key, b.Key) })
 	isAtomic, revision := pending.hasRoomFor(nil) && !m.hasChunkLogs, pending.lastRevision
@@ -188,9 +185,6 @@ func (m *Migration) reportProgress(ctx context.Context, watch *sourceWatch, leas
 	// If the watch has ended, header may come from another history.
 	if watch.stream.Context().Err() != nil {
 		return nil
-	}
-	if err := m.advanceLagCheckpoint(ctx, header.Revision); err != nil {
-		return err
 	}
 	m.ReportProgress(Progress{Revision: m.state.Revision, Lag: header.Revision - m.state.Revision, LeasedCount: leasedCount})
 	return watch.requestProgress()

@@ -53,10 +53,14 @@ type Migration struct {
 	unmarkedLogDeletes []client.Operation
 	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
 	mayMissDeletes bool
-	// checkpoint supplies the state's LagCursor once the copy has reached its revision.
-	checkpoint lagCheckpoint
+	// comparisonCursor becomes the state's LagCursor. Every write below it is older than every change in etcd after the compared revision.
+	comparisonCursor uint64
 	// hasSavedRevision means that this run has advanced the copy, so copied holds verified versions.
 	hasSavedRevision bool
+	// hasAcquiredState means that this run has written the state, so any other version of it is a later run's.
+	hasAcquiredState bool
+	// absentKeys has the copied keys that the previous comparison of this run found on neither side.
+	absentKeys versionMap
 }
 
 // Progress says that Tidemark has every change through Revision, and that etcd is Lag revisions further.
@@ -77,20 +81,37 @@ func (m *Migration) Run(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), err)
 }
 
-func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
+// startAttempt reads etcd's revision and fences any earlier run. It reads the state before the revision, and acquireState requires
+// that version of it. So the saved revision is not above the header's, and no progress write follows the read of the header.
+func (m *Migration) startAttempt(ctx context.Context, overwrites bool) (_ *pb.ResponseHeader, chunkLogs []client.Record, _ error) {
 	lagCursor, err := m.readNextCursor(ctx) // It must precede the read of etcd's revision.
 	if err != nil {
-		return err
+		return nil, nil, err
+	}
+	saved, err := m.readState(ctx, overwrites)
+	if err != nil {
+		return nil, nil, err
 	}
 	header, err := m.readHeader(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	m.checkpoint = lagCheckpoint{lagCursor: lagCursor, revision: header.Revision}
+	m.comparisonCursor = lagCursor
 	if err := m.CheckStatePrefix(ctx, header.Revision); err != nil {
-		return err
+		return nil, nil, err
 	}
-	chunkLogs, err := m.acquireState(ctx, header, overwrites)
+	chunkLogs, err = m.acquireState(ctx, saved, header, overwrites)
+	return header, chunkLogs, err
+}
+
+func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
+	header, chunkLogs, err := m.startAttempt(ctx, overwrites)
+	for deadline := time.Now().Add(m.getTimeout()); errors.Is(err, errInterrupted) && !m.hasAcquiredState; {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("another migrate-etcd changed key %q during every takeover attempt for %v; stop it and run again", m.getStateKey(), m.getTimeout())
+		}
+		header, chunkLogs, err = m.startAttempt(ctx, overwrites)
+	}
 	if err != nil {
 		return err
 	}
@@ -106,13 +127,14 @@ func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
 		}
 	}
 	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: header.Revision}
+	previousVersions := m.copied
 	m.state.EtcdClusterID, m.copied, m.digest = header.ClusterId, newVersionTable(), newSourceDigest()
 	m.replay = replayPlan{endRevision: snapshot.Revision, skippedKeys: map[keyHash]bool{}}
 	changes := m.listChanges(ctx, snapshot, earlier)
 	if m.state.Revision == 0 || m.state.IsOverwriting {
 		err = m.saveInChunks(ctx, changes, snapshot.Revision)
-	} else {
-		err = m.resumeCopy(ctx, changes, earlier)
+	} else if err = m.resumeCopy(ctx, changes, earlier); err != nil {
+		m.copied = previousVersions // The state's revision is unchanged, so a key that is equal at snapshot.Revision is not yet a copy.
 	}
 	if err != nil {
 		return err

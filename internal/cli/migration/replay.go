@@ -70,7 +70,7 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 	}
 	switch {
 	case firstConflict != nil:
-		return errors.Join(firstConflict, m.saveConflictLog(ctx))
+		return errors.Join(firstConflict, m.saveComparisonResult(ctx))
 	case pending.hasRoomFor(nil) && !m.hasChunkLogs:
 		if missingKey != "" {
 			return fmt.Errorf("etcd lacks key %.256q, and has compacted revision %d, which would show whether it deleted the key or was restored from an older copy; %s",
@@ -92,5 +92,5 @@ func (m *Migration) resumeCopy(ctx context.Context, changes iter.Seq2[client.Ope
 		}
 	}
 	m.replay.endDigest, m.digest = *m.digest, earlier.digest
-	return nil
+	return m.saveSkippedKeys(ctx) // m.copied now has their versions, so another attempt of this run would take them for copies.
 }

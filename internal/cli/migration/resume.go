@@ -26,6 +26,8 @@ type earlierCopy struct {
 	deleteCursors versionMap
 	// digest is at the state's revision, or nil if etcd has compacted that.
 	digest *sourceDigest
+	// versionDigest equals the state's VersionDigest if no other client has written a key that it covers.
+	versionDigest uint64
 }
 
 // getExpectedVersion returns the version of record, whose value equals etcd's at the state's revision, if it is a copy.
@@ -47,27 +49,31 @@ func (m *Migration) recoverVersions(ctx context.Context, chunkLogs []client.Reco
 	earlier := &earlierCopy{versions: versionMap{}, deleteCursors: versionMap{}}
 	var err error
 	if m.state.Revision != 0 {
-		earlier.versions, earlier.digest, err = m.compareWithCopiedRevision(ctx)
+		err = m.compareWithCopiedRevision(ctx, earlier)
 	}
 	if errors.Is(err, rpctypes.ErrCompacted) {
-		earlier.versions, err = m.compareWithDigest(ctx)
+		err = m.compareWithDigest(ctx, earlier)
 	}
 	if err != nil {
 		return nil, err
 	}
+	earlier.versionDigest += sumReplacedDigests(chunkLogs)
 	return earlier, earlier.versions.applyChunkLogs(chunkLogs, earlier.deleteCursors)
 }
 
-func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, *sourceDigest, error) {
+// compareWithCopiedRevision modifies earlier only if it succeeds.
+func (m *Migration) compareWithCopiedRevision(ctx context.Context, earlier *earlierCopy) error {
 	expected, digest := versionMap{}, newSourceDigest()
+	var versionDigest uint64
 	for pair, err := range m.ListPairs(ctx, &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: m.state.Revision}) {
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
 		if !pair.IsInSource() {
 			continue
 		}
 		digest.recordChange(pair.getChange())
+		versionDigest += hashVersionBelow(pair.Key, pair.Destination.Version, m.getCopyCursor())
 		if pair.IsEqual() {
 			expected[hashKey(pair.Key)] = m.getExpectedVersion(pair.Destination)
 		} else {
@@ -75,26 +81,29 @@ func (m *Migration) compareWithCopiedRevision(ctx context.Context) (versionMap, 
 		}
 	}
 	if digest.sum != m.state.Digest {
-		return nil, nil, m.newRestoredError("that revision now has other records")
+		return m.newRestoredError("that revision now has other records")
 	}
-	return expected, digest, nil
+	earlier.versions, earlier.digest, earlier.versionDigest = expected, digest, versionDigest
+	return nil
 }
 
 // compareWithDigest needs no history, but succeeds only if Prefix holds exactly what was copied.
-func (m *Migration) compareWithDigest(ctx context.Context) (versionMap, error) {
+func (m *Migration) compareWithDigest(ctx context.Context, earlier *earlierCopy) error {
 	expected := versionMap{}
-	var digest uint64
+	var digest, versionDigest uint64
 	for record, err := range m.flattenPages(m.listDestination(ctx)) {
 		if err != nil {
-			return nil, err
+			return err
 		}
+		versionDigest += hashVersionBelow(record.Key, record.Version, m.getCopyCursor())
 		digest += hashRecord(record.Key, record.Value)
 		expected[hashKey(record.Key)] = m.getExpectedVersion(record)
 	}
 	if digest != m.state.Digest {
-		return nil, fmt.Errorf("keys were changed in Tidemark, and etcd has compacted revision %d, which would show which; %s", m.state.Revision, overwriteAdvice)
+		return fmt.Errorf("keys were changed in Tidemark, and etcd has compacted revision %d, which would show which; %s", m.state.Revision, overwriteAdvice)
 	}
-	return expected, nil
+	earlier.versions, earlier.versionDigest = expected, versionDigest
+	return nil
 }
 
 // listChanges yields what Tidemark lacks to equal snapshot. It fills m.copied, m.digest and m.replay.skippedKeys,
@@ -124,6 +133,11 @@ func (m *Migration) listChanges(ctx context.Context, snapshot *Snapshot, earlier
 			}
 			if !pair.IsEqual() && !yield(pair.getChange(), nil) {
 				return
+			}
+		}
+		if earlier != nil {
+			if err := m.checkAbsentKeys(earlier.versions); err != nil {
+				yield(client.Operation{}, err)
 			}
 		}
 	}

@@ -8,18 +8,15 @@ import (
 	"github.com/dosmark/tidemark/client"
 )
 
-// lagCheckpoint says that every write in Tidemark below lagCursor is older than every change in etcd after revision.
-type lagCheckpoint struct {
-	lagCursor uint64
-	revision  int64
-}
+// historyRangeSize is the number of cursors in one query of isWrittenByMigration, which must not read all progress writes of a long run.
+const historyRangeSize = 4096
 
 // progressHistory caches which transactions wrote the state or a chunk log.
 type progressHistory struct {
-	// cursors is nil until the history has been read.
+	// cursors is nil until the first query.
 	cursors map[uint64]bool
-	// err is set if cursors is incomplete.
-	err error
+	// rangeErrors has the result of each query, by its afterCursor. After an error, cursors is incomplete in that range.
+	rangeErrors map[uint64]error
 }
 
 // readNextCursor returns a cursor above that of every write that Tidemark has confirmed.
@@ -33,21 +30,6 @@ func (m *Migration) readNextCursor(ctx context.Context) (uint64, error) {
 	return result.Cursor + 1, nil
 }
 
-// advanceLagCheckpoint takes a sourceRevision that was read after the last write of the state.
-// At a lag of 0 it saves the checkpoint, so that the next run needs no history.
-func (m *Migration) advanceLagCheckpoint(ctx context.Context, sourceRevision int64) error {
-	if m.state.Revision < m.checkpoint.revision {
-		return nil
-	}
-	m.checkpoint = lagCheckpoint{lagCursor: m.stateVersion + 1, revision: sourceRevision}
-	if m.state.Revision < sourceRevision || !m.hasSavedRevision || m.state.LagCursor >= m.getCopyCursor() {
-		return nil
-	}
-	next := m.state
-	next.LagCursor, next.CopyCursor, next.ResumeCursor = m.checkpoint.lagCursor, m.getCopyCursor(), cmp.Or(next.ResumeCursor, m.stateVersion)
-	return m.saveState(ctx, nil, next)
-}
-
 func (m *Migration) getCopyCursor() uint64 { return cmp.Or(m.state.CopyCursor, m.stateVersion) }
 
 // getComparedVersion returns the version that the next write of pair.Key requires. That is lostVersion if another client put
@@ -56,17 +38,20 @@ func (m *Migration) getComparedVersion(pair Pair) uint64 {
 	version := pair.Destination.Version
 	// An earlier run can write until acquireState fences it at stateVersion.
 	isFromOtherClient := version > m.stateVersion || m.replay.skippedKeys[hashKey(pair.Key)]
-	if isFromOtherClient && version >= m.checkpoint.lagCursor && pair.IsEqual() {
+	if isFromOtherClient && version >= m.comparisonCursor && pair.IsEqual() {
 		return lostVersion
 	}
 	return version
 }
 
-// detectRewrite sets the key's expected version to lostVersion if another client put its copied value while an earlier run lagged.
+// detectRewrite sets the key's expected version to lostVersion if another client put its copied value before an earlier run's last progress write.
 // It defers a key that is equal on both sides to skipRewrittenKeys, because only a replay would write it.
 func (m *Migration) detectRewrite(ctx context.Context, pair Pair, earlier *earlierCopy) error {
 	key, version := hashKey(pair.Key), pair.Destination.Version
 	if m.hasSavedRevision || version != earlier.versions[key] || version < m.state.LagCursor || version >= m.getCopyCursor() {
+		return nil
+	}
+	if earlier.versionDigest == m.state.VersionDigest {
 		return nil
 	}
 	if pair.IsEqual() {
@@ -101,15 +86,21 @@ func (m *Migration) skipRewrittenKeys(ctx context.Context) error {
 func (m *Migration) isWrittenByMigration(ctx context.Context, record client.Record) (bool, error) {
 	history := &m.replay.progressHistory
 	if history.cursors == nil {
-		history.cursors = map[uint64]bool{}
-		history.err = m.visitHistory(ctx, m.getStateKey(), m.state.LagCursor-1, func(event client.Event) { history.cursors[event.Cursor] = true })
+		history.cursors, history.rangeErrors = map[uint64]bool{}, map[uint64]error{}
 	}
-	if history.err != nil && !history.cursors[record.Version] {
+	afterCursor := record.Version - 1 - (record.Version-m.state.LagCursor)%historyRangeSize
+	historyError, isCached := history.rangeErrors[afterCursor]
+	if !isCached {
+		throughCursor := min(afterCursor+historyRangeSize, m.getCopyCursor())
+		historyError = m.visitHistory(ctx, m.getStateKey(), afterCursor, throughCursor, func(event client.Event) { history.cursors[event.Cursor] = true })
+		history.rangeErrors[afterCursor] = historyError
+	}
+	if historyError != nil && !history.cursors[record.Version] {
 		// A cluster without archives can still read at the cursors that its stores retain.
 		progressRecords, err := m.listRecordsWithOption(ctx, m.getStateKey(), client.WithExactCursor(record.Version))
 		if err != nil {
 			return false, fmt.Errorf("etcd changed key %.256q, and Tidemark's history must show whether its version %d is a copy: %w; %w; run again, or put etcd's value in Tidemark, or: %s",
-				record.Key, record.Version, history.err, err, overwriteAdvice)
+				record.Key, record.Version, historyError, err, overwriteAdvice)
 		}
 		for _, progress := range progressRecords {
 			history.cursors[progress.Version] = true

@@ -3,6 +3,8 @@ package migration
 import (
 	"context"
 	"fmt"
+	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -12,11 +14,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
+
+const policyConflictMessage = `key "policy" was changed in Tidemark`
 
 // startPolicyFixture has copied key "policy" with the value "deny".
 func startPolicyFixture(t *testing.T, ruleCount int) *fixture {
@@ -74,9 +78,7 @@ func TestResumedMigrationStopsAtAKeyThatWasChangedBackInTidemark(t *testing.T) {
 			}
 			version := f.rewritePolicy()
 			earlier := f.newMigration() // It ends after its first write of the state.
-			header, err := earlier.readHeader(testnode.NewContext(t))
-			require.NoError(t, err)
-			_, err = earlier.acquireState(testnode.NewContext(t), header, false)
+			_, _, err := earlier.startAttempt(testnode.NewContext(t), false)
 			require.NoError(t, err)
 
 			require.ErrorContains(t, f.migrate(), `key "policy" was changed in Tidemark`)
@@ -121,10 +123,9 @@ func (f *fixture) rewritePolicyDuringLag() (version uint64) {
 	require.NoError(f.t, f.runMigration(lagging))
 	firstRevision := f.writeSource(clientv3.OpPut("other", "1"))
 	secondRevision := f.writeSource(clientv3.OpPut("other", "2"))
-	sourceRevision := f.writeSource(clientv3.OpPut("policy", "allow"))
+	f.writeSource(clientv3.OpPut("policy", "allow"))
 	version = f.rewritePolicy()
 	f.copyPut(lagging, "other", "1", firstRevision)
-	require.NoError(f.t, lagging.advanceLagCheckpoint(testnode.NewContext(f.t), sourceRevision))
 	f.copyPut(lagging, "other", "2", secondRevision)
 	return version
 }
@@ -153,9 +154,12 @@ func TestReplaySkipsAKeyThatWasChangedBackWhileTheMigrationLagged(t *testing.T) 
 }
 
 // interruptLaggingMigration leaves a copy of key "policy" that was saved during a lag, and that etcd has replaced by "3".
+// A put of another copied key invalidates the version digest, so the next run needs the history.
 func (f *fixture) interruptLaggingMigration() {
+	f.writeSource(clientv3.OpPut("rewritten", "1"))
 	lagging := f.newMigration()
 	require.NoError(f.t, f.runMigration(lagging))
+	f.writeDestination(client.NewPut("rewritten", []byte("1")))
 	f.copyPut(lagging, "policy", "1", f.writeSource(clientv3.OpPut("policy", "1")))
 	f.copyPut(lagging, "other", "2", f.writeSource(clientv3.OpPut("other", "2")))
 	f.writeSource(clientv3.OpPut("policy", "3"))
@@ -226,14 +230,8 @@ func TestNextRunDetectsAKeyThatWasChangedBackBeforeEtcdChangedIt(t *testing.T) {
 	}))
 	f.writeSource(clientv3.OpPut("policy", "allow"))
 
-	err := f.migrate()
-	if value := f.readDestination("policy"); value != "deny" {
-		err = fmt.Errorf(`key "policy" is %q, expected "deny"`, value)
-	} else {
-		require.ErrorContains(t, err, `key "policy" was changed in Tidemark`)
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "K242", err, `expected "deny"`)
+	require.ErrorContains(t, f.migrate(), policyConflictMessage)
+	require.Equal(t, "deny", f.readDestination("policy"))
 }
 
 // newMigrationWithCallback returns a migration that calls callback once, after it has read etcd's revision and before it lists
@@ -292,12 +290,11 @@ func TestKeyThatAnEarlierRunCopiedDuringATakeoverIsFollowed(t *testing.T) {
 	require.Empty(t, f.listDifferentKeys())
 }
 
-// checkPolicyValue returns an error unless key "policy" has expectedValue in Tidemark.
-func (f *fixture) checkPolicyValue(expectedValue string) error {
-	if value := f.readDestination("policy"); value != expectedValue {
-		return fmt.Errorf(`key "policy" is %q, expected %q`, value, expectedValue)
-	}
-	return nil
+// requirePolicyConflict requires that m and the next run both stop at key "policy", and leave expectedValue in it.
+func (f *fixture) requirePolicyConflict(m *Migration, expectedValue string) {
+	require.ErrorContains(f.t, f.runMigration(m), policyConflictMessage)
+	require.ErrorContains(f.t, f.migrate(), policyConflictMessage)
+	require.Equal(f.t, expectedValue, f.readDestination("policy"))
 }
 
 func TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover(t *testing.T) {
@@ -306,22 +303,20 @@ func TestMigrationKeepsAPutThatPrecedesAnEarlierRunsProgressDuringATakeover(t *t
 	earlier := f.newMigration()
 	require.NoError(t, f.runMigration(earlier))
 	revision := f.writeSource(clientv3.OpPut("other", "1"))
-	t.Log(f.runMigration(f.newMigrationWithCallback(false, func() {
+	f.requirePolicyConflict(f.newMigrationWithCallback(false, func() {
 		f.writeSource(clientv3.OpPut("policy", "allow"))
 		f.rewritePolicy()
 		f.copyPut(earlier, "other", "1", revision)
-	})))
-	knownbug.ExpectFailure(t, "K242", f.checkPolicyValue("deny"), `is "allow"`)
+	}), "deny")
 }
 
 func TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison(t *testing.T) {
 	f := startPolicyFixture(t, 0)
 	f.writeSource(clientv3.OpDelete("policy"))
-	t.Log(f.runMigration(f.newMigrationWithCallback(true, func() {
+	f.requirePolicyConflict(f.newMigrationWithCallback(true, func() {
 		f.writeSource(clientv3.OpPut("policy", "allow"))
 		f.writeDestination(client.NewDelete("policy"))
-	})))
-	knownbug.ExpectFailure(t, "K242", f.checkPolicyValue(""), `is "allow"`)
+	}), "")
 }
 
 func TestMigrationThatEndedBeforeItsNextReportNeedsNoHistory(t *testing.T) {
@@ -333,5 +328,120 @@ func TestMigrationThatEndedBeforeItsNextReportNeedsNoHistory(t *testing.T) {
 	}
 	trimHistory()
 	f.writeSource(clientv3.OpPut("policy", "allow"))
-	knownbug.ExpectFailure(t, "K242", f.migrate(), "Tidemark's history must show")
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestMigrationWithNothingToReplayKeepsAPutThatPrecedesItsFirstStateWrite(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	f.requirePolicyConflict(f.newMigrationWithCallback(false, func() {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.rewritePolicy()
+	}), "deny")
+}
+
+func TestRepeatedComparisonStillSkipsARewrittenKey(t *testing.T) {
+	checkRestartSkipsRewrittenKey(t, func(f *fixture, _ *Migration) { f.writeDestination(client.NewDelete("other")) })
+}
+
+func TestReplayStillSkipsARewrittenKeyAfterItsFirstWatchFails(t *testing.T) {
+	checkRestartSkipsRewrittenKey(t, func(f *fixture, m *Migration) {
+		var hasFailed atomic.Bool
+		failFirstWatch := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			if !hasFailed.Swap(true) {
+				return nil, io.EOF
+			}
+			return openStream(ctx, description, connection, method, options...)
+		}
+		source, err := clientv3.New(clientv3.Config{Endpoints: f.source.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(failFirstWatch)}})
+		require.NoError(t, err)
+		t.Cleanup(func() { source.Close() })
+		m.Source = source
+	})
+}
+
+// checkRestartSkipsRewrittenKey calls injectRestart before the comparison of a run that has saved progress after a put of key "policy".
+func checkRestartSkipsRewrittenKey(t *testing.T, injectRestart func(*fixture, *Migration)) {
+	f := startFixture(t)
+	f.fillSource("deny/", largeRuleCount)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	m := f.newMigration()
+	require.NoError(t, f.runMigration(m))
+	version := f.rewritePolicy()
+	f.copyPut(m, "other", "1", f.writeSource(clientv3.OpPut("other", "1")))
+	f.writeSource(clientv3.OpPut("policy", "allow"), clientv3.OpDelete("other"))
+	f.swapRules(largeRuleCount)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	injectRestart(f, m)
+	restartCount := 0
+	m.ReportRestart = func(error) { restartCount++ }
+	require.NoError(t, f.runMigration(m))
+	require.Positive(t, restartCount)
+	require.Equal(t, version, f.readPolicyVersion())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestInterruptedLargeRevisionNeedsNoHistory(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	f.fillSource("a/", 2*maxChangeCount+1)
+	f.writeSource(clientv3.OpPut("b", "initial"))
+	require.ErrorIs(t, f.migrate(func() { f.writeSource(clientv3.OpPut("a/000000", "written with the progress")) }, func() {
+		f.writeSource(clientv3.OpDelete("a/", clientv3.WithPrefix()), clientv3.OpPut("b", strings.Repeat("v", kv.MaxValueSize+1)))
+	}), errExceedsLimits)
+	require.Empty(t, f.readDestination("a/000000"), "the revision's first chunk is saved")
+	trimHistory()
+	f.writeSource(clientv3.OpPut("b", "small"))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestInterruptedReplayNeedsNoHistory(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	f.fillSource("deny/", largeRuleCount)
+	require.NoError(t, f.migrate())
+	revision := f.writeSource(clientv3.OpPut("deny/000000", "1"))
+	f.swapRules(largeRuleCount)
+	f.interruptReplay(revision)
+	trimHistory()
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestRunAfterAResolvedConflictNeedsNoHistory(t *testing.T) {
+	f, trimHistory := startFixtureWithoutArchives(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"), clientv3.OpPut("other", "1"))
+	require.ErrorContains(t, f.migrate(func() {
+		f.rewritePolicy()
+		trimHistory()
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+	}), policyConflictMessage)
+	f.writeSource(clientv3.OpPut("policy", "deny"), clientv3.OpPut("other", "2"))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestReplaySkipsARewrittenKeyAfterAConflictOfAnotherKey(t *testing.T) {
+	t.Parallel()
+	for _, isSameRun := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSameRun=", isSameRun), func(t *testing.T) {
+			f := startFixture(t)
+			f.writeSource(clientv3.OpPut("policy", "deny"))
+			m := f.newMigration()
+			require.NoError(t, f.runMigration(m))
+			revision := f.writeSource(clientv3.OpPut("other", "1"))
+			f.writeSource(clientv3.OpPut("policy", "allow"))
+			version := f.rewritePolicy()
+			f.copyPut(m, "other", "1", revision)
+			f.fillSource("filler/", kv.MaxOperationCount)
+			f.writeSource(clientv3.OpPut("policy", "deny"))
+			f.writeDestination(client.NewPut("other", []byte("2")))
+			if !isSameRun {
+				m = f.newMigration()
+			}
+			require.ErrorContains(t, f.runMigration(m), `key "other" was changed in Tidemark`)
+			f.writeSource(clientv3.OpPut("other", "2"))
+			require.NoError(t, f.migrate())
+			require.Equal(t, version, f.readPolicyVersion())
+		})
+	}
 }

@@ -52,11 +52,13 @@ type state struct {
 	Attempts []copyAttempt `json:"attempts,omitempty"`
 	// ResumeCursor is Tidemark's cursor when the copy was last interrupted, or 0 once it has caught up since.
 	ResumeCursor uint64 `json:"resume_cursor,omitempty"`
-	// CopyCursor is the cursor of the write that recorded Revision, or 0 if that is the state's version.
+	// CopyCursor is the cursor of the write that recorded Revision, or of a later comparison at Revision, or 0 if that is the state's version.
 	// No copy has a greater version, unless a chunk log lists it.
 	CopyCursor uint64 `json:"copy_cursor,omitempty"`
-	// LagCursor is the first cursor whose write can be newer than a change in etcd after Revision. Earlier builds drop it.
+	// LagCursor is the first cursor whose write no comparison has classified. Builds before it was added drop it.
 	LagCursor uint64 `json:"lag_cursor,omitempty"`
+	// VersionDigest is the sum of hashVersion over the copies at Revision, other than those written with it. Earlier builds drop it.
+	VersionDigest uint64 `json:"version_digest,string,omitempty"`
 }
 
 // chunkLogMarker starts the name of a chunk log, so that one delete covers all of them and no key of a user.
@@ -66,7 +68,7 @@ const (
 	unmarkedNameLength = 26
 )
 
-// chunkLogNamePattern matches the results of rand.Text, with or without chunkLogMarker.
+// chunkLogNamePattern matches the results of rand.Text, with or without chunkLogMarker and the suffix from encodeReplacedDigest.
 var chunkLogNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 func (m *Migration) getStateKey() string { return m.StatePrefix + url.PathEscape(m.Prefix) }
@@ -116,13 +118,9 @@ func decodeState(value []byte, decoded *state) error {
 	return json.Unmarshal(value, decoded)
 }
 
-// acquireState loads the state and writes it back, after which no write of an earlier run can be saved.
-func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader, overwrites bool) (chunkLogs []client.Record, _ error) {
-	saved, err := m.readState(ctx, overwrites)
-	if err != nil {
-		return nil, err
-	}
-	if m.stateVersion != 0 && saved.Version != m.stateVersion {
+// acquireState decodes saved and writes it back, after which no write of an earlier run can be saved.
+func (m *Migration) acquireState(ctx context.Context, saved client.Record, header *pb.ResponseHeader, overwrites bool) (chunkLogs []client.Record, _ error) {
+	if m.hasAcquiredState && saved.Version != m.stateVersion {
 		return nil, fmt.Errorf("key %q was changed: another migrate-etcd has taken over", m.getStateKey())
 	}
 	m.state, m.stateVersion = state{EtcdClusterID: header.ClusterId}, saved.Version
@@ -146,8 +144,9 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	m.state.CopyCursor = cmp.Or(m.state.CopyCursor, saved.Version)
 	m.state.LagCursor = cmp.Or(m.state.LagCursor, m.state.CopyCursor+1)
 	if m.state.Revision == header.Revision { // There is nothing to replay, so no later save would clear them.
-		m.state.ResumeCursor, m.state.CopyCursor = 0, 0
-		m.state.LagCursor = m.checkpoint.lagCursor
+		m.state.ResumeCursor = 0
+		m.state.CopyCursor = max(saved.Version, m.comparisonCursor-1) // A later put can be newer than a change in etcd.
+		m.state.LagCursor = m.comparisonCursor
 	}
 	m.state.IsOverwriting = m.state.IsOverwriting || overwrites
 	if overwrites { // etcd may have another history now.
@@ -162,6 +161,7 @@ func (m *Migration) acquireState(ctx context.Context, header *pb.ResponseHeader,
 	if err := m.saveState(ctx, nil, m.state); err != nil {
 		return nil, err
 	}
+	m.hasAcquiredState = true
 	return m.listRecords(ctx, m.getChunkLogPrefix())
 }
 
@@ -227,12 +227,10 @@ func (m *Migration) listRecordsWithOption(ctx context.Context, prefix string, op
 
 // saveAtomically saves changes, which must fit in one transaction and bring the copy to revision.
 func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operation, revision int64, cleanup ...client.Operation) error {
-	next := state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum, LagCursor: m.state.LagCursor}
+	next := state{EtcdClusterID: m.state.EtcdClusterID, Revision: revision, Digest: m.digest.sum, LagCursor: m.comparisonCursor}
+	next.VersionDigest = m.copied.getDigest() - m.copied.sumVersionHashes(changes, lostVersion)
 	if revision < m.replay.endRevision {
 		next.ResumeCursor = m.state.ResumeCursor
-	}
-	if revision >= m.checkpoint.revision {
-		next.LagCursor = m.checkpoint.lagCursor
 	}
 	err := m.saveState(ctx, changes, next, cleanup...)
 	m.hasSavedRevision = m.hasSavedRevision || err == nil
@@ -243,7 +241,8 @@ func (m *Migration) saveAtomically(ctx context.Context, changes []client.Operati
 func (m *Migration) saveInChunks(ctx context.Context, changes iter.Seq2[client.Operation, error], revision int64) error {
 	logPrefix := m.getChunkLogPrefix() + chunkLogMarker
 	err := bulk.SaveChunks(changes, maxChangeCount, m.getTimeout(), func(chunk []client.Operation) error {
-		_, err := m.saveChanges(ctx, chunk, client.NewPut(logPrefix+rand.Text(), encodeChunkLog(chunk)))
+		logKey := logPrefix + rand.Text() + encodeReplacedDigest(m.copied.sumVersionHashes(chunk, m.getCopyCursor()))
+		_, err := m.saveChanges(ctx, chunk, client.NewPut(logKey, encodeChunkLog(chunk)))
 		return err
 	})
 	if err != nil {

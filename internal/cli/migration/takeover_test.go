@@ -2,11 +2,10 @@ package migration
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestTakeoverAfterAnEarlierRunSavedANewerRevisionReportsNoRestore(t *testing.T) {
@@ -17,7 +16,18 @@ func TestTakeoverAfterAnEarlierRunSavedANewerRevisionReportsNoRestore(t *testing
 	err := f.runMigration(f.newMigrationWithCallback(false, func() {
 		f.copyPut(earlier, "policy", "deny", f.writeSource(clientv3.OpPut("policy", "deny")))
 	}))
-	knownbug.ExpectFailure(t, "K342", err, "etcd was restored from an older copy")
-	require.NoError(t, f.migrate(), "a retry must succeed without Overwrites")
+	require.NoError(t, err)
 	require.Empty(t, f.listDifferentKeys())
+}
+
+func TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt(t *testing.T) {
+	f := startFixture(t)
+	earlier := f.newMigration()
+	require.NoError(t, f.runMigration(earlier))
+	f.source.KV = interceptingKV{f.source.KV, func(string) {
+		f.copyPut(earlier, "policy", "deny", f.writeSource(clientv3.OpPut("policy", "deny")))
+	}}
+	m := f.newMigration()
+	m.CallTimeout = 4 * time.Second
+	require.ErrorContains(t, f.runMigration(m), "during every takeover attempt")
 }

@@ -2,7 +2,10 @@ package migration
 
 import (
 	"cmp"
+	"encoding/base32"
+	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -19,6 +22,22 @@ func hashKey(key string) keyHash { return xxh3.HashString128(key).Bytes() }
 
 func hashRecord(key string, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.HashString(key)) }
 
+// hashVersion returns 0 for an absent key, whose version is 0.
+func hashVersion(key keyHash, version uint64) uint64 {
+	if version == 0 {
+		return 0
+	}
+	return xxh3.Hash(binary.BigEndian.AppendUint64(key[:], version))
+}
+
+// hashVersionBelow is hashVersion for a version below endCursor, and otherwise 0.
+func hashVersionBelow(key string, version, endCursor uint64) uint64 {
+	if version >= endCursor {
+		return 0
+	}
+	return hashVersion(hashKey(key), version)
+}
+
 func isDelete(change client.Operation) bool {
 	return change.Type == api.OperationType_OPERATION_TYPE_DELETE
 }
@@ -27,6 +46,8 @@ func isDelete(change client.Operation) bool {
 type versionTable struct {
 	mutex    sync.Mutex
 	versions versionMap
+	// digest is the sum of hashVersion over versions.
+	digest uint64
 }
 
 func newVersionTable() *versionTable { return &versionTable{versions: versionMap{}} }
@@ -41,11 +62,28 @@ func (t *versionTable) getVersion(key string) uint64 {
 func (t *versionTable) recordChange(change client.Operation, cursor uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	key := hashKey(change.Key)
+	t.digest -= hashVersion(key, t.versions[key])
 	if isDelete(change) {
-		delete(t.versions, hashKey(change.Key))
+		delete(t.versions, key)
 	} else {
-		t.versions[hashKey(change.Key)] = cursor
+		t.versions[key] = cursor
+		t.digest += hashVersion(key, cursor)
 	}
+}
+
+func (t *versionTable) getDigest() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.digest
+}
+
+// sumVersionHashes returns the part of the digest that belongs to the keys of changes with a version below endCursor.
+func (t *versionTable) sumVersionHashes(changes []client.Operation, endCursor uint64) (sum uint64) {
+	for _, change := range changes {
+		sum += hashVersionBelow(change.Key, t.getVersion(change.Key), endCursor)
+	}
+	return sum
 }
 
 // sourceDigest describes etcd's records without a lease at one revision.
@@ -79,6 +117,31 @@ func encodeChunkLog(chunk []client.Operation) (value []byte) {
 		value = append(append(value, key[:]...), byte(change.Type))
 	}
 	return value
+}
+
+const replacedDigestMarker = "REPLACED"
+
+var (
+	replacedDigestEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
+	replacedDigestPattern  = regexp.MustCompile(replacedDigestMarker + `([A-Z2-7]{13})$`)
+)
+
+// encodeReplacedDigest returns the suffix of a chunk log's key. digest is the part of state.VersionDigest whose versions the chunk replaces.
+// It is in the key because earlier builds accept any longer name, but no other format of the value.
+func encodeReplacedDigest(digest uint64) string {
+	return replacedDigestMarker + replacedDigestEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, digest))
+}
+
+// sumReplacedDigests counts 0 for a log of an earlier build.
+func sumReplacedDigests(logs []client.Record) (sum uint64) {
+	for _, log := range logs {
+		if match := replacedDigestPattern.FindStringSubmatch(log.Key); match != nil {
+			if digest, err := replacedDigestEncoding.DecodeString(match[1]); err == nil {
+				sum += binary.BigEndian.Uint64(digest)
+			}
+		}
+	}
+	return sum
 }
 
 // applyChunkLogs relies on a log having the same version as the keys that it lists. It adds the cursor of each delete to deleteCursors.
