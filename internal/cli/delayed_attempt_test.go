@@ -17,6 +17,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -132,8 +133,8 @@ func formatSecuredCluster(t *testing.T) (testShell, *testcluster.Cluster) {
 	return shell, cluster
 }
 
-// startBareMajority starts voter-1 and voter-2, which elect no writer without force-quorum.
-func startBareMajority(shell testShell, cluster *testcluster.Cluster) (stopVoters func()) {
+// runVoters starts a node for each element of voters. Unlike after cluster.Stop, they can start again after stopVoters.
+func runVoters(shell testShell, cluster *testcluster.Cluster, voters ...*config.Voter) (nodes []*node.Node, stopVoters func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var runs errgroup.Group
 	stopVoters = sync.OnceFunc(func() {
@@ -141,11 +142,18 @@ func startBareMajority(shell testShell, cluster *testcluster.Cluster) (stopVoter
 		require.NoError(shell.t, runs.Wait())
 	})
 	shell.t.Cleanup(stopVoters)
-	for _, settings := range cluster.Voters[:2] {
+	for _, settings := range voters {
 		voter, err := node.OpenVoter(settings, node.Environment{Logger: cluster.Logger})
 		require.NoError(shell.t, err)
 		runs.Go(func() error { return voter.Run(ctx) })
+		nodes = append(nodes, voter)
 	}
+	return nodes, stopVoters
+}
+
+// startBareMajority starts voter-1 and voter-2, which elect no writer without force-quorum.
+func startBareMajority(shell testShell, cluster *testcluster.Cluster) (stopVoters func()) {
+	_, stopVoters = runVoters(shell, cluster, cluster.Voters[:2]...)
 	testnode.WaitUntil(shell.t, "only voter-3 is missing", func() bool {
 		return strings.Contains(shell.runCommand("admin voters", "", exitSuccess), "no writer: missing voters voter-3")
 	})
@@ -190,8 +198,9 @@ func TestDelayedRequestEndsNoLaterSuspension(t *testing.T) {
 		for _, settings := range cluster.Voters {
 			require.NoError(t, os.RemoveAll(filepath.Join(settings.DataDirectory, "ttl-clock")))
 		}
-		stopVoters = startBareMajority(shell, cluster)
-		shell.repeatWhileRefused("admin force-quorum")
+		var nodes []*node.Node
+		nodes, stopVoters = runVoters(shell, cluster, cluster.Voters...)
+		waitUntilServing(t, nodes...)
 	}
 	rebootVoters()
 	shell.runWrite("put grant admin --ttl 1h")

@@ -13,3 +13,6 @@ The first CLI then repeated its request, and the grant returned (3 of 3). `admin
 **Limits.** The CLI and the voters need this release. `force-quorum` is unchanged: its attestation holds while the command runs.
 
 **Tests.** `cli.TestRepeatAfterLostResponseUndoesNoWithdrawal`, `cli.TestRepeatAfterLostResponseUndoesNoSetting` and `cli.TestRepeatAfterLostResponseUndoesNoReplacement`, each with a mutation.
+
+**Status 3 during a failover is correct.** With real processes, the writer was killed during 20 runs of `admin set`. Two exited with status 3, "the writer changed before the write was saved", and had no effect.
+The other 18 succeeded and took effect.

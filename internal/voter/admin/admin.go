@@ -167,6 +167,10 @@ func (s *Server) convertError(err error) error {
 		for _, member := range slices.Concat(membership.Voters[membership.Writer:], membership.Voters[:membership.Writer]) {
 			addresses = append(addresses, member.Address)
 		}
+	} else if errors.Is(err, consensus.ErrNotWriter) { // With TLS, a new voter receives no batch until it has a slot.
+		for _, slot := range s.Voter.GetStatus().Voters {
+			addresses = append(addresses, slot.Address)
+		}
 	}
 	return newRedirectError(err, addresses)
 }
