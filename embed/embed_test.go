@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"net"
 	"testing"
 	"time"
@@ -247,6 +248,15 @@ func TestListThatBeginsOnAStaleReplicaStaysStale(t *testing.T) {
 		require.Equal(t, firstPage.Header, secondPage.Header)
 		require.NoError(t, replica.Close()) // Without voters it would wait to leave the roster.
 	})
+}
+
+func TestWatchAfterTheLargestCursorDoesNotStartAtTheCurrentCursor(t *testing.T) {
+	seed, _ := startVoters(t)
+	pullUpdate, stop := iter.Pull2(startReplica(t, seed).Watch(testnode.NewContext(t), "", math.MaxUint64))
+	defer stop()
+	update, err, _ := pullUpdate()
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, update.Cursor, uint64(math.MaxUint64-1))
 }
 
 func TestWatchResumesAfterTheReplicaWasFenced(t *testing.T) {

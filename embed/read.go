@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"time"
 	"unsafe"
 
@@ -130,7 +131,7 @@ func (r *Replica) WatchWithAuthors(ctx context.Context, prefix string, afterCurs
 func (r *Replica) watchPrefix(ctx context.Context, prefix string, afterCursor uint64, withAuthors bool) iter.Seq2[client.Update, error] {
 	options := service.WatchOptions{Keys: kv.NewPrefixRange([]byte(prefix)), IsEmbedded: true}
 	if afterCursor != 0 {
-		options.FirstCursor = afterCursor + 1
+		options.FirstCursor = min(afterCursor, math.MaxUint64-1) + 1
 	}
 	return func(yield func(client.Update, error) bool) {
 		var pending []client.Event
