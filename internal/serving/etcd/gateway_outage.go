@@ -21,7 +21,7 @@ func delayOutageErrors(next http.Handler, backend *service.Service) http.Handler
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		requiresLeader := request.Header.Get(runtime.MetadataHeaderPrefix+rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 		if !requiresLeader && request.Header.Get("Grpc-Timeout") == "" {
-			writer = delayingWriter{writer, request.Context(), backend, time.Now().Add(etcdRequestTimeout)}
+			writer = delayingWriter{writer, request.Context(), backend, time.Now()}
 		}
 		next.ServeHTTP(writer, request)
 	})
@@ -31,7 +31,7 @@ type delayingWriter struct {
 	http.ResponseWriter
 	ctx       context.Context
 	backend   *service.Service
-	errorTime time.Time
+	startTime time.Time
 }
 
 // Unwrap serves http.ResponseController.
@@ -39,9 +39,10 @@ func (w delayingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w delayingWriter) WriteHeader(code int) {
 	isUnavailableOrAborted := code == http.StatusServiceUnavailable || code == http.StatusConflict
-	if isUnavailableOrAborted && (w.backend.GetOutageDuration() >= leaderTimeout || w.backend.CheckServing() != nil) {
+	elapsed := time.Since(w.startTime) // A live node that cannot reach the writer reports no outage, but fails a call after forward.SendTimeout.
+	if isUnavailableOrAborted && (max(elapsed, w.backend.GetOutageDuration()) >= leaderTimeout || w.backend.CheckServing() != nil) {
 		select {
-		case <-time.After(time.Until(w.errorTime)):
+		case <-time.After(etcdRequestTimeout - elapsed):
 		case <-w.ctx.Done():
 		}
 	}
