@@ -1,11 +1,16 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newFixtureWithDamagedLog returns an archive of three changes, of which the second was durable only in a damaged log file.
@@ -76,4 +81,38 @@ func TestHistoryHasNoGapAfterADamagedLogFile(t *testing.T) {
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)
+}
+
+// readSinceAcrossClockStep saves one change with a time before since, and returns the descending history from since on.
+func (f *fixture) readSinceAcrossClockStep(since time.Time) ([]Change, error) {
+	f.now = since.Add(-time.Second)
+	f.put("key", "after the clock step")
+	query := f.newQuery(allKeys, 1)
+	query.IsDescending, query.Since = true, since
+	return f.readAll(query)
+}
+
+func checkAbsenceIsReported(_ []Change, err error) error {
+	if !errors.Is(err, ErrNotArchived) {
+		return fmt.Errorf("the query returned %s, expected ErrNotArchived", fmt.Sprint(err))
+	}
+	return nil
+}
+
+func TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack(t *testing.T) {
+	for _, hasEarlierFile := range []bool{false, true} {
+		f := newFixture(t, 1, Options{})
+		since := f.now
+		if hasEarlierFile {
+			f.put("key", "before the gap")
+		}
+		f.writeGap(0)
+		knownbug.ExpectFailure(t, "K352", checkAbsenceIsReported(f.readSinceAcrossClockStep(since)), "the query returned <nil>")
+	}
+}
+
+func TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
+	knownbug.ExpectFailure(t, "K355", checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)), "the query returned <nil>")
 }
