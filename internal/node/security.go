@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/httpapi"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -192,7 +193,7 @@ func (n *Node) requireRole(next http.Handler, roles []auth.Role) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller := auth.GetConnectionIdentity(request.TLS)
 		if err := n.checkCaller(caller.GetClient(), request.Method+" "+request.URL.Path, roles); err != nil {
-			http.Error(writer, err.Error(), http.StatusForbidden)
+			httpapi.WriteDenialResponse(writer, request, err)
 			return
 		}
 		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), caller)))

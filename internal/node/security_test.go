@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -134,6 +135,22 @@ func TestHTTPPathsNeedTheirRoles(t *testing.T) {
 			}
 			require.Equal(t, expected, response.StatusCode, "role %q gets %s", role, path)
 		}
+	}
+}
+
+func TestRefusedCertificateLeavesAnHTTPWriteWithAnIDUnknown(t *testing.T) {
+	c := startTestCluster(t)
+	tlsConfig := c.issueCredentials(auth.RoleClient, "other").NewClientConfig(auth.RoleReplica)
+	tlsConfig.GetClientCertificate = nil
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}
+	for body, expected := range map[string]int{
+		`{"key": "n"}`: http.StatusForbidden,
+		`{"key": "n", "options": {"request_id": "a"}}`: http.StatusGatewayTimeout,
+	} {
+		response, err := httpClient.Post("https://"+c.replica.HTTPListen+"/v1/increment", "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, body)
 	}
 }
 

@@ -109,9 +109,10 @@ func TestKeysThatExpireDuringABackupAreLeftOutWhole(t *testing.T) {
 		afterKeys:      func() { node.Writer.AdvanceTime(time.Hour) },
 	}}
 	var file bytes.Buffer
-	_, err := source.Write(t.Context(), &file)
+	summary, err := source.Write(t.Context(), &file)
 	require.NoError(t, err)
 	records, err := readRecords(file.Bytes())
 	require.NoError(t, err)
 	require.Equal(t, []string{describeRecord("c", version, []byte("kept"))}, records)
+	require.Equal(t, 2, summary.RecordCount, "the final section names a and c, but not b")
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,7 +64,7 @@ func TestTimeoutAppliesToEachResponseWithChangedValues(t *testing.T) {
 			for index := range byte(keyCount) {
 				page.Records = append(page.Records, &api.Record{Key: []byte{index}, Version: 2})
 			}
-			return source.writeFinalPage(t.Context(), &frameWriter{output: io.Discard}, page, 1, &api.ReadOptions{})
+			return source.writeFinalPage(t.Context(), func(*api.ListResponse) error { return nil }, page, 1, &api.ReadOptions{})
 		},
 		"watched pass": func(t *testing.T, source Source) error {
 			var keys [][]byte

@@ -202,14 +202,18 @@ func (s Source) writeBaseSection(ctx context.Context, firstOptions *api.ReadOpti
 
 func (s Source) writeFinalSection(ctx context.Context, frames *frameWriter, baseCursor uint64, options *api.ReadOptions) (summary Summary, err error) {
 	request := &api.ListRequest{KeysOnly: true, Limit: finalPageKeys, Options: options}
+	writePage := func(page *api.ListResponse) error {
+		summary.RecordCount += len(page.Records)
+		return frames.writeFrame(page)
+	}
 	for {
 		page, err := s.listPage(ctx, request)
 		if err != nil {
 			return summary, err
 		}
 		options.AtCursor = page.Header.Cursor
-		summary = Summary{Header: page.Header, RecordCount: summary.RecordCount + len(page.Records)}
-		if err := s.writeFinalPage(ctx, frames, page, baseCursor, options); err != nil || len(page.NextKey) == 0 {
+		summary.Header = page.Header
+		if err := s.writeFinalPage(ctx, writePage, page, baseCursor, options); err != nil || len(page.NextKey) == 0 {
 			return summary, err
 		}
 		request.StartKey = page.NextKey
@@ -218,7 +222,7 @@ func (s Source) writeFinalSection(ctx context.Context, frames *frameWriter, base
 
 // writeFinalPage adds the values that are newer than baseCursor to a page of
 // keys. It splits the page as the node splits those values, which bounds a frame.
-func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *api.ListResponse, baseCursor uint64, options *api.ReadOptions) error {
+func (s Source) writeFinalPage(ctx context.Context, writePage func(*api.ListResponse) error, page *api.ListResponse, baseCursor uint64, options *api.ReadOptions) error {
 	request := &api.GetBatch{Options: options}
 	var newIndexes []int
 	for i, record := range page.Records {
@@ -229,7 +233,7 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 		}
 	}
 	if len(newIndexes) == 0 {
-		return frames.writeFrame(page)
+		return writePage(page)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -257,10 +261,10 @@ func (s Source) writeFinalPage(ctx context.Context, frames *frameWriter, page *a
 		}
 		if newIndexes = newIndexes[len(result.ValueSizes):]; len(newIndexes) == 0 {
 			page.Records = dropExpired(page.Records[start:])
-			return frames.writeFrame(page)
+			return writePage(page)
 		}
 		end := newIndexes[0]
-		if err := frames.writeFrame(&api.ListResponse{Header: page.Header, Records: dropExpired(page.Records[start:end]), NextKey: page.Records[end].Key}); err != nil {
+		if err := writePage(&api.ListResponse{Header: page.Header, Records: dropExpired(page.Records[start:end]), NextKey: page.Records[end].Key}); err != nil {
 			return err
 		}
 		clear(page.Records[start:end])

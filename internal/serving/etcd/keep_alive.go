@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/server"
@@ -21,22 +23,50 @@ const (
 	endingCheckInterval    = 20 * time.Millisecond
 	// denialDelay is how long a stream takes further renewals after a denied one. A client sends those of all its leases together.
 	denialDelay = 500 * time.Millisecond
+	// minRenewalTimeout exceeds the commit latency at which a node stays live.
+	minRenewalTimeout = 2 * time.Second
 )
+
+var errRenewalOverdue = status.Error(codes.Unavailable, "this node gets no answer from the writer; renew the lease on another")
 
 type pendingRenewal struct {
 	id     int64
 	result chan forward.Result
 	// release ends the charge for the request, which covers this record until its answer.
 	release func()
+	// deadline applies only if livenessChanged is still open then.
+	deadline        time.Time
+	livenessChanged <-chan struct{}
+}
+
+// setRenewalDeadline leaves time for three attempts of a client that renews after a third of the TTL. Its second may reach this node again.
+func (a *adapter) setRenewalDeadline(renewal *pendingRenewal) {
+	renewal.deadline = time.Now().Add(max(a.service.GetLeaseTTL(renewal.id)/5, minRenewalTimeout))
+	renewal.livenessChanged = a.service.GetLivenessChangeChannel()
+}
+
+// checkRenewalDeadline fails if the node has been live throughout the wait: it gets batches, but does not reach the writer.
+// A stale node keeps waiting, since a failover or slow disks delay a renewal on every node.
+func (a *adapter) checkRenewalDeadline(renewal *pendingRenewal) error {
+	select {
+	case <-renewal.livenessChanged:
+		a.setRenewalDeadline(renewal)
+	default:
+		if len(renewal.result) == 0 && time.Now().After(renewal.deadline) && a.service.GetOutageDuration() == 0 {
+			return errRenewalOverdue
+		}
+	}
+	return nil
 }
 
 // LeaseKeepAlive answers in order, each renewal once it is saved: a writer that has been replaced could not keep its promise.
 // Only the answer for a lease whose keys are being deleted waits, and lets the others pass.
 func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	ctx, requests := stream.Context(), server.StartReceiving(stream)
+	checkTicks := time.Tick(leaderCheckInterval)
 	var leaderChecks <-chan time.Time
 	if isLeaderRequired(ctx) {
-		leaderChecks = time.Tick(leaderCheckInterval)
+		leaderChecks = checkTicks
 	}
 	var pending, ending []pendingRenewal
 	var endingCheck, denialTimer <-chan time.Time
@@ -45,9 +75,12 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 		if a.lacksRequiredWriter(ctx) {
 			return rpctypes.ErrGRPCNoLeader
 		}
-		admitted, oldest := requests, pendingRenewal{}
+		admitted, oldest, checks := requests, pendingRenewal{}, leaderChecks
 		if len(pending) > 0 {
-			oldest = pending[0]
+			if err := a.checkRenewalDeadline(&pending[0]); err != nil {
+				return err
+			}
+			oldest, checks = pending[0], checkTicks
 		}
 		if len(pending)+len(ending) == maxPendingRenewalCount {
 			admitted = nil
@@ -62,9 +95,10 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 			default:
 				id := request.Message.ID
 				request.Message = nil // request.Release copies request, and the array of pending keeps it after the charge has ended.
-				renewal := pendingRenewal{id, make(chan forward.Result, 1), request.Release}
+				renewal := pendingRenewal{id: id, result: make(chan forward.Result, 1), release: request.Release}
 				pending = append(pending, renewal)
 				a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) { renewal.result <- result })
+				a.setRenewalDeadline(&pending[len(pending)-1])
 			}
 		case result := <-oldest.result:
 			pending = pending[1:]
@@ -83,7 +117,7 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 			requests = nil
 		case <-endingCheck:
 			pending, ending, endingCheck = append(ending, pending...), nil, nil
-		case <-leaderChecks:
+		case <-checks:
 		case <-a.service.GetStopChannel():
 			err = convertReadError(a.service.CheckServing())
 		case <-ctx.Done():

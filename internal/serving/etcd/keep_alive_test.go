@@ -4,10 +4,13 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -62,4 +65,38 @@ func TestIdleKeepAliveStreamRetainsNoRequest(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Less(t, measureHeapSize()-initialSize, streamCount*paddingSize/2)
+}
+
+// startHeldRenewal returns a stream with a renewal that the writer holds, for a lease of 15 s.
+func startHeldRenewal(t *testing.T, node *testnode.Instance) pb.Lease_LeaseKeepAliveClient {
+	client, ctx := pb.NewLeaseClient(node.Connect(t, nil)), testnode.NewContext(t)
+	granted, err := client.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 15})
+	require.NoError(t, err)
+	node.Writer.SetPaused(true)
+	stream, err := client.LeaseKeepAlive(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
+	return stream
+}
+
+func TestLiveNodeFailsARenewalThatWaitsForAFifthOfItsTTL(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	startTime := time.Now()
+	_, err := startHeldRenewal(t, node).Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.ErrorContains(t, err, "renew the lease on another")
+	require.GreaterOrEqual(t, time.Since(startTime), 3*time.Second)
+}
+
+func TestStaleNodeKeepsWaitingForARenewal(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	node.Liveness.SetFault("test", "slow disks")
+	stream := startHeldRenewal(t, node)
+	time.Sleep(3500 * time.Millisecond)
+	node.Writer.SetPaused(false)
+	renewal, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, 15, renewal.TTL)
 }

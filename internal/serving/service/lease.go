@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -128,6 +129,12 @@ func (v View) ListLeases() (leases []lease.Lease, err error) {
 func (s *Service) IsLeaseEnding(id int64) bool {
 	granted, exists := lease.FindGranted(s.options.Store.GetHead().State, id)
 	return exists && !granted.IsActive()
+}
+
+// GetLeaseTTL returns the TTL with which the lease was granted, or 0 if the node's newest state lacks it.
+func (s *Service) GetLeaseTTL(id int64) time.Duration {
+	granted, _ := lease.FindGranted(s.options.Store.GetHead().State, id)
+	return time.Duration(granted.TTL) * time.Millisecond
 }
 
 // listEndedLeases returns the leases whose end a client could conclude from result.

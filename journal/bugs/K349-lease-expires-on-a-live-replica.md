@@ -1,0 +1,18 @@
+# K349: renewed leases expire on a live replica that cannot reach the writer
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** Stock etcd clients had a replica and a voter as endpoints. Only the link from that replica to the writer was cut. In 3 of 3 runs, 6 to 8 of 12 leases of 10 s expired.
+
+**Cause.** The replica stayed live through another voter, and held each renewal for 15 s without an error. clientv3 changes its endpoint only after one.
+
+**Fix.** A keep-alive stream ends with `Unavailable` once its oldest renewal has waited for a fifth of the lease's TTL, and at least 2 s, on a node that was live throughout.
+
+**Failed attempts.** Applying the forwarder's timeout of 3 s to a resent renewal lost 7 leases in one of two runs: by reading, the connection's failure takes another 2 s to show.
+A third of the TTL lost one or two leases in two of four runs, probably because the client's next stream can reach the same node.
+
+**Cost.** A live node on which every renewal takes longer than that answers none, although each is saved. Its clients then give up their leases.
+
+**Limit.** Below about 10 s, a TTL can end before the client has reached another node.
+
+**Test.** `etcd.TestLiveNodeFailsARenewalThatWaitsForAFifthOfItsTTL` and `TestStaleNodeKeepsWaitingForARenewal`. The tester's case kept all 12 leases in 5 of 5 runs.
