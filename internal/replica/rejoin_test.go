@@ -358,12 +358,15 @@ func TestStaleSeedOfTheDiscardedClusterProvesNoReplacement(t *testing.T) {
 		return &peerpb.NodeStatus{IsVoter: true, MaxFormatVersion: batch.LatestFormatVersion, ClusterId: id[:], StaleReason: staleReason}
 	}
 	discarded, own := newStatus(discardedID, "no writer"), newStatus(batchtest.ClusterID, "no writer")
+	rolledBack := newStatus(discardedID, "no writer")
+	rolledBack.RejoiningClusterIds = []string{batchtest.ClusterID.String()}
 	type voterStatuses [3]*peerpb.NodeStatus
 	cases := map[string]struct {
 		seed               *peerpb.NodeStatus
 		voters             voterStatuses
 		expectsReplacement bool
 	}{
+		"one voter of an abandoned restore": {own, voterStatuses{own, rolledBack}, false},
 		"retired address":                   {discarded, voterStatuses{own}, false},
 		"one reverted voter":                {discarded, voterStatuses{discarded}, false},
 		"control with most voters reverted": {discarded, voterStatuses{discarded, discarded}, true},
