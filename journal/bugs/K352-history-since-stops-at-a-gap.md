@@ -5,8 +5,10 @@
 **How it showed.** On real processes, one voter lost a history file, and the next file had a change from a writer whose clock was a minute behind. Until the voter had copied the gap,
 `history --since` omitted a change there, with status 0 and no notice, while another voter listed it. Without the clock step both listed it.
 
-**Cause.** `hasPassedSince` ends a query at any gap if the file after it has a change before `since`. No other voter is then asked.
+**Cause.** `hasPassedSince` ended a query at any gap if the file after it had a change before `since`. No other voter was then asked.
 
-**Status.** Open.
+**Fix.** The query ends early only at the oldest file, if no gap precedes it. [K355](K355-history-since-lacks-its-trim-notice.md) remains there.
 
-**Test.** `store/archive.TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack`, which is expected to fail.
+**Cost.** A query with `since` asks the other voters for each gap. If none supplies it, the last page has a `trim_cursor`, even if the gap is older than `since`.
+
+**Test.** `store/archive.TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack`. The case passes on real processes.

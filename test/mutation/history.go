@@ -31,6 +31,11 @@ var historyMutations = []mutation{
 		"store/archive.TestQueryCombinesArchivesWithDifferentCorruptValues",
 	},
 	{
+		"history: end a query with Since at a gap before the oldest file",
+		[]edit{{"store/archive/read.go", `file.afterCursor <= max(r.startCursor, r.expiredCursor) && `, ``}},
+		"store/archive.TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack",
+	},
+	{
 		"history: copy only from the first cursor",
 		[]edit{{"store/archive/copy.go", `case target.isOldest:`, `case false:`}},
 		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",

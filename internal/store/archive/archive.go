@@ -63,6 +63,8 @@ type contents struct {
 	// The archive has passed every change through cursor. Those through expiredCursor are older than MaxAge, or purged.
 	cursor, expiredCursor uint64
 	lacksSpace            bool
+	// startCursor is Archive.startCursor.
+	startCursor uint64
 }
 
 // Archive is safe for concurrent use, except that one goroutine calls Run, or Maintain and Close.
@@ -325,7 +327,7 @@ func (a *Archive) discardFile() {
 }
 
 func (a *Archive) publishContents() {
-	next := &contents{files: a.files, unread: a.unread, cursor: a.cursor, expiredCursor: a.expiredCursor, lacksSpace: a.lacksSpace}
+	next := &contents{files: a.files, unread: a.unread, cursor: a.cursor, expiredCursor: a.expiredCursor, lacksSpace: a.lacksSpace, startCursor: a.startCursor}
 	if a.builder != nil && len(a.builder.entries) > 0 {
 		next.files, next.unfinishedEntries = append(slices.Clip(a.files), new(a.builder.summary)), a.builder.entries
 	}

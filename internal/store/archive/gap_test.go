@@ -107,7 +107,7 @@ func TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack(t *testing.T) {
 			f.put("key", "before the gap")
 		}
 		f.writeGap(0)
-		knownbug.ExpectFailure(t, "K352", checkAbsenceIsReported(f.readSinceAcrossClockStep(since)), "the query returned <nil>")
+		require.NoError(t, checkAbsenceIsReported(f.readSinceAcrossClockStep(since)), "hasEarlierFile is %v", hasEarlierFile)
 	}
 }
 

@@ -79,11 +79,11 @@ func (a *Archive) readPublished(query Query) (Page, error) {
 	return r.page, nil
 }
 
-// hasPassedSince reports whether a descending query has read the file before which the archive lacks
-// changes, and that file begins before Since. Unless a clock has stepped back, the query then misses nothing.
+// hasPassedSince reports whether a descending query has read the oldest file, no gap precedes that file,
+// and it begins before Since. Unless a clock has stepped back, no removed change then matches the query.
 func (r *pageReader) hasPassedSince(file *summary) bool {
-	return r.query.IsDescending && r.query.End == NewPositionAfter(file.afterCursor) && r.findFile(file.afterCursor) == nil &&
-		DecodeTime(file.minTime).Before(r.query.Since)
+	return r.query.IsDescending && r.query.End == NewPositionAfter(file.afterCursor) && file == r.files[0] && len(r.unread) == 0 &&
+		file.afterCursor <= max(r.startCursor, r.expiredCursor) && DecodeTime(file.minTime).Before(r.query.Since)
 }
 
 // findFile returns the file that has the changes at cursor, or nil.
