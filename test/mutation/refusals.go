@@ -6,7 +6,7 @@ func init() { mutations = append(mutations, refusalMutations...) }
 var refusalMutations = []mutation{
 	{
 		"refusals: refuse an unadmitted HTTP write that has a request ID",
-		[]edit{{"serving/httpapi/overload.go", "if isWrite && ", "if false && isWrite && "}},
+		[]edit{{"serving/httpapi/overload.go", "if !isWrite || ", "if true || !isWrite || "}},
 		"serving/httpapi.TestOverloadedNodeDoesNotRefuseTheRepeatOfASavedWrite",
 	},
 	{
