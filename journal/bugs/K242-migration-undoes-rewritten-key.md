@@ -39,6 +39,10 @@ Five more cases lost a write. All were found by reading those fixes:
   A comparison that finds a copied key on neither side now saves no revision and is repeated. The second one starts after the delete, and reports the conflict.
 - **A replay whose watch broke before its first write.** The conflict log was not yet saved, and the next attempt took the versions in memory for copies. The log is now saved before the watch starts.
 
+An independent model tester of those five fixes found that the delete during a comparison was still undone if both sides had deleted the same key earlier in the run (3 of 3, and 0 of 3 without the earlier delete).
+The absent keys outlived the comparison that accepted them, so any later comparison counted as the repeat. They are now cleared then. A repeat must also expect the same version of the key,
+because a chunk of an interrupted comparison can copy it again.
+
 Three designs were rejected on paper:
 
 - The version of each copy in Tidemark. That doubles the operations of a transaction, so fewer of etcd's transactions stay atomic.
@@ -49,13 +53,21 @@ Three designs were rejected on paper:
 An earlier build that writes the progress drops `version_digest`, and advances or drops `lag_cursor`. A put that it missed stays undetected.
 A delete of a key that Tidemark lacks changes nothing, and a key that Tidemark both created and deleted counts as unchanged.
 
+That tester left three leads. Each was confirmed by reading and in one process, loses nothing, is in the manual, and is not fixed:
+
+- A comparison repeats without a limit while a program deletes another copied key on both sides each time: 10 deletes caused 10 repeats, and then the run caught up. Accepting the last comparison at a limit could undo a delete.
+- An `--overwrite` counts the keys that only Tidemark had in the digests of its chunk logs, although `version_digest` never included them. If it is interrupted, a run without the flag needs the history. Repeating the flag works.
+- The conflict log is deleted after the progress is saved and the watch has started. If the attempt ends in between and etcd changes a resolved key, the next comparison reports a false conflict.
+  Making the key equal again resolves it. A fix must delete the log with the progress, for which a transaction of 999 changes has no room. None was attempted.
+  `TestResolvedConflictIsNotRepeatedIfTheRunEndsBeforeDeletingTheConflictLog` is expected to fail.
+
 ## Cost
 Three more fields in the progress, which earlier releases ignore, and 21 more bytes in the key of a chunk log. One more read for each comparison, and one more comparison if both sides deleted a copied key.
 A program that makes the same changes on both sides can now stop the migration with a conflict.
 
 A run stops if a client has written a copied key since the last comparison, etcd has changed a key that was copied since then, and the history of that copy is gone: by default after 7 days,
 after 1 hour without archives, or after a purge or a restore of Tidemark. It names one key and loses nothing. A put of etcd's value or `--overwrite` resolves that.
-The previous release knows `lag_cursor` but not the digest, so if it resumes this build's progress, it needs that history even without a client's write.
+The previous release knows `lag_cursor` but not the digest, so if it resumes this build's progress, it needs that history even without a client's write. So can this build if it resumes that release's progress.
 
 If a client puts etcd's value during a comparison, etcd's next change of that key stops the run with a conflict, as it does for a put after the comparison.
 
@@ -76,3 +88,16 @@ For the five later cases, in order, each with a mutation: `TestNextRunDetectsAKe
 `TestMigrationWithNothingToReplayKeepsAPutThatPrecedesItsFirstStateWrite`, `TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison` and `TestReplayStillSkipsARewrittenKeyAfterItsFirstWatchFails`.
 `TestRepeatedComparisonStillSkipsARewrittenKey` and `TestReplaySkipsARewrittenKeyAfterAConflictOfAnotherKey` have three more. The tests whose names end in `NeedsNoHistory` cover the cost.
 With real processes the key became `allow` in the first four cases before the fix, and kept the client's write with a conflict after it. Without that write each migration continued. The fifth is shown by its test only.
+
+For the repeated delete, each with a mutation: `TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainDuringALaterComparison` and `TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainAfterAChunkCopiedIt`.
+With real processes the key now stays deleted. The tester's other runs with real processes, and their repeats after that fix:
+
+| Scenario | Tester's run | After the fix |
+| --- | --- | --- |
+| Kills, disconnects and takeovers without a client's write | No stop in 16 rounds | No stop in 3 rounds |
+| Kills of lagging runs while a client rewrites keys | 37 kills, 20 rewrites, none undone | 31 kills, 19 rewrites, none undone |
+| The same with a trimmed history | 40 kills; documented stops at keys that etcd had created and deleted | Not repeated |
+| Puts of copied values during a run of over 10,000 revisions | None undone | None undone |
+| Kills of first copies, overwrites and voters | Both sides equal | Both sides equal |
+| 15 resolved conflicts with a purged history | No false stop | No false stop |
+| A purged history after a client's write, or after a run of the previous release | Stops, as under Cost | The same |

@@ -13,8 +13,15 @@ If it saved one a moment later, the new run's first write failed its condition, 
 repeats these reads when its write fails the condition. The same order closes the takeover case of [K242](K242-migration-undoes-rewritten-key.md).
 Fencing the earlier run before reading etcd was rejected on paper: a command with the wrong etcd address would stop a healthy migration.
 
+An independent model tester of that fix still got the report, and both runs stopped, if etcd saved a transaction of over 999 keys during the takeover. A chunk leaves the progress's version unchanged,
+so the earlier run could save chunks of a revision above the one that the new run had read. The new run now starts its attempt again if a chunk log is newer than the cursor that it noted before that read.
+The earlier run is fenced by then, so that happens once.
+
 **Cost.** A takeover needs a pause in the earlier run's writes, which must now also cover the reads of etcd. Without one it stops after `--timeout`, and asks to stop the earlier run, which continues.
 That is to be expected if etcd changes more often than Tidemark commits.
 
 **Test.** In `cli/migration`: `TestTakeoverAfterAnEarlierRunSavedANewerRevisionReportsNoRestore` and `TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt`.
 With real processes and the tester's load, 0 of 15 takeovers reported a restore.
+
+For the chunks: `TestTakeoverAfterAnEarlierRunSavedAChunkOfANewerRevisionReportsNoRestore`, with a mutation. With real processes and transactions of 3,000 keys, false reports went from 8 of 8 to 0 of 8
+if a proxy delayed the first write, and from 2 of 15 to 0 of 15 with a constant latency of 150 ms. Before that fix the tester also saw 1 of 21 at 80 ms, 0 of 30 without latency, and 0 of 31 with transactions of 900 keys.

@@ -211,8 +211,23 @@ var operatorToolMutations = []mutation{
 	},
 	{
 		"migration: accept a delete on both sides after one comparison",
-		[]edit{{"cli/migration/deleted_keys.go", `previousKeys[key] == 0`, `previousKeys[key] == 0 && false`}},
+		[]edit{{"cli/migration/deleted_keys.go", `previousKeys[key] != expectedVersion`, `previousKeys[key] != expectedVersion && false`}},
 		"cli/migration.TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison",
+	},
+	{
+		"migration: keep the absent keys after a successful comparison",
+		[]edit{{"cli/migration/deleted_keys.go", `m.absentKeys = nil`, ``}},
+		"cli/migration.TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainDuringALaterComparison",
+	},
+	{
+		"migration: ignore the version of a key that the previous comparison found absent",
+		[]edit{{"cli/migration/deleted_keys.go", `previousKeys[key] != expectedVersion`, `previousKeys[key] == 0`}},
+		"cli/migration.TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainAfterAChunkCopiedIt",
+	},
+	{
+		"migration: ignore a chunk that follows the read of etcd's revision",
+		[]edit{{"cli/migration/migration.go", `log.Version >= m.comparisonCursor`, `false`}},
+		"cli/migration.TestTakeoverAfterAnEarlierRunSavedAChunkOfANewerRevisionReportsNoRestore",
 	},
 	{
 		"migration: keep the versions of a comparison that saved nothing",

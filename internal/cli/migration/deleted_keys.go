@@ -14,10 +14,11 @@ func (m *Migration) checkAbsentKeys(absentKeys versionMap) error {
 	previousKeys := m.absentKeys
 	m.absentKeys = absentKeys
 	for key, expectedVersion := range absentKeys {
-		if expectedVersion != 0 && previousKeys[key] == 0 {
+		if expectedVersion != 0 && previousKeys[key] != expectedVersion {
 			return fmt.Errorf("%w to verify that etcd has not recreated a key that both sides deleted", errInterrupted)
 		}
 	}
+	m.absentKeys = nil // These keys can be copied and deleted again before the next comparison.
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,7 +60,7 @@ type Migration struct {
 	hasSavedRevision bool
 	// hasAcquiredState means that this run has written the state, so any other version of it is a later run's.
 	hasAcquiredState bool
-	// absentKeys has the copied keys that the previous comparison of this run found on neither side.
+	// absentKeys has the copied keys that the previous comparison of this run found on neither side, or is nil if that one needed no repeat.
 	absentKeys versionMap
 }
 
@@ -82,7 +83,8 @@ func (m *Migration) Run(ctx context.Context) error {
 }
 
 // startAttempt reads etcd's revision and fences any earlier run. It reads the state before the revision, and acquireState requires
-// that version of it. So the saved revision is not above the header's, and no progress write follows the read of the header.
+// that version of it. So the saved revision is not above the header's, and no write of the state follows the read of the header.
+// A chunk can follow it and belong to a later revision, so startAttempt then returns errInterrupted.
 func (m *Migration) startAttempt(ctx context.Context, overwrites bool) (_ *pb.ResponseHeader, chunkLogs []client.Record, _ error) {
 	lagCursor, err := m.readNextCursor(ctx) // It must precede the read of etcd's revision.
 	if err != nil {
@@ -101,6 +103,9 @@ func (m *Migration) startAttempt(ctx context.Context, overwrites bool) (_ *pb.Re
 		return nil, nil, err
 	}
 	chunkLogs, err = m.acquireState(ctx, saved, header, overwrites)
+	if slices.ContainsFunc(chunkLogs, func(log client.Record) bool { return log.Version >= m.comparisonCursor }) {
+		return nil, nil, fmt.Errorf("%w by a write of an earlier migrate-etcd", errInterrupted)
+	}
 	return header, chunkLogs, err
 }
 

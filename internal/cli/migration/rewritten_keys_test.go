@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"strings"
@@ -114,6 +115,13 @@ func (f *fixture) copyPut(m *Migration, key, value string, revision int64) {
 	change := client.NewPut(key, []byte(value))
 	m.digest.recordChange(change)
 	require.NoError(f.t, m.saveAtomically(testnode.NewContext(f.t), []client.Operation{change}, revision))
+}
+
+// copyPutAsChunk is copyPut for a chunk of an unfinished revision, which leaves the state's version unchanged.
+func (f *fixture) copyPutAsChunk(m *Migration, key, value string) {
+	chunk := []client.Operation{client.NewPut(key, []byte(value))}
+	_, err := m.saveChanges(testnode.NewContext(f.t), chunk, client.NewPut(m.getChunkLogPrefix()+chunkLogMarker+rand.Text(), encodeChunkLog(chunk)))
+	require.NoError(f.t, err)
 }
 
 // rewritePolicyDuringLag calls rewritePolicy after etcd has put "allow" in that key.
@@ -317,6 +325,39 @@ func TestMigrationDoesNotRecreateAKeyThatWasDeletedDuringItsComparison(t *testin
 		f.writeSource(clientv3.OpPut("policy", "allow"))
 		f.writeDestination(client.NewDelete("policy"))
 	}), "")
+}
+
+func TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainDuringALaterComparison(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	f.writeDestination(client.NewDelete("policy"))
+	f.writeSource(clientv3.OpDelete("policy"))
+	m := f.newMigration()
+	require.NoError(t, f.runMigration(m, func() { f.writeSource(clientv3.OpPut("policy", "deny")) }))
+	f.requireConflictAfterDeleteDuringComparison(m)
+}
+
+func TestMigrationDoesNotRecreateAKeyThatWasDeletedAgainAfterAChunkCopiedIt(t *testing.T) {
+	f := startPolicyFixture(t, 0)
+	f.writeDestination(client.NewDelete("policy"))
+	f.writeSource(clientv3.OpDelete("policy"))
+	m := f.newMigration()
+	require.ErrorIs(t, m.runAttempt(testnode.NewContext(t), false), errInterrupted)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	m.copied = newVersionTable()
+	f.copyPutAsChunk(m, "policy", "deny")
+	f.requireConflictAfterDeleteDuringComparison(m)
+}
+
+// requireConflictAfterDeleteDuringComparison deletes the copied key "policy" in etcd. During the next comparison of m,
+// etcd recreates that key and a client then deletes it in Tidemark.
+func (f *fixture) requireConflictAfterDeleteDuringComparison(m *Migration) {
+	require.Equal(f.t, "deny", f.readDestination("policy"))
+	f.writeSource(clientv3.OpDelete("policy"))
+	m.Source = f.newMigrationWithCallback(false, func() {
+		f.writeSource(clientv3.OpPut("policy", "allow"))
+		f.writeDestination(client.NewDelete("policy"))
+	}).Source
+	f.requirePolicyConflict(m, "")
 }
 
 func TestMigrationThatEndedBeforeItsNextReportNeedsNoHistory(t *testing.T) {

@@ -31,3 +31,16 @@ func TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt(t *testing.T) {
 	m.CallTimeout = 4 * time.Second
 	require.ErrorContains(t, f.runMigration(m), "during every takeover attempt")
 }
+
+func TestTakeoverAfterAnEarlierRunSavedAChunkOfANewerRevisionReportsNoRestore(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	earlier := f.newMigration()
+	require.NoError(t, f.runMigration(earlier))
+
+	require.NoError(t, f.runMigration(f.newMigrationWithCallback(false, func() {
+		f.writeSource(clientv3.OpPut("policy", "allow"), clientv3.OpPut("other", "1"))
+		f.copyPutAsChunk(earlier, "policy", "allow")
+	})))
+	require.Empty(t, f.listDifferentKeys())
+}
