@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 )
 
@@ -119,8 +120,14 @@ func (j *journal) hasReplayedPurgedBatch() bool {
 	return base != newest && j.getRecord(base.position.Index+1).isReplayed && base.position.Cursor < getPurgeCursor(newest.cluster.State)
 }
 
-// getUptimeSince returns a lower bound of the time from record's batch to the newest. Format version 1 has no uptime.
+// getUptimeSince returns a lower bound of the time from record's batch to the newest.
+// Format version 1 has no uptime, and the upgrade's batch can have any, so the time counts from that batch.
 func (j *journal) getUptimeSince(record *batchRecord) time.Duration {
+	hasUptime := func(r *batchRecord) bool { return r.cluster.FormatVersion >= batch.FormatVersion2 }
+	if index := record.position.Index; !hasUptime(record) && hasUptime(j.getNewest()) {
+		offset := sort.Search(int(j.getNewest().position.Index-index), func(i int) bool { return hasUptime(j.getRecord(index + uint64(i))) })
+		record = j.getRecord(index + uint64(offset))
+	}
 	return j.getNewest().cluster.Uptime - record.cluster.Uptime
 }
 

@@ -37,6 +37,24 @@ func TestRestartDoesNotRenewTheRetention(t *testing.T) {
 	require.Equal(t, uint64(2), f.GetHead().TrimIndex)
 }
 
+func TestUpgradeFromFormatVersion1DoesNotAgeTheHistory(t *testing.T) {
+	f := newFixture(t, newModel(1), func(options *store.Options) {
+		options.Retention, options.PurgeInterval = store.Retention{MinAge: time.Second, MaxAge: time.Hour}, 100*time.Hour
+	})
+	journal := batchtest.NewVersion1Journal()
+	applyAfter := func(elapsed time.Duration) (trimIndex uint64) {
+		journal.AdvanceTime(elapsed, time.Unix(1, 0))
+		require.NoError(t, f.Apply(journal.BuildBatch(batchtest.Write{Key: "key", Value: []byte("value")})))
+		f.clock.Advance(time.Minute)
+		f.maintainUntilIdle()
+		return f.GetHead().TrimIndex
+	}
+	applyAfter(24 * time.Hour)
+	journal.Upgrade(batch.FormatVersion3)
+	require.Zero(t, applyAfter(time.Minute))
+	require.Equal(t, uint64(2), applyAfter(2*time.Hour), "the node was stopped for that time")
+}
+
 // No process lives for the 10 s after which it would write its log, so each applies all batches again.
 func TestRepeatedKillsDoNotRestoreExpiredHistory(t *testing.T) {
 	f := newFixture(t, newModel(1), func(options *store.Options) {

@@ -43,6 +43,9 @@ A change of the client alone was rejected: the watches of a healthy, distant rep
 
 **Test.** `client.TestWatchIsStaleInTimeIfAReplicaWithAnOldProofIsPaused`, `native.TestWatchOfANodeWithAnOldProofGetsAShortTimeoutAndEarlyHeartbeats` and `liveness.TestNoticeTimeoutEndsWithinTwoSecondsOfTheProof`, the second with a mutation.
 
+**Real processes.** An independent model tester paused a quorum, and then replicas behind delaying proxies. Before the fix, 22 of 241 notices took over 2 s, and up to 2.19 s. After it, the latest of 268 took 1.85 s.
+The timer caused no false notice in 54 handovers, at round trips of 200 to 1,000 ms. The CPU cost with thousands of watches was not measured.
+
 ## Open
 
 No change of the server can help the etcd clients of a paused node, which have no such timer. An HTTP watch gets neither field.

@@ -12,5 +12,7 @@ because a sample gives way only to one that projects a lower uptime. The estimat
 Ignoring every uptime of 0 was rejected: a new cluster has it for its first 200 ms, and would refuse reads of keys with a TTL.
 
 **Cost.** A count in format version 1 walks the index twice. Time that an earlier build failed to count is not restored.
+An independent model tester found that installing the fix with all voters stopped suspends the TTLs of such a cluster once, since no voter then has a valid sample. A rolling upgrade does not.
 
 **Test.** `ttlclock.TestSampleOfFormatVersion1DoesNotStopTheClockAfterAnUpgrade`, with a mutation. The tester's script passes, with its rolling restart.
+Over seven upgrade paths with five faults each, the second tester saw no early or late expiry in about 12,000 reads. Voters of the earlier build still caused late ones.
