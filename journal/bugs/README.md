@@ -340,5 +340,19 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K339](K339-rejoin-obeys-a-retired-address.md): a waiting replica obeys any voter at a retired address
 - [K340](K340-second-restore-blocks-a-rejoining-replica.md): with TLS, a second restore before the first review blocks rejoining replicas
 - [K341](K341-discarded-cluster-taken-for-a-successor.md): a rejoined replica takes the cluster that it discarded for its successor
-- [K342](K342-takeover-reports-a-restore.md): a `migrate-etcd` that takes over under load falsely reports that etcd was restored (open)
-- [K343](K343-late-upgrade-omits-a-compared-key.md): K150 remains through a node that applies `admin upgrade` late (open)
+- [K342](K342-takeover-reports-a-restore.md): a `migrate-etcd` that takes over under load falsely reports that etcd was restored
+- [K343](K343-late-upgrade-omits-a-compared-key.md): K150 remains through a node that applies `admin upgrade` late
+- [K344](K344-copy-skips-an-unreadable-history-file.md): a copy of the history permanently skips a file that its source could not read
+- [K345](K345-delayed-purge-or-resume-acts-on-a-later-state.md): the delayed first attempt of `purge-history` or `resume-ttls` acts on a later state
+- [K346](K346-simulator-leaves-no-time-for-its-write.md): the simulator leaves no time for its own write
+- [K347](K347-ttl-clock-stops-after-upgrade.md): TTLs stop during an outage after an upgrade from format version 1
+- [K348](K348-replace-voter-fails-through-the-new-voter.md): with TLS, `replace-voter` fails through the new voter
+- [K349](K349-lease-expires-on-a-live-replica.md): renewed leases expire on a live replica that cannot reach the writer
+- [K350](K350-http-refuses-a-saved-write-after-revocation.md): HTTP refuses the repeat of a saved write after a revocation
+- [K351](K351-backup-counts-expired-records.md): `backup` counts records that its file lacks
+- [K352](K352-history-since-stops-at-a-gap.md): `history --since` stops at one voter's gap after the clock stepped back
+- [K353](K353-embedded-watch-cursor-overflows.md): an embedded watch after cursor 2^64-1 starts at the current cursor
+- [K354](K354-gateway-client-stays-without-a-writer.md): a gateway client stays on a live node that cannot reach the writer
+- [K355](K355-history-since-lacks-its-trim-notice.md): `history --since` does not report removed changes after the clock stepped back
+- [K356](K356-abandoned-voter-stops-the-replicas.md): one voter of an abandoned restore stops the replicas
+- [K358](K358-upgrade-trims-the-history.md): `admin upgrade` from format version 1 trims the whole history
