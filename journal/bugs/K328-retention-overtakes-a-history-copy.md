@@ -21,3 +21,28 @@
 **Cost.** The older half can still wait until the pause or the writes end, while the other voters' retention removes it.
 
 **Test.** `archive.TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive`, with a mutation. In the tester's case with real processes, a pause of 40 s, the new voter copied the newer half within 20 s, and the rest after the pause.
+
+## With a paused voter and overwrites
+
+**Found by** an independent model tester of that fix. A new voter copied no file in 165 s.
+
+**Cause.** The source's oldest file refers to replaced records in a removed file, so each page waited 6 s for the paused voter, and the retention removed the source file first.
+The query for replaced records then failed as unanswered, not as absent, so the newer half was not tried.
+
+**Failed attempt.** Trying the newer half after any error. In a unit test, one transient error then made a new voter permanently skip changes that only the paused voter had.
+The older half cannot be split, and such a gap before the oldest file skipped whatever the answering voters lacked. The previous fix could already lead there.
+
+**Fix.**
+1. After a file's copy fails, its first page is requested again. If that is absent now, the failure counts as an absence.
+2. The gap before the oldest file, like any other, skips changes permanently only if their absence is confirmed.
+
+**Cost.** One more query for each failed file. A gap before the oldest file that cannot be split now waits for an unreachable voter if the others lack its first change.
+
+**Test.** `archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive` and `archive.TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers`, with mutations.
+`archive.TestNewVoterCopiesFromThePeersOldestChange` had required the unconfirmed skip, and now confirms the absence in that case.
+In two runs of the tester's case with real processes, the new voter copied the newer half within 40 s.
+
+## Still open
+
+A gap that cannot be split waits until the unreachable voter answers or is removed, while the other voters' retention removes it. That is the older half, the gap of a corrupt file, or a gap with the 4,096 IDs of an earlier release.
+Copying its end would leave no ID for changes that only that voter may have. `archive.TestOlderHalfOfAGapIsCopiedWhileAVoterIsUnresponsive` is expected to fail.

@@ -37,7 +37,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: copy only from the first cursor",
-		[]edit{{"store/archive/copy.go", `case target.isOldest:`, `case false:`}},
+		[]edit{{"store/archive/copy.go", `a.advanceStartCursor(cursor)`, `minCursor = target.lastCursor`}},
 		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",
 	},
 	{
@@ -74,6 +74,16 @@ var historyMutations = []mutation{
 		"history: skip changes that an unreachable voter may have",
 		[]edit{{"store/archive/copy.go", `case isAbsenceConfirmed:`, `default:`}},
 		"store/archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap",
+	},
+	{
+		"history: skip the oldest changes although an unreachable voter may have them",
+		[]edit{{"store/archive/copy.go", `isAbsenceConfirmed && target.isOldest`, `target.isOldest`}},
+		"store/archive.TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers",
+	},
+	{
+		"history: do not split a gap whose start is removed during the copy of a file",
+		[]edit{{"store/archive/copy.go", `return absence //`, `return err //`}},
+		"store/archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive",
 	},
 	{
 		"history: report the changes of an unread file as absent",
@@ -119,6 +129,11 @@ var historyMutations = []mutation{
 		"history: take a corrupt oldest file for expired",
 		[]edit{{"store/archive/archive.go", `a.startCursor = batch.Genesis.Cursor // The file's`, `_ = a.startCursor // The file's`}},
 		"store/archive.TestCopyReplacesACorruptOldestFile",
+	},
+	{
+		"history: leave no file ID for a gap after an unread file",
+		[]edit{{archiveFile, `a.unread[len(a.unread)-1].id+reservedIDCount`, `0`}},
+		"store/archive.TestGapAfterAnUnreadNewestFileIsCopied",
 	},
 	{
 		"history: keep changes that the store has lost",

@@ -236,6 +236,9 @@ func (a *Archive) loadFiles() error {
 		}
 		a.lastID = name.ID
 	}
+	if len(a.unread) > 0 { // A later start may find a gap after an unread file, whose lastCursor is unknown.
+		a.lastID = max(a.lastID, a.unread[len(a.unread)-1].id+reservedIDCount)
+	}
 	return nil
 }
 

@@ -60,6 +60,32 @@ func TestHistoryFileOutlivesAPassingReadError(t *testing.T) {
 	require.Equal(t, f.changes, changes)
 }
 
+func TestGapAfterAnUnreadNewestFileIsCopied(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.put("key", "in the finished file")
+	require.NoError(t, f.archive.flushFile())
+	f.advanceTime(2 * time.Minute)
+	for range 4 { // These exceed CheckpointInterval, so the trim of the finished file's changes is durable.
+		f.put("key", strings.Repeat("v", 32<<10))
+	}
+	require.Len(t, f.archive.files, 1)
+	require.NoError(t, f.store.Close()) // The unfinished file is lost.
+	f.fs.SetUnreadable(archiveDirectory+"/"+f.archive.files[0].getName().String(), 0, syscall.EIO)
+	f.openNode()
+	f.put("key", "after the gap")
+	require.Len(t, f.archive.unread, 1)
+
+	require.NoError(t, f.archive.Close())
+	require.NoError(t, f.store.Close())
+	f.fs.Heal()
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	changes, err := f.readAll(f.newQuery(allKeys, 1))
+	require.NoError(t, err)
+	require.Equal(t, f.changes, changes)
+}
+
 func TestUnreadFileIsNotReportedAsAbsent(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.writeGap(1)
