@@ -108,3 +108,10 @@ It accepted the replacement on condition of two windows of 1 s, which it wrote, 
 ## Mutations that a second check hid
 
 The check of an unfinished migration against etcd's history ([K270](bugs/K270-migration-follows-restored-etcd.md)) also detects what one older mutation lets through. That mutation now names a new test, in which etcd has compacted that history.
+
+## Two repairs of test harnesses
+
+A model that wrote neither reviewed and accepted both.
+
+- The [handover test](flaky-tests.md#a-handover-under-the-race-detector) uses smaller log segments. Its load, timeouts and assertions are the same, and the stall that it no longer has by accident has a test in virtual time.
+- The simulator's exemption follows the seed's delays ([K346](bugs/K346-simulator-leaves-no-time-for-its-write.md)). Writes must still succeed within the limit of 60 s, and again after the timer. It now applies to timers that end up to 600 ms earlier.

@@ -28,7 +28,8 @@ Other commands need no search, because they succeed only if they remove every li
 
 **Cost.** Those commands search twice, which usually takes 2 s more. With `--silent-for` it took 5.8 s in all, and up to 10.2 s while voters were paused. The default `--timeout` of `fleet remove` is therefore 20 s instead of 10 s.
 
-**Limits.** A process that was silent when it was listed stays in the condition, even if it returns before the command ends. Two rows of one process, under different certificate names, share an ID.
+**Open.** A process that was silent when it was listed stays in the condition, even if it returns before the command ends. `roster.TestDelayedRemovalKeepsAProcessThatReturnedDuringTheCommand` is expected to fail.
+Two rows of one process, under different certificate names, share an ID.
 
 **Tests.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand`, with a mutation, and `roster.TestRemovalBySilenceSkipsAnUnlistedProcess`. In the first, the running process now reports throughout the listing, which takes time.
 Both real-process cases pass, with the proxy holding the removal and not the listing. So do the tester's three cases of the first fix.

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,10 +10,21 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 func TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand(t *testing.T) {
+	runDelayedRemoval(t, true, func(t *testing.T, violation error) { require.NoError(t, violation) })
+}
+
+func TestDelayedRemovalKeepsAProcessThatReturnedDuringTheCommand(t *testing.T) {
+	runDelayedRemoval(t, false, func(t *testing.T, violation error) {
+		knownbug.ExpectFailure(t, "K338", violation, "removes the running process")
+	})
+}
+
+func runDelayedRemoval(t *testing.T, reportsDuringListing bool, checkResult func(t *testing.T, violation error)) {
 	for name, request := range map[string]*peerpb.RemoveMembersRequest{
 		"by name":    {Names: []string{"replica"}},
 		"by silence": {SilentForNanos: int64(time.Second)},
@@ -25,11 +37,12 @@ func TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand(t *testing.T) {
 				clusterstate.Change{Table: clusterstate.Roster, Key: "running", Value: running.Encode()},
 			)})
 			require.NoError(t, err)
-			// The running process reports to the voter while the CLI lists the processes.
 			agent, position := v.admin.agent, &peerpb.ConfirmedPosition{MemberIds: []byte{5, 0, 0, 0, 0, 0, 0, 0}}
 			sendReport := func() {
 				position.Index = v.store.GetHead().Index
-				agent.usePositions(func(now time.Duration) { agent.positions.recordPosition("", position, now) })
+				if reportsDuringListing {
+					agent.usePositions(func(now time.Duration) { agent.positions.recordPosition("", position, now) })
+				}
 				_, _ = v.saveRequest(t.Context(), Request{}) // A barrier cannot fail. Only a report of a later index counts as activity.
 			}
 			sendReport()
@@ -52,8 +65,11 @@ func TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand(t *testing.T) {
 			require.NotEmpty(t, j.head.State.GetRows(clusterstate.Roster).GetValue("running"))
 
 			// The first attempt arrives during a partition. A refusal and an empty plan are both correct.
-			delayed, _ := planAttempt(false)
-			require.Empty(t, delayed.Updates)
+			var violation error
+			if delayed, _ := planAttempt(false); len(delayed.Updates) > 0 {
+				violation = fmt.Errorf("the delayed attempt removes the running process of %q", delayed.RemovedNames)
+			}
+			checkResult(t, violation)
 		})
 	}
 }
