@@ -227,10 +227,6 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 	for _, voter := range ownVoters {
 		addresses = append(addresses, voter.Address)
 	}
-	// Such a node has data from before a restore. A live predecessor counts, because the restore may have been rolled back.
-	isStalePredecessor := func(status *peerpb.NodeStatus) bool {
-		return !status.IsLive() && slices.Contains(predecessorIDs, hex.EncodeToString(status.ClusterId))
-	}
 	var foreignResults []probeResult
 	var seedCount, voterCount, ownVoterCount int
 	for result := range n.probeAddresses(ctx, addresses) {
@@ -243,10 +239,11 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 		case isOwn && result.index >= len(n.options.Seeds):
 			ownVoterCount++
 		case !n.hasOtherClusterID(status):
+		case !status.IsLive() && slices.Contains(predecessorIDs, hex.EncodeToString(status.ClusterId)):
+			// The node has data from before a restore. A live predecessor counts, because the restore may have been rolled back.
 		case result.index >= len(n.options.Seeds):
 			voterCount++
 			foreignResults = append(foreignResults, result)
-		case isStalePredecessor(status):
 		case !n.hasOtherClusterName(status):
 			seedCount++
 			foreignResults = append(foreignResults, result)
@@ -265,7 +262,7 @@ func (n *Replicator) checkClusterExists(ctx context.Context) error {
 	for _, result := range foreignResults {
 		// A seed's address may have left the store's cluster, so any voter of that cluster overrides a seed.
 		isOverridden := result.index < len(n.options.Seeds) && ownVoterCount > 0
-		if isStalePredecessor(result.status) || isOverridden || !allowsRejoin(result.status, oldClusterID) {
+		if isOverridden || !allowsRejoin(result.status, oldClusterID) {
 			continue
 		}
 		if successor := probeSuccessor(ctx, voters, addresses[result.index], oldClusterID); successor != nil {

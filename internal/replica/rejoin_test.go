@@ -369,7 +369,8 @@ func TestStaleSeedOfTheDiscardedClusterProvesNoReplacement(t *testing.T) {
 		"one voter of an abandoned restore": {own, voterStatuses{own, rolledBack}, false},
 		"retired address":                   {discarded, voterStatuses{own}, false},
 		"one reverted voter":                {discarded, voterStatuses{discarded}, false},
-		"control with most voters reverted": {discarded, voterStatuses{discarded, discarded}, true},
+		"most voters reverted":              {discarded, voterStatuses{discarded, discarded}, false},
+		"control with most voters live":     {discarded, voterStatuses{newStatus(discardedID, ""), newStatus(discardedID, "")}, true},
 		"control with a live seed":          {newStatus(discardedID, ""), voterStatuses{}, true},
 		"control with a third cluster":      {newStatus(batch.ClusterID{9}, "no writer"), voterStatuses{own}, true},
 	}

@@ -14,7 +14,7 @@
 
 **Cost.** If a restore is rolled back to the old data directories, a replica that reaches only stale seeds of the old cluster keeps serving stale reads until one of them is live.
 
-**Limit.** The discarded cluster still counts at most of the voters' addresses, or if it is live at every seed, because a rollback looks the same. So does a cluster for which `fleet rejoin` was never run.
+**Limit.** The discarded cluster still counts if it is live at every seed or at most of the voters' addresses, because a rollback looks the same. So does a cluster for which `fleet rejoin` was never run.
 The replica then keeps its data, and refuses reads until it is restarted.
 
 **Test.** `replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement` has two mutations, of which one undoes the fix.

@@ -6,10 +6,11 @@
 
 **Cause.** The replica stayed live through another voter, and held each renewal for 15 s without an error. clientv3 changes its endpoint only after one.
 
-**Fix.** A keep-alive stream ends with `Unavailable` once its oldest renewal has waited for a fifth of the lease's TTL, and at least 2 s, on a node that was live throughout.
+**Fix.** A keep-alive stream ends with `Unavailable` once its oldest renewal has waited for a fifth of the shortest TTL on that stream, and at least 2 s, on a node that was live throughout.
 
 **Failed attempts.** Applying the forwarder's timeout of 3 s to a resent renewal lost 7 leases in one of two runs: by reading, the connection's failure takes another 2 s to show.
 A third of the TTL lost one or two leases in two of four runs, probably because the client's next stream can reach the same node.
+The oldest renewal's own TTL let a lease of 60 s hold up one of 10 s, as an independent model tester showed in 3 of 3 runs.
 
 **Cost.** A live node on which every renewal takes longer than that answers none, although each is saved. Its clients then give up their leases.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,25 +35,28 @@ type pendingRenewal struct {
 	result chan forward.Result
 	// release ends the charge for the request, which covers this record until its answer.
 	release func()
-	// deadline applies only if livenessChanged is still open then.
-	deadline        time.Time
+	// The node's liveness has not changed since startTime while livenessChanged is open.
+	startTime       time.Time
 	livenessChanged <-chan struct{}
 }
 
-// setRenewalDeadline leaves time for three attempts of a client that renews after a third of the TTL. Its second may reach this node again.
-func (a *adapter) setRenewalDeadline(renewal *pendingRenewal) {
-	renewal.deadline = time.Now().Add(max(a.service.GetLeaseTTL(renewal.id)/5, minRenewalTimeout))
-	renewal.livenessChanged = a.service.GetLivenessChangeChannel()
+func (a *adapter) startRenewalTimer(renewal *pendingRenewal) {
+	renewal.startTime, renewal.livenessChanged = time.Now(), a.service.GetLivenessChangeChannel()
+}
+
+// getRenewalTimeout leaves time for three attempts of a client that renews after a third of the TTL. Its second may reach this node again.
+func (a *adapter) getRenewalTimeout(id int64) time.Duration {
+	return max(a.service.GetLeaseTTL(id)/5, minRenewalTimeout)
 }
 
 // checkRenewalDeadline fails if the node has been live throughout the wait: it gets batches, but does not reach the writer.
 // A stale node keeps waiting, since a failover or slow disks delay a renewal on every node.
-func (a *adapter) checkRenewalDeadline(renewal *pendingRenewal) error {
+func (a *adapter) checkRenewalDeadline(renewal *pendingRenewal, timeout time.Duration) error {
 	select {
 	case <-renewal.livenessChanged:
-		a.setRenewalDeadline(renewal)
+		a.startRenewalTimer(renewal)
 	default:
-		if len(renewal.result) == 0 && time.Now().After(renewal.deadline) && a.service.GetOutageDuration() == 0 {
+		if len(renewal.result) == 0 && time.Since(renewal.startTime) > timeout && a.service.GetOutageDuration() == 0 {
 			return errRenewalOverdue
 		}
 	}
@@ -71,13 +75,14 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 	var pending, ending []pendingRenewal
 	var endingCheck, denialTimer <-chan time.Time
 	var denial error
+	renewalTimeout := time.Duration(math.MaxInt64) // The shortest lease decides, since its renewal can wait behind any other.
 	for err == nil && (requests != nil || len(pending)+len(ending) > 0) {
 		if a.lacksRequiredWriter(ctx) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		admitted, oldest, checks := requests, pendingRenewal{}, leaderChecks
 		if len(pending) > 0 {
-			if err := a.checkRenewalDeadline(&pending[0]); err != nil {
+			if err := a.checkRenewalDeadline(&pending[0], renewalTimeout); err != nil {
 				return err
 			}
 			oldest, checks = pending[0], checkTicks
@@ -98,7 +103,8 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 				renewal := pendingRenewal{id: id, result: make(chan forward.Result, 1), release: request.Release}
 				pending = append(pending, renewal)
 				a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) { renewal.result <- result })
-				a.setRenewalDeadline(&pending[len(pending)-1])
+				a.startRenewalTimer(&pending[len(pending)-1])
+				renewalTimeout = min(renewalTimeout, a.getRenewalTimeout(id))
 			}
 		case result := <-oldest.result:
 			pending = pending[1:]

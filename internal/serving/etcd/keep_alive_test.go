@@ -67,15 +67,20 @@ func TestIdleKeepAliveStreamRetainsNoRequest(t *testing.T) {
 	require.Less(t, measureHeapSize()-initialSize, streamCount*paddingSize/2)
 }
 
-// startHeldRenewal returns a stream with a renewal that the writer holds, for a lease of 15 s.
+// startHeldRenewal returns a stream with renewals that the writer holds, for a lease of an hour and then one of 15 s.
 func startHeldRenewal(t *testing.T, node *testnode.Instance) pb.Lease_LeaseKeepAliveClient {
 	client, ctx := pb.NewLeaseClient(node.Connect(t, nil)), testnode.NewContext(t)
-	granted, err := client.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 15})
-	require.NoError(t, err)
+	grants := []*pb.LeaseGrantRequest{{ID: 1, TTL: 3600}, {ID: 2, TTL: 15}}
+	for _, grant := range grants {
+		_, err := client.LeaseGrant(ctx, grant)
+		require.NoError(t, err)
+	}
 	node.Writer.SetPaused(true)
 	stream, err := client.LeaseKeepAlive(ctx)
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
+	for _, grant := range grants {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: grant.ID}))
+	}
 	return stream
 }
 
@@ -98,5 +103,5 @@ func TestStaleNodeKeepsWaitingForARenewal(t *testing.T) {
 	node.Writer.SetPaused(false)
 	renewal, err := stream.Recv()
 	require.NoError(t, err)
-	require.EqualValues(t, 15, renewal.TTL)
+	require.EqualValues(t, 3600, renewal.TTL)
 }
