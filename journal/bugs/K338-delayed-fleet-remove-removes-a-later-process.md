@@ -33,3 +33,6 @@ Two rows of one process, under different certificate names, share an ID.
 
 **Tests.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand`, with a mutation, and `roster.TestRemovalBySilenceSkipsAnUnlistedProcess`. In the first, the running process now reports throughout the listing, which takes time.
 Both real-process cases pass, with the proxy holding the removal and not the listing. So do the tester's three cases of the first fix.
+
+An independent model tester showed the open case on real processes, in 2 of 2 runs. It judged the first test weaker than the one that it replaced, whose process reported only before the listing.
+Silence during the listing is what the expected-to-fail test now has. No test notices if `listSilentProcessIDs` ignores the duration.

@@ -10,5 +10,7 @@
 **Fix.** The query ends early only at the oldest file, if no gap precedes it. [K355](K355-history-since-lacks-its-trim-notice.md) remains there.
 
 **Cost.** A query with `since` asks the other voters for each gap. If none supplies it, the last page has a `trim_cursor`, even if the gap is older than `since`.
+An independent model tester found that the start of a restored journal counted as such a gap. A store that has trimmed no batch now rules that out (`TestHistorySinceATimeIsCompleteAfterARestore`).
+A voter that joins later cannot, so it may still report a truncation that omits nothing.
 
 **Test.** `store/archive.TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack`. The case passes on real processes.

@@ -168,6 +168,9 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if head.Index == 0 && head.Position != batch.Genesis {
 		return false, nil // A restored store may yet join a cluster that has started at a lower cursor.
 	}
+	if head.TrimIndex == 0 { // No change precedes the start of a restored journal.
+		a.startCursor = max(a.startCursor, head.TrimCursor)
+	}
 	maxSize, err := a.enforceRetention(head)
 	if err != nil {
 		return false, err

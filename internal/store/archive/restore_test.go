@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -35,4 +37,21 @@ func TestVoterThatIsRestoredLateJoinsAtALowerCursor(t *testing.T) {
 	changes, err := late.readAll(late.newQuery(allKeys, joinCursor))
 	require.NoError(t, err)
 	require.Equal(t, late.changes, changes)
+}
+
+func TestHistorySinceATimeIsCompleteAfterARestore(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	require.NoError(t, store.Restore(store.Options{FS: f.fs, Directory: "store", Clock: f.clock}, store.Content{
+		Cursor: 1000, Cluster: batch.Cluster{FormatVersion: batch.LatestFormatVersion}, Records: func(func(kv.Record, error) bool) {},
+	}))
+	f.openNode()
+	f.journal.Builder = batch.NewBuilder(batchtest.ClusterID, f.store.GetHead().Position, 1)
+	f.put("key", "old")
+	f.advanceTime(time.Second)
+	f.put("key", "new")
+	query := f.newQuery(allKeys, 1)
+	query.IsDescending, query.Since = true, f.now
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Equal(t, f.changes[1:], changes)
 }
