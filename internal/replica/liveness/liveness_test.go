@@ -214,3 +214,12 @@ func TestNoticeTimeoutEndsWithinTwoSecondsOfTheProof(t *testing.T) {
 	r.clock.Advance(time.Second)
 	require.Equal(t, minNoticeTimeout, r.GetNoticeTimeout())
 }
+
+func TestReturnToAnOlderReportDoesNotShortenTheOutage(t *testing.T) {
+	r := newLiveReplica(t)
+	lossTime := r.clock.GetElapsed()
+	r.applyHeartbeats(MaxLag-heartbeatInterval, nil)
+	r.receiveReport(Report{CreatedAt: lossTime - heartbeatInterval}) // That is the last report of another upstream.
+	require.False(t, r.GetState().Live)
+	require.Equal(t, lossTime+checkInterval, r.GetState().LastLiveTime)
+}

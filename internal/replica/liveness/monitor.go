@@ -68,6 +68,8 @@ type Lag struct {
 	// StaleReason is empty if the replica may call itself live, until the elapsed time LiveUntil.
 	StaleReason string
 	LiveUntil   time.Duration
+	// IsUnanswered is true without a recent report. After a change of the upstream, that can precede LiveUntil.
+	IsUnanswered bool
 	// Failover is the latest one that the upstream has reported.
 	Failover Failover
 }
@@ -101,7 +103,7 @@ func (m *LagMonitor) MeasureLag(appliedIndex uint64, now time.Duration) Lag {
 	}
 	switch {
 	case m.latest == Report{} || now >= m.latest.CreatedAt+MaxLag:
-		lag.StaleReason = "no upstream answers"
+		lag.StaleReason, lag.IsUnanswered = "no upstream answers", true
 	case m.latest.StaleReason != "":
 		lag.StaleReason = m.latest.StaleReason
 	case now >= lag.LiveUntil:

@@ -237,7 +237,7 @@ func (t *Tracker) publishStateSince(reason string, faultTime time.Duration) {
 	if previous.Live {
 		next.StaleCount++
 		next.LastStaleReason, next.LastLiveTime = reason, min(t.silentAt-SilenceTimeout, faultTime)
-		if t.clock.GetElapsed() >= t.lag.LiveUntil { // Batches that arrive without a proof may be old.
+		if t.lag.IsUnanswered || t.clock.GetElapsed() >= t.lag.LiveUntil { // Batches that arrive without a proof may be old.
 			next.LastLiveTime = min(next.LastLiveTime, t.lag.LiveUntil-MaxLag+checkInterval)
 		}
 	}

@@ -49,14 +49,14 @@ func (a *adapter) getRenewalTimeout(id int64) time.Duration {
 	return max(a.service.GetLeaseTTL(id)/5, minRenewalTimeout)
 }
 
-// checkRenewalDeadline fails if the node has been live throughout the wait: it gets batches, but does not reach the writer.
+// checkRenewalDeadline fails if the node has been live throughout the wait, and got no result at all: it gets batches, but does not reach the writer.
 // A stale node keeps waiting, since a failover or slow disks delay a renewal on every node.
 func (a *adapter) checkRenewalDeadline(renewal *pendingRenewal, timeout time.Duration) error {
 	select {
 	case <-renewal.livenessChanged:
 		a.startRenewalTimer(renewal)
 	default:
-		if len(renewal.result) == 0 && time.Since(renewal.startTime) > timeout && a.service.GetOutageDuration() == 0 {
+		if len(renewal.result) == 0 && time.Since(renewal.startTime) > timeout && a.service.GetResultAge() > timeout && a.service.GetOutageDuration() == 0 {
 			return errRenewalOverdue
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
@@ -104,4 +105,18 @@ func TestStaleNodeKeepsWaitingForARenewal(t *testing.T) {
 	renewal, err := stream.Recv()
 	require.NoError(t, err)
 	require.EqualValues(t, 3600, renewal.TTL)
+}
+
+func TestNodeThatGetsOtherResultsKeepsWaitingForARenewal(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	stream := startHeldRenewal(t, node)
+	for range 18 {
+		node.Forwarder.Submit(forward.Request{Transaction: txn.New(txn.NewPut([]byte("key"), nil))}, func(forward.Result) {})
+		time.Sleep(200 * time.Millisecond)
+		node.Writer.OrderOnlyTransactions()
+	}
+	node.Writer.SetPaused(false)
+	_, err := stream.Recv()
+	require.NoError(t, err)
 }

@@ -94,6 +94,13 @@ func (f *Forwarder) GetPendingCount() int {
 	return f.session.GetPendingCount()
 }
 
+// GetResultAge returns the time since a batch last held a request of this node.
+func (f *Forwarder) GetResultAge() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.options.Clock.GetElapsed() - f.session.resultTime
+}
+
 func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
 	head := f.options.Store.GetHead()
 	request.FingerprintKey = txn.GetFingerprintKey(head.State)

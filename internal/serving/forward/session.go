@@ -45,6 +45,8 @@ type Session struct {
 	plannedSinceEpoch uint64
 	// tickTime is the argument of the last Tick.
 	tickTime time.Duration
+	// resultTime is when the session last read one of its requests in a batch, even an abandoned one.
+	resultTime time.Duration
 
 	// window[i] is the request with sequence number firstSequence + i, or nil once it has completed.
 	// window[0] is never nil.
@@ -236,6 +238,7 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		if entry.Session != s.id {
 			continue
 		}
+		s.resultTime = now
 		if pending := s.findRequest(entry.Sequence); pending != nil {
 			result := newRecordedResult(&pending.Request, &entry)
 			if entry.Outcome == batch.OutcomeIDReused && pending.UpgradedTransaction != nil && saved.GetFormatVersion() >= batch.FormatVersion3 {

@@ -319,6 +319,21 @@ func TestAbandonedRequestIsRefusedOnlyIfNoAttemptCanBeOrdered(t *testing.T) {
 	require.Nil(t, session.TakeMessage(time.Minute))
 }
 
+func TestOnlyOwnRequestsAdvanceTheResultTime(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Transaction: put})
+	_, otherMessage := cluster.startSession(2, Request{Transaction: put})
+	session.CancelAll(context.Canceled)
+	cluster.saveMessage(message)
+	cluster.saveMessage(otherMessage)
+	batches, err := cluster.store.ReadBatches(session.GetApplied().Index, readSize)
+	require.NoError(t, err)
+	require.Len(t, batches, 2)
+	session.ObserveBatch(batches[0], time.Second)
+	session.ObserveBatch(batches[1], time.Minute)
+	require.Equal(t, time.Second, session.resultTime)
+}
+
 func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 	session := NewSession(1)
 	submitPut := func(clientName string, valueSize int) uint64 {

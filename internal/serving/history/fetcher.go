@@ -67,8 +67,18 @@ func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Pa
 		return archive.Page{}, archive.ErrExpired
 	}
 	if query.Start.Cursor <= purgeCursor {
+		if query.IsDescending && !query.Since.IsZero() { // Only the whole query can show that Since ends it after the purge.
+			page, err := f.fetchPage(ctx, head, query)
+			if !slices.ContainsFunc(page.Changes, func(change archive.Change) bool { return change.Cursor <= purgeCursor }) {
+				return page, err
+			}
+		}
 		query.Start = archive.NewPositionAfter(purgeCursor)
 	}
+	return f.fetchPage(ctx, head, query)
+}
+
+func (f *Fetcher) fetchPage(ctx context.Context, head *store.Head, query archive.Query) (archive.Page, error) {
 	request := encodeQuery(query)
 	request.ClusterId, request.Client = head.ClusterID[:], string(admission.GetCall(ctx).GetClient())
 	var calls sync.WaitGroup

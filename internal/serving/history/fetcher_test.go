@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,9 @@ const silentCode = codes.DeadlineExceeded
 // missingRecordCode makes a fakeVoter have the changes, but not the records that they replaced.
 const missingRecordCode = codes.DataLoss
 
+// afterLastChange is a Since for which a fakeVoter finishes a descending query without a change.
+var afterLastChange = time.Unix(1000, 0)
+
 // fakeVoter fails with code, or returns the oldest change of the query, with its number as the next cursor.
 type fakeVoter struct {
 	peerpb.UnimplementedHistoryServer
@@ -40,6 +44,9 @@ func (v *fakeVoter) ReadArchive(ctx context.Context, query *peerpb.ArchiveQuery)
 	}
 	changes := []*peerpb.ArchivedChange{{Cursor: query.Start.Cursor}}
 	page := &peerpb.ArchivePage{Changes: changes, Next: &peerpb.ChangePosition{Cursor: v.number}}
+	if decodeQuery(query).Since.Equal(afterLastChange) {
+		return &peerpb.ArchivePage{Next: query.Start}, nil
+	}
 	if query.WithDetails && v.number == 1 { // The other voters run a release without details.
 		page.Details = []*peerpb.ArchivedChangeDetail{{}}
 	}
@@ -150,9 +157,17 @@ func TestFetcherHidesPurgedChangesThatALaggingVoterHas(t *testing.T) {
 	require.ErrorIs(t, err, archive.ErrExpired)
 
 	query.IsDescending = true
+	for _, query.Since = range []time.Time{{}, time.Unix(1, 0)} {
+		page, err := fetcher.ReadPage(t.Context(), query)
+		require.NoError(t, err)
+		require.Equal(t, []archive.Change{{Cursor: purgeCursor + 1}}, page.Changes)
+	}
+
+	query.Since = afterLastChange
 	page, err := fetcher.ReadPage(t.Context(), query)
 	require.NoError(t, err)
-	require.Equal(t, []archive.Change{{Cursor: purgeCursor + 1}}, page.Changes)
+	query.Advance(page)
+	require.True(t, query.IsFinished(), "a further page would report the purge as a truncation")
 }
 
 func TestVotersAreAskedFromTheNearest(t *testing.T) {

@@ -137,6 +137,9 @@ func (s *Service) GetLeaseTTL(id int64) time.Duration {
 	return time.Duration(granted.TTL) * time.Millisecond
 }
 
+// GetResultAge returns the time since the node last saw that one of its requests had reached the writer.
+func (s *Service) GetResultAge() time.Duration { return s.options.Forwarder.GetResultAge() }
+
 // listEndedLeases returns the leases whose end a client could conclude from result.
 func listEndedLeases(request *forward.Request, result forward.Result) (ids []int64) {
 	isRevoked := result.Err == nil && request.Lease.GetAction() == peerpb.LeaseAction_LEASE_ACTION_REVOKE

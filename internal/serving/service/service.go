@@ -38,6 +38,7 @@ type Forwarder interface {
 	Submit(request forward.Request, onResult func(forward.Result))
 	Write(ctx context.Context, request forward.Request) forward.Result
 	PassBarrier(ctx context.Context) (cursor uint64, err error)
+	GetResultAge() time.Duration
 }
 
 // Options holds the parts of a node that the service uses.

@@ -119,6 +119,19 @@ func (w *Writer) SetPaused(isPaused bool) {
 	w.orderHeldRequests()
 }
 
+// OrderOnlyTransactions orders the held messages that have no lease request. The writer must be paused.
+func (w *Writer) OrderOnlyTransactions() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.held = slices.DeleteFunc(w.held, func(request *peerpb.ForwardRequest) bool {
+		if slices.ContainsFunc(request.Writes, func(write *peerpb.ForwardedWrite) bool { return write.GetLease() != nil }) {
+			return false
+		}
+		return assert.NoError(w.t, w.sequencer.Add(sequencer.Request{ForwardRequest: request}, w.applyBatch))
+	})
+	w.applyBatch(w.sequencer.Seal(nil))
+}
+
 // HoldsTransaction reports whether a transaction has arrived since the writer was paused.
 func (w *Writer) HoldsTransaction() bool {
 	w.mutex.Lock()
