@@ -355,4 +355,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K354](K354-gateway-client-stays-without-a-writer.md): a gateway client stays on a live node that cannot reach the writer
 - [K355](K355-history-since-lacks-its-trim-notice.md): `history --since` does not report removed changes after the clock stepped back
 - [K356](K356-abandoned-voter-stops-the-replicas.md): one voter of an abandoned restore stops the replicas
+- [K357](K357-gap-after-an-unreadable-history-file.md): a kill and a read error on the newest history file leave a gap that is never copied
 - [K358](K358-upgrade-trims-the-history.md): `admin upgrade` from format version 1 trims the whole history
+- [K359](K359-no-leader-is-late-after-a-change-of-upstream.md): `no leader` can take 3 s after a replica's outbound traffic stops
+- [K360](K360-history-since-reports-a-purge.md): after a purge, every `history --since` reports a truncated history
+- [K361](K361-revert-counts-deleted-keys.md): `revert` counts keys that were created and deleted again
