@@ -32,17 +32,15 @@ The query for replaced records then failed as unanswered, not as absent, so the 
 **Failed attempt.** Trying the newer half after any error. In a unit test, one transient error then made a new voter permanently skip changes that only the paused voter had.
 The older half cannot be split, and such a gap before the oldest file skipped whatever the answering voters lacked. The previous fix could already lead there.
 
-**Fix.**
+**A second attempt, undone.**
 1. After a file's copy fails, its first page is requested again. If that is absent now, the failure counts as an absence.
 2. The gap before the oldest file, like any other, skips changes permanently only if their absence is confirmed.
 
-**Cost.** One more query for each failed file. A gap before the oldest file that cannot be split now waits for an unreachable voter if the others lack its first change.
-
-**Test.** `archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive` and `archive.TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers`, with mutations.
-`archive.TestNewVoterCopiesFromThePeersOldestChange` had required the unconfirmed skip, and now confirms the absence in that case.
-In two runs of the tester's case with real processes, the new voter copied the newer half within 40 s.
+With real processes, the new voter then copied the newer half within 40 s. But the next independent model tester showed two regressions with a dead voter, which is the more common fault:
+a new voter copied only the newer half in 2 of 16 replacements, and corrupt oldest files were not copied again. A test had also been weakened for it, and is restored.
 
 ## Still open
 
 A gap that cannot be split waits until the unreachable voter answers or is removed, while the other voters' retention removes it. That is the older half, the gap of a corrupt file, or a gap with the 4,096 IDs of an earlier release.
-Copying its end would leave no ID for changes that only that voter may have. `archive.TestOlderHalfOfAGapIsCopiedWhileAVoterIsUnresponsive` is expected to fail.
+Copying its end would leave no ID for changes that only that voter may have. Before the oldest file, such changes are skipped permanently instead.
+`archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive` and `TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers` are expected to fail, for the two cases of the undone attempt.

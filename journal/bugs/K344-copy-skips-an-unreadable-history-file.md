@@ -21,7 +21,7 @@ Only waiting for the file was rejected on paper: one bad sector could keep a new
 **Cost.** Two queries every 10 s for a skipped part that no voter has, until the retention passes it. A gap that cannot be split, such as that of a corrupt file, waits at the unreadable file.
 So does a copy whose replaced records may be in that file, if no other voter has the change.
 
-**Limits.** A source of an earlier release still reports the file as absent. A gap before the oldest file that has fewer than 8,192 IDs was still copied from where the answering voters' history begins, until [K328](K328-retention-overtakes-a-history-copy.md#with-a-paused-voter-and-overwrites) removed that exception.
+**Limits.** A source of an earlier release still reports the file as absent. A gap before the oldest file that has fewer than 8,192 IDs is still copied from where the answering voters' history begins.
 
 **Test.** `archive.TestUnreadFileIsNotReportedAsAbsent`, `archive.TestSkippedChangesAreCopiedAfterTheirSourceRecovers` and `archive.TestSplitGapBeforeTheOldestFileIsCopiedAfterARestart`, with mutations.
 Both cases with real processes now list 30 of 30.

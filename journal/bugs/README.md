@@ -360,3 +360,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K359](K359-no-leader-is-late-after-a-change-of-upstream.md): `no leader` can take 3 s after a replica's outbound traffic stops
 - [K360](K360-history-since-reports-a-purge.md): after a purge, every `history --since` reports a truncated history
 - [K361](K361-revert-counts-deleted-keys.md): `revert` counts keys that were created and deleted again
+- [K362](K362-purge-removes-an-unread-history-file.md): after any purge, a read error removes the oldest history file for good

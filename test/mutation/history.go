@@ -37,7 +37,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: copy only from the first cursor",
-		[]edit{{"store/archive/copy.go", `a.advanceStartCursor(cursor)`, `minCursor = target.lastCursor`}},
+		[]edit{{"store/archive/copy.go", `case target.isOldest:`, `case false:`}},
 		"store/archive.TestNewVoterCopiesFromThePeersOldestChange",
 	},
 	{
@@ -74,16 +74,6 @@ var historyMutations = []mutation{
 		"history: skip changes that an unreachable voter may have",
 		[]edit{{"store/archive/copy.go", `case isAbsenceConfirmed:`, `default:`}},
 		"store/archive.TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap",
-	},
-	{
-		"history: skip the oldest changes although an unreachable voter may have them",
-		[]edit{{"store/archive/copy.go", `isAbsenceConfirmed && target.isOldest`, `target.isOldest`}},
-		"store/archive.TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers",
-	},
-	{
-		"history: do not split a gap whose start is removed during the copy of a file",
-		[]edit{{"store/archive/copy.go", `return absence //`, `return err //`}},
-		"store/archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive",
 	},
 	{
 		"history: report the changes of an unread file as absent",

@@ -81,7 +81,7 @@ func (a *Archive) CopyGaps(ctx context.Context, readPage ReadPageFunc) error {
 			case absence == nil:
 			case !isAbsenceConfirmed && target.canSplit:
 				minCursor, err = a.splitGap(ctx, copier, target, cursor)
-			case isAbsenceConfirmed && target.isOldest:
+			case target.isOldest:
 				a.advanceStartCursor(cursor)
 				continue
 			case isAbsenceConfirmed: // No file ID remains for the skipped changes.
@@ -181,9 +181,6 @@ func (a *Archive) copyFile(ctx context.Context, copier gapCopier, target gap, af
 	}
 	if err := copier.appendPages(ctx, query, page); err != nil {
 		copier.writer.Abort()
-		if _, absence := copier.readPage(ctx, query); errors.Is(absence, ErrNotArchived) {
-			return absence // The source's retention has passed afterCursor, which can fail an undo query with another error.
-		}
 		return err
 	}
 	if err := copier.finishFile(); err != nil {

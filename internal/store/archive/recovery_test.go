@@ -86,6 +86,30 @@ func TestGapAfterAnUnreadNewestFileIsCopied(t *testing.T) {
 	require.Equal(t, f.changes, changes)
 }
 
+func TestUnreadOldestFileThatAnEarlierPurgeRemovesIsCopied(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	purgeCursor := f.put("key", "purged")
+	f.journal.ChangeState(store.NewPurgeRow(purgeCursor))
+	for _, value := range []string{"first", "second"} {
+		f.put("key", value)
+		require.NoError(t, f.archive.flushFile())
+	}
+	f.advanceTime(2 * time.Minute)
+	for range 4 { // These exceed CheckpointInterval, so the trim is durable.
+		f.put("key", strings.Repeat("v", 32<<10))
+	}
+	require.NoError(t, f.archive.Close())
+	require.NoError(t, f.store.Close())
+	f.fs.SetUnreadable(archiveDirectory+"/"+f.archive.files[0].getName().String(), 0, syscall.EIO)
+	f.openNode()
+	require.NoError(t, f.runArchive())
+	f.fs.Heal()
+	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	changes, err := f.readAll(f.newQuery(allKeys, purgeCursor))
+	require.NoError(t, err)
+	require.Equal(t, f.changes[1:], changes)
+}
+
 func TestUnreadFileIsNotReportedAsAbsent(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.writeGap(1)

@@ -48,6 +48,9 @@ func (a *Archive) enforceRetention(head *store.Head) (maxSize int64, err error) 
 		if err := a.directory.Remove(unread.getName()); err != nil {
 			return 0, err
 		}
+		if unread.afterCursor < purgeCursor { // That is only a lower bound, so the file may have had later changes.
+			a.startCursor = min(a.startCursor, purgeCursor)
+		}
 	}
 	for len(a.files) > 0 {
 		oldest := a.files[0]

@@ -76,7 +76,7 @@ func (e *Estimator) ObserveProof(provenAt time.Duration, head *store.Head) {
 
 // RestoreSample continues with the sample of the previous process. It must precede every other call.
 func (e *Estimator) RestoreSample(sample *Sample) {
-	if sample.hasClock() {
+	if sample != nil && sample.hasClock() {
 		e.restored = sample
 		e.best.Store(sample)
 	}
