@@ -111,3 +111,8 @@ By reading, a lost report is repeated within 50 ms, and a handover from a to a o
 `voter/consensus.TestHandoverStaysPlannedIfStalledVotesOutlastTheElection` covers the stall in virtual time.
 
 In 3 of the 22 forced stalls that b won, its epoch was unplanned and writes were refused, as in any failover. By reading, b had seen c's epoch before a's announcement, which it then ignores.
+
+## A paused writer that caused no outage
+
+`TestPausedWriterGetsNothingAccepted` failed once on 27dc5a9, with two runs of `./test` on ten cores at a load average near 200. None of 20 watches got a stale notice, no write was refused for a failed writer, and writes continued in a new epoch.
+A failover notifies every watch, so the starved writer had probably begun a planned handover just before the pause. The nodes' logs were not kept, so that is an inference. Nothing was changed.

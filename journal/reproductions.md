@@ -6,8 +6,8 @@ Independent model testers showed K6, K7, K20, K28 and K44-K148 on f9fbdff with 1
 
 | Run | Commit | Result |
 |---|---|---|
-| The cases, 10 at a time on 11 cores of a busy machine | 0ede85d | 135 of 135 pass |
-| The controls, 9 at a time on 9 cores | 854e9e2 | 135 of 135 pass |
+| The cases, 9 at a time on 11 cores of a busy machine | b336c5a | 134 of 135 pass. K136's `--outbound` case showed [K359](bugs/K359-no-leader-is-late-after-a-change-of-upstream.md) |
+| The controls, 10 at a time on those cores | b336c5a | 135 of 135 pass |
 | The scripts of K35 to K39, on 9 cores | 854e9e2 | 36 of 37 pass. The large deletes changed the writer in one of four rounds, which is K37 |
 | F1, three times on 6 cores | 5d4468e | All pass, with stale notices within 0.46, 0.78 and 1.63 s. The CPUs allowed 2,900 to 5,700 of the 20,000 writes/s, and only the third run had joiners' watches open at the fault |
 | F2, on 6 cores | 5d4468e | It passes: 4,118 saved increments, all in the journal |
@@ -34,3 +34,11 @@ On 021e275, voters with 30 GB were ready 25 s after their start. An empty voter 
 | K102 | Every backend is a replica |
 | K142 | A disk delay of 100 ms, since 175 ms makes the voters stale. It fails with the old client against the new nodes |
 | F1-F3 | `fleet remove replicas-before-restore` after the seeded start |
+
+## A tester's record
+
+An independent model tester's recorder ran 26 times on 27dc5a9, with 1,309 faults, 83,796 saved writes and 198,838 reads. Its checker detected all 50 falsified records. It covers denials, backups and upgrades,
+but not migration, import and export, limits, erasure from disk, metrics or most of the CLI's output. It found no lost write and no refused write that appeared. Besides K164 and bugs of 0.2.0, two runs reported a violation:
+
+- Two reads preceded a cursor that was confirmed through the gateway's metadata. Two voters still ran 0.2.0, which ignores that metadata. That the confirmation used one of them is an inference.
+- In a restored cluster under disk faults, one voter denied four calls as if the review of access were still pending. It had probably returned on a disk from before the approval. This was not traced.

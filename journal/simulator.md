@@ -304,3 +304,7 @@ It suggested exempting only that last timer, and checking the conditions again a
 
 Seed 4845014491 fails with `no write through voter5 was saved`. Its trace resembles [K305](bugs/K305-simulator-waits-for-its-own-timer.md): the operator's waits and three moves use 56 of the 60 s, and the last timer ends 0.25 s before the limit.
 That is just outside K305's exemption, and too short for a write with this seed's delays. All three voters were admitted and saving batches meanwhile. The exemption now follows from the seed's delays ([K346](bugs/K346-simulator-leaves-no-time-for-its-write.md)).
+
+## A sixth run
+
+`-seeds 100000 -first-seed 660000000` on 9d5b95d, after the last change to the voters, had no failure in 133,333 schedules.

@@ -8,3 +8,6 @@ makes it stale slightly before its newest proof expires. The tracker then dated 
 **Fix.** An outage for lack of answers always counts from the last proof. That has no known cost.
 
 **Test.** `liveness.TestReturnToAnOlderReportDoesNotShortenTheOutage`.
+
+**Open.** An independent model tester cut the outbound traffic of a replica's upstream voter too. The replica then adopts that voter's staleness, but not its date, and `no leader` takes 2.85 s (3 of 3).
+No fix was tried. `liveness.TestOutageOfAnUpstreamCountsFromItsLastProof` is expected to fail.

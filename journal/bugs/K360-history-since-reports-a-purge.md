@@ -11,3 +11,6 @@
 **Cost.** One more call to a voter that has not applied the purge.
 
 **Test.** `history.TestFetcherHidesPurgedChangesThatALaggingVoterHas`. The tester's script passes.
+
+**Open.** A second model tester showed that the notice remains if no change lies between the purge and `since`, because the purge's time is not stored.
+No fix was tried. `archive.TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange` is expected to fail.

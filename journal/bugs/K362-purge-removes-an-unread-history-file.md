@@ -10,4 +10,4 @@
 
 **Cost and limit.** The file is copied although it may be intact. A restart before that copy forgets the gap.
 
-**Test.** `archive.TestUnreadOldestFileThatAnEarlierPurgeRemovesIsCopied`.
+**Test.** `archive.TestUnreadOldestFileThatAnEarlierPurgeRemovesIsCopied`. The tester's script passes. No tester has tried to break this fix.

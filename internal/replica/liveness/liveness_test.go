@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 const heartbeatInterval = 100 * time.Millisecond
@@ -222,4 +224,16 @@ func TestReturnToAnOlderReportDoesNotShortenTheOutage(t *testing.T) {
 	r.receiveReport(Report{CreatedAt: lossTime - heartbeatInterval}) // That is the last report of another upstream.
 	require.False(t, r.GetState().Live)
 	require.Equal(t, lossTime+checkInterval, r.GetState().LastLiveTime)
+}
+
+func TestOutageOfAnUpstreamCountsFromItsLastProof(t *testing.T) {
+	r := newLiveReplica(t)
+	lossTime := r.clock.GetElapsed()
+	r.applyHeartbeats(time.Second, func() { r.receiveReport(Report{HeadIndex: r.getIndex(), ProofAge: r.clock.GetElapsed() - lossTime}) })
+	r.receiveReport(Report{HeadIndex: r.getIndex(), ProofAge: time.Second, StaleReason: "no writer"})
+	var err error
+	if delay := r.GetState().LastLiveTime - lossTime; delay > 2*checkInterval {
+		err = fmt.Errorf("the outage is dated %v too late", delay)
+	}
+	knownbug.ExpectFailure(t, "K359", err, "too late")
 }

@@ -116,3 +116,15 @@ func TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack(t *testi
 	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
 	knownbug.ExpectFailure(t, "K355", checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)), "the query returned <nil>")
 }
+
+func TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
+	f.sealBatch()
+	f.advanceTime(time.Second)
+	f.put("key", "new")
+	query := f.newQuery(allKeys, 1)
+	query.IsDescending, query.Since = true, f.now
+	_, err := f.readAll(query)
+	knownbug.ExpectFailure(t, "K360", err, ErrExpired.Error())
+}
