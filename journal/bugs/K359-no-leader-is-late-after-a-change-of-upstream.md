@@ -7,7 +7,7 @@ makes it stale slightly before its newest proof expires. The tracker then dated 
 
 **Fix.** An outage for lack of answers always counts from the last proof. That has no known cost.
 
-**Test.** `liveness.TestReturnToAnOlderReportDoesNotShortenTheOutage`.
+**Test.** `liveness.TestReturnToAnOlderReportDoesNotShortenTheOutage`. K136's case then passed its eight trials, within 1.87 s.
 
-**Open.** An independent model tester cut the outbound traffic of a replica's upstream voter too. The replica then adopts that voter's staleness, but not its date, and `no leader` takes 2.85 s (3 of 3).
+**Open.** An independent model tester cut the outbound traffic of a replica's upstream voter too. The replica then adopts that voter's staleness, but not its date, and `no leader` takes 2.85 s (3 of 3), or 2.2 s if the kernel drops the packets.
 No fix was tried. `liveness.TestOutageOfAnUpstreamCountsFromItsLastProof` is expected to fail.
