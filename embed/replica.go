@@ -13,8 +13,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/logqueue"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"

@@ -22,7 +22,7 @@ other ahead of that point, so a later cluster could walk over a stopped one.
 The registry does not cover other users or other programs. `dev` then names the address and stops.
 
 Test helpers, and the etcd and NATS drivers, found a port by closing a listener, after which the kernel could give it
-to anyone. They now hold a bound socket that does not listen (`internal/testing/loopback`), beside which a Go server can still bind.
+to anyone. They now hold a bound socket that does not listen (`internal/dev/loopback`), beside which a Go server can still bind.
 
 ## What the loop found
 

@@ -93,4 +93,4 @@ failed batch, and any protocol passes. The hazard needs a restart of all voters 
 | I13 confirmations | A read below a cursor whose confirmation had succeeded when the read began |
 | I6 recovery | After the last fault: an unresolved request ID, a refused write, or a node that does not catch up |
 
-`go test ./internal/testing/checker` corrupts a valid history in 35 ways, and requires that each check fails at least once.
+`go test ./internal/dev/checker` corrupts a valid history in 35 ways, and requires that each check fails at least once.

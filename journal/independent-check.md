@@ -2,7 +2,7 @@
 
 ## Problem
 
-`internal/testing/checker` was written together with the nodes, so it shares their assumptions. Its run on separate machines
+`internal/dev/checker` was written together with the nodes, so it shares their assumptions. Its run on separate machines
 used 128-byte values and a few thousand keys, did not check stale notices, and left no script. `test/audit` was written
 from the requirements, the manual and `api/tidemark.proto`, without reading that checker.
 

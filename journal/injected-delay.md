@@ -14,7 +14,7 @@ that the local cluster injects must be accurate to well under 1 ms, at hundreds 
 | The dialer delays both directions, with `time.Sleep` | Late by 0.79, 0.83 and 0.74 ms at p50 |
 | The same, with a `timerfd` in the runtime's poller | Late by 0.08, 0.11 and 0.06 ms at p50. Chosen |
 
-The figures are from `go test -bench DelayError ./internal/testing/netfault`, three alternating runs of 3 s on a shared 32-core
+The figures are from `go test -bench DelayError ./internal/dev/netfault`, three alternating runs of 3 s on a shared 32-core
 VM, and include the loopback hop itself. p99 was 1.13, 1.91 and 0.99 ms with `time.Sleep`, and 0.21, 0.25 and 1.80 ms
 with the `timerfd`; other jobs ran on the machine. One connection with 40 ms of delay carries 1.65 GB/s, which is the
 limit of its 64 MiB queue.

@@ -21,7 +21,7 @@ An execution trace of one second on the quiet 32-core machine, 400,000 keys, 20,
 | A descheduled reader | The index's writer waited for it, and all other readers for the writer: 35 ms of waiting a second, and 900 ms on a busy machine | The writer lets readers in again while it waits, three times at most: 2-6 ms |
 | One handoff too many | A goroutine received each batch for the handler | One goroutine receives and answers |
 
-`tidemark-bench replica --topology internal/testing/topology/three-regions.json --duration 3s`, 2M keys, quiet machine, alternating. "Before" lacks the
+`tidemark-bench replica --topology internal/dev/topology/three-regions.json --duration 3s`, 2M keys, quiet machine, alternating. "Before" lacks the
 reused request, the merged goroutine and the change to the lock; their gains in p99 were not separated.
 
 | | Before | After |

@@ -202,7 +202,7 @@ Changes to the checks that came with reservations, each accepted in a model's re
 
 ## The storage fault layer
 
-All file access goes through `vfs.FS`. [`internal/testing/faultfs`](../internal/testing/faultfs) implements it twice, with one set of faults.
+All file access goes through `vfs.FS`. [`internal/dev/faultfs`](../internal/dev/faultfs) implements it twice, with one set of faults.
 `NewMemory` keeps a page cache image and a device image of each file, by 512-byte sector, and enforces the alignment of
 direct I/O. `NewOS` wraps the real file system for `tidemark dev fault`, and keeps an undo log of what is not yet synced.
 

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 

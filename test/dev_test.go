@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 func TestWriteInAnyRegionIsReadInAllAndSurvivesARestart(t *testing.T) {

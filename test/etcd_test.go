@@ -21,7 +21,7 @@ import (
 	"go.etcd.io/etcd/client/v3/mirror"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 

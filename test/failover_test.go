@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/testing/checker"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/checker"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 )
 
 // outageDuration exceeds every timeout of the nodes, and the checker's call timeout.

@@ -20,9 +20,9 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli"
+	"github.com/dosmark/tidemark/internal/dev/checker"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/node/statuspage"
-	"github.com/dosmark/tidemark/internal/testing/checker"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 const (

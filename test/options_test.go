@@ -14,7 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/embed"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 const (

@@ -3,7 +3,7 @@ package test
 import (
 	"testing"
 
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 )
 
 // Every read and watch is compared with a journal in which each saved push is at one cursor, and no refused one is.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 )
 
 // I6 and I7. The restored voters have forgotten writes that they acknowledged.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 )
 
 // These tests follow the runbooks of docs/operations.md under load.

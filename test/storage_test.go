@@ -12,8 +12,8 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/checker"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/checker"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const shortTTL = 3 * time.Second

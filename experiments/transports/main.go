@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const (

@@ -12,7 +12,7 @@ WARM_UP_MS = 2500
 QUORUM_SIZE = 3
 WRITER = "us-east-voter-1"
 VOTERS = [WRITER, "us-east-voter-2", "us-west-voter-1", "us-west-voter-2", "eu-west-voter-1"]
-TOPOLOGY = json.loads((pathlib.Path(__file__).parents[2] / "internal/testing/topology/six-regions.json").read_text())
+TOPOLOGY = json.loads((pathlib.Path(__file__).parents[2] / "internal/dev/topology/six-regions.json").read_text())
 REPLICAS = [region + "-replica-1" for region in TOPOLOGY["regions"]]
 
 # Times in ms by (stage, node, ID).

@@ -14,10 +14,10 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/dev/checker"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/testing/checker"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 	"github.com/dosmark/tidemark/internal/transport"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/testing/checker"
+	"github.com/dosmark/tidemark/internal/dev/checker"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 

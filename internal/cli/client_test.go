@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/dev/loopback"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
-	"github.com/dosmark/tidemark/internal/testing/faults"
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/faults"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 const (

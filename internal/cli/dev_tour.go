@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/node/statuspage"
 	"github.com/dosmark/tidemark/internal/replica"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"

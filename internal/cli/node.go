@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/faults"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/platform/logqueue"
 	"github.com/dosmark/tidemark/internal/platform/maxprocs"
-	"github.com/dosmark/tidemark/internal/testing/faults"
 	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/admin"

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 

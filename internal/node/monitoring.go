@@ -3,7 +3,7 @@ package node
 import (
 	"net/http"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/node/statuspage"
 	"github.com/dosmark/tidemark/internal/serving/auth"

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )

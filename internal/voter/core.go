@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/lease"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"

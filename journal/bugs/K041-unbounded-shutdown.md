@@ -8,4 +8,4 @@
 
 **Cost.** An embedded replica whose `Close` times out keeps its data directory locked until its disk responds.
 
-**Tests.** `node.TestShutdownEndsOnAHungDisk`, `node.TestUnfinishedHandshakeDoesNotDelayAShutdown` and `testing/devcluster.TestFailedShutdownIsReported`.
+**Tests.** `node.TestShutdownEndsOnAHungDisk`, `node.TestUnfinishedHandshakeDoesNotDelayAShutdown` and `dev/devcluster.TestFailedShutdownIsReported`.

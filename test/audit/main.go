@@ -1,5 +1,5 @@
 // Command audit checks Tidemark's promises from outside. It shares no code with
-// internal/testing/checker, and uses only the public APIs.
+// internal/dev/checker, and uses only the public APIs.
 //
 //	audit record -endpoints A,B -output FILE  load the cluster and record every call
 //	audit list -endpoints A,B -output FILE    record each node's final state

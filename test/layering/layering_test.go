@@ -16,16 +16,17 @@ const modulePrefix = "github.com/dosmark/tidemark/"
 // allowedImports lists what each directory of internal may import besides itself.
 var allowedImports = map[string][]string{
 	"platform":  {},
+	"config":    {"platform"},
 	"model":     {"platform"},
 	"store":     {"platform", "model"},
 	"transport": {"platform", "model"},
 	"replica":   {"platform", "model", "store", "transport"},
-	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "node/config", "api"},
-	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "serving/admission", "serving/auth", "serving/forward", "node/config"},
-	"node":      {"platform", "model", "store", "transport", "replica", "serving", "voter", "cli/backup", "api"},
-	// The commands dev and check run test tools.
-	"cli":     {"platform", "model", "store", "transport", "replica", "serving", "voter", "node", "testing", "api", "client"},
-	"testing": {"platform", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "api", "client", "embed"},
+	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "config", "api"},
+	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "serving/admission", "serving/auth", "serving/forward", "config"},
+	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "cli/backup", "api"},
+	"dev":       {"platform", "config", "transport", "serving/auth", "voter", "node", "api", "client"},
+	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "dev", "api", "client"},
+	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "api", "client", "embed"},
 }
 
 // listPackages maps each package in pattern to this module's packages in its field, Imports or Deps.
@@ -80,8 +81,8 @@ func TestServingCodeCannotImportUnsavedData(t *testing.T) {
 }
 
 func TestLibrariesLinkNoFaultOrTestPackage(t *testing.T) {
-	assertNoDependency(t, "embed", "testing", "model/batch/batchtest")
-	assertNoDependency(t, "client", "testing")
+	assertNoDependency(t, "embed", "testing", "dev", "model/batch/batchtest")
+	assertNoDependency(t, "client", "testing", "dev")
 }
 
 func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {
@@ -89,5 +90,5 @@ func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {
 }
 
 func TestProgramHoldsNoTestSupport(t *testing.T) {
-	assertNoDependency(t, "cmd/tidemark", "testing/sim", "testing/testnode", "testing/bench", "model/batch/batchtest")
+	assertNoDependency(t, "cmd/tidemark", "testing", "model/batch/batchtest")
 }

@@ -206,7 +206,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: let the letter case of a key replace earlier grants",
-		[]edit{{"node/config/file.go", "bytes.NewReader(lowerKeys(text))", "bytes.NewReader(text)"}},
+		[]edit{{"config/file.go", "bytes.NewReader(lowerKeys(text))", "bytes.NewReader(text)"}},
 		"serving/auth.TestLetterCaseInAPermissionsFileDropsNoGrant",
 	},
 	{

@@ -39,7 +39,7 @@ var requestIDMutations = []mutation{
 	{
 		"request IDs: share them between clients",
 		[]edit{{requestIDFile, "client.GetRole()), client.GetName())", `client.GetRole()), "")`}},
-		"testing/checker.TestTwoClientsUseTheSameRequestIDs",
+		"dev/checker.TestTwoClientsUseTheSameRequestIDs",
 	},
 	{
 		"request IDs: keep the unkeyed fingerprint",

@@ -15,7 +15,7 @@ var ttlMutations = []mutation{
 	{
 		"ttl: serve a key until its delete arrives",
 		[]edit{{viewTimeFile, "return lease.HasExpired(leaseID, reading.Time), nil", "return false, nil"}},
-		"testing/checker.TestNoKeyIsServedBetweenItsDeadlineAndItsDelete",
+		"dev/checker.TestNoKeyIsServedBetweenItsDeadlineAndItsDelete",
 	},
 	{
 		"ttl: stop a cut-off node's clock at its last batch",

@@ -16,7 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 )
 
 const (

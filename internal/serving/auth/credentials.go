@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/identity"
-	"github.com/dosmark/tidemark/internal/node/config"
 )
 
 // Credentials are a certificate and the CA that signs the cluster's certificates.

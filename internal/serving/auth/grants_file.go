@@ -6,9 +6,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/node/config"
 )
 
 // maxGrantsSize leaves room for the rest of the request that carries the grants.

@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
-	"github.com/dosmark/tidemark/internal/node/config"
 )
 
 // ErrPermissionDenied is wrapped by every denial.

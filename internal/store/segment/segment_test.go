@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
 
 var valuesName = Name{ID: 1, Kind: KindValues}

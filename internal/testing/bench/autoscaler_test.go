@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 // slowJoinCluster returns no replica until all of them have been requested.

@@ -3,7 +3,7 @@ package bench
 import (
 	"crypto/tls"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 // floorTable holds the write-to-visible floors by index of the sending region, then of the observing region.

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 // pollInterval is the resolution of every time that is measured by polling.

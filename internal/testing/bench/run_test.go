@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 func executeSmallRun(t *testing.T, scenarioName string, defect defect) (*report.Report, error) {

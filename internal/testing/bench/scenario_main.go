@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/dev/netfault"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
 )
 
 // peakBacklog is the most load that a scenario keeps in flight unless it injects faults. It is five

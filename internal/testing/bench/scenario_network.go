@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 // limitedPathMbit is several times the journal's rate, and below that of a join.

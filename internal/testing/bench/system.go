@@ -8,9 +8,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 // RequestTimeout is the time after which a Client completes a request with an error.

@@ -25,8 +25,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/testing/netfault"
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 const mtu = 1500

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/testing/netfault"
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
 )
 
 const (

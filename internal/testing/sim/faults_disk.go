@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
 
 var forcedSeedCount = flag.Uint64("forced-seeds", 100, "number of seeds of each schedule that gives force-quorum old or damaged disks")

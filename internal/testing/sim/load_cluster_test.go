@@ -10,15 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/txn"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
 	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 )
 
 func (s *simulation) powerOff(m *machine) {

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 
-	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/dev/loopback"
 )
 
 // FindProgram returns the path of a third-party program on PATH. Without it the

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/node/config"
 )
 
 // checkLostCopyDoesNotVote saves a batch on A and B only, has B lose it, and cuts A off.

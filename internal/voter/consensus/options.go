@@ -3,8 +3,8 @@ package consensus
 import (
 	"time"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/node/config"
 )
 
 // Timeouts affect only liveness (I5). They suit round trips of up to 200 ms.

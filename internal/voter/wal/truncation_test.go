@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
 )
 
 func TestTruncatedOrMissingSegmentIsNeverTakenForTheEndOfTheLog(t *testing.T) {

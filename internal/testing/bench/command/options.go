@@ -14,14 +14,14 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/node/config"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/driver"
 	"github.com/dosmark/tidemark/internal/testing/bench/heavy"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 var errIsolation error
@@ -49,7 +49,7 @@ func checkMainJob(t *testing.T, system bench.System) {
 // checkInterfaces uses enough data for several pages of a list.
 func checkInterfaces(t *testing.T, system bench.System) {
 	scenario := bench.Scenarios[slices.IndexFunc(bench.Scenarios, func(scenario bench.Scenario) bool { return scenario.Name == "interfaces-15kib" })]
-	zones, err := topology.Load("../../topology/three-zones.json")
+	zones, err := topology.Load("../../../dev/topology/three-zones.json")
 	require.NoError(t, err)
 	settings := bench.Settings{
 		Dataset: workload.Dataset{Seed: 1, KeyCount: 500, ValueSize: 15 << 10}, Duration: 50 * time.Millisecond, Topology: zones, Directory: t.TempDir(),

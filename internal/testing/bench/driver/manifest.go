@@ -6,8 +6,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // roleJoiner marks, in a manifest, a replica that something else starts during the run.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 func writeManifest(t *testing.T) Manifest {

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/testing/bench"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // TidemarkOptions says which Tidemark cluster a system uses.

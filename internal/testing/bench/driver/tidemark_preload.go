@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -15,7 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
-	"github.com/dosmark/tidemark/internal/testing/devcluster"
 )
 
 // preloader restores one store and gives each voter hard links to its files,

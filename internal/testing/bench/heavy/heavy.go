@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/dev/faultfs"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/faultfs"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 var east, west, westNeighbor = Peer{"east-1", "us-east"}, Peer{"west-1", "us-west"}, Peer{"west-2", "us-west"}

@@ -24,10 +24,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/dev/faults"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/node"
-	"github.com/dosmark/tidemark/internal/node/config"
-	"github.com/dosmark/tidemark/internal/testing/faults"
-	"github.com/dosmark/tidemark/internal/testing/topology"
 )
 
 // Options configures Start.

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 )
 
 // maxRoundTripMS bounds a configured round trip; no link on Earth comes close.

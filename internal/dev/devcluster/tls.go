@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/node/config"
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/dev/loopback"
 	"github.com/dosmark/tidemark/internal/voter"
 )
 

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/dosmark/tidemark/internal/testing/loopback"
+	"github.com/dosmark/tidemark/internal/dev/loopback"
 )
 
 // A node keeps its ports while its cluster is stopped, when no socket holds them.

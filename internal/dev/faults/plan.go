@@ -15,8 +15,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/testing/netfault"
-	"github.com/dosmark/tidemark/internal/testing/topology"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 // Plan is the content of the --fault-control file.

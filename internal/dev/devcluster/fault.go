@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/testing/faults"
-	"github.com/dosmark/tidemark/internal/testing/netfault"
+	"github.com/dosmark/tidemark/internal/dev/faults"
+	"github.com/dosmark/tidemark/internal/dev/netfault"
 )
 
 // Action is a kind of fault, or the end of one.
