@@ -23,7 +23,7 @@ func encodeBackup(t *testing.T, version uint32, base, final *api.ListResponse) [
 	var file bytes.Buffer
 	frames := newFrameWriter(&file, version)
 	messages := []message{base, final, &api.GetClusterStateResponse{Header: newPage(5).Header}, &api.ExportRequestIDsResponse{}}
-	for _, content := range messages[:version+1] {
+	for _, content := range messages[:min(version, batch.FormatVersion3)+1] {
 		require.NoError(t, frames.writeFrame(content))
 	}
 	return file.Bytes()

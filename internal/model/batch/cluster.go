@@ -13,8 +13,10 @@ const (
 	FormatVersion2 = 2
 	// FormatVersion3 has the layout of version 2, and adds the records that docs/disk-format.md lists.
 	FormatVersion3 = 3
+	// FormatVersion4 adds what Features lists.
+	FormatVersion4 = 4
 	// LatestFormatVersion is that of a new cluster. An existing one gets it from an upgrade request.
-	LatestFormatVersion = FormatVersion3
+	LatestFormatVersion = FormatVersion4
 )
 
 // Cluster is what the journal up to some batch says about the cluster itself, apart from its voters.

@@ -53,6 +53,7 @@ var entryFormats = [LatestFormatVersion + 1]struct {
 	FormatVersion1: {flagRequestID | flagCompact | flagDictionary, OutcomeInvalid},
 	FormatVersion2: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, OutcomeOverflow + 1},
 	FormatVersion3: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
+	FormatVersion4: {flagRequestID | flagCompact | flagDictionary | flagAuthor | flagReason | flagRetained | flagNumbers, outcomeCount},
 }
 
 // Origin identifies a forwarded request, so that its forwarder finds it in the journal.

@@ -102,6 +102,7 @@ var addedFeatures = [batch.LatestFormatVersion + 1][]string{
 		"history", "pushes", "revert",
 		"the expiry of silent members", "max-staleness for a prefix", "reports that count only for their sender's certificate",
 	},
+	batch.FormatVersion4: {"changes of the voters", "protection from a reverted voter", "grant templates"},
 }
 
 func describeInactiveFeatures(formatVersion uint32) string {

@@ -1,0 +1,31 @@
+package batch
+
+// Features holds the differences between a cluster of format version 3, which may still have
+// nodes of the previous release, and one of version 4. Only codecs compare format versions.
+type Features struct {
+	// HasHashedReports: every voter names the hash of each position that it reports (I16).
+	HasHashedReports bool
+	// HasJointMembership: slots have stable IDs, and the voters change by joint consensus.
+	HasJointMembership bool
+	// HasVersionedRows: each row of the cluster state has a version, on which a command can be conditional.
+	HasVersionedRows bool
+	// HasLineage: the cluster state has a lineage ID, which a restore keeps.
+	HasLineage bool
+	// HasChangeTimeBound: the cluster state has the highest change time so far.
+	HasChangeTimeBound bool
+	// HasGrantRows: grants change one at a time, and can be templates.
+	HasGrantRows bool
+}
+
+// GetFeatures returns what every node of the cluster understands.
+func (c Cluster) GetFeatures() Features {
+	isVersion4 := c.FormatVersion >= FormatVersion4
+	return Features{
+		HasHashedReports:   isVersion4,
+		HasJointMembership: isVersion4,
+		HasVersionedRows:   isVersion4,
+		HasLineage:         isVersion4,
+		HasChangeTimeBound: isVersion4,
+		HasGrantRows:       isVersion4,
+	}
+}
