@@ -40,9 +40,9 @@ type Options struct {
 	// when using a cursor that an earlier Client returned. By default the Client
 	// adopts the cluster of the first node that it reaches.
 	ClusterID string
-	// RejectExpired makes a confirmation fail with ErrUnconfirmed while any node is expired.
-	// By default it succeeds, and Confirmation.ExpiredCount reports those nodes.
-	RejectExpired bool
+	// AcceptExpired lets a confirmation succeed although some nodes are expired, and may still serve the earlier
+	// state. Set it only if you read Confirmation.ExpiredCount. By default such a confirmation fails with ErrUnconfirmed.
+	AcceptExpired bool
 }
 
 // Client is a connection to a Tidemark cluster. It is safe for concurrent use.

@@ -42,9 +42,9 @@ type RegionConfirmation struct {
 	FencedCount, ExpiredCount, UnconfirmedCount int
 }
 
-// WaitFleet returns nil once no node but an expired one can answer a read from before cursor, or without a
+// WaitFleet returns nil once no node can answer a read from before cursor, or without a
 // write or permission change that was saved before the call. If regions are given, only their nodes count.
-// With Options.RejectExpired, an expired node is an error too.
+// An expired node is an error as soon as the others have answered, except with Options.AcceptExpired.
 //
 // Shortly before the deadline of ctx it returns ErrUnconfirmed, together with the names of the nodes in
 // doubt. Without a deadline, the node waits for as long as a silent member can take to expire, and at least 15 s.
@@ -53,7 +53,7 @@ func (c *Client) WaitFleet(ctx context.Context, cursor uint64, regions ...string
 }
 
 func (c *Client) newFleetOptions(regions []string) *api.FleetOptions {
-	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(!c.options.RejectExpired)}
+	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(c.options.AcceptExpired)}
 }
 
 // TransactAndWaitFleet is Transact followed by WaitFleet, but is faster by one commit latency.

@@ -76,7 +76,7 @@ func TestReplicaWithTheSameHostNameAndPathReplacesNoEntry(t *testing.T) {
 	testnode.WaitUntil(t, "the second replica is a member", func() bool {
 		return slices.ContainsFunc(s.runFleetCommand(0, "fleet").Nodes, func(row statuspage.Row) bool { return row.Name == "second" && row.IsMember })
 	})
-	require.Equal(t, []any{remoteReplica}, s.runFleetCommand(0, "put a deny --wait-fleet").Expired)
+	require.Equal(t, []any{remoteReplica}, s.runFleetCommand(0, "put a deny --wait-fleet --accept-expired").Expired)
 	s.injectAction(devcluster.ActionKill, remoteReplica)
 }
 

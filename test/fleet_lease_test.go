@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/checker"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
@@ -38,15 +39,10 @@ func TestSilentMembersExpireWithoutAnOperator(t *testing.T) {
 	s.restartNodes(s.injectAction(devcluster.ActionKill, "writer")...)
 
 	var confirmation fleetOutput
-	runJSON(t, exitSuccess, &confirmation, "put", "routing/a", "new", "--wait-fleet", "--endpoint", s.getNode("us-west-replica-1").Address)
-	require.Equal(t, 9, confirmation.ConfirmedCount)
+	runJSON(t, exitUnconfirmed, &confirmation, "put", "routing/a", "new", "--wait-fleet", "--endpoint", s.getNode("us-west-replica-1").Address)
+	require.Equal(t, len(s.listNodes())-2, confirmation.ConfirmedCount)
 	require.ElementsMatch(t, []any{remoteReplica, killedReplica}, confirmation.Expired)
-	s.runFleetCommand(exitUnconfirmed, "fleet wait --accept-expired=false")
-	require.Equal(t, http.StatusOK, s.callHTTP("us-west-replica-1", "/v1/wait-fleet", "{}"))
-	require.Equal(t, http.StatusOK, s.callHTTP("us-west-replica-1", "/v1/put", `{"key": "routing/b", "options": {"wait_fleet": {}}}`))
-	unaware, err := api.NewTidemarkClient(s.connectNode("us-west-replica-1")).WaitFleet(s.newContext(), &api.WaitFleetRequest{})
-	require.NoError(t, err)
-	require.False(t, unaware.Confirmed, "a client of release 0.2.0 cannot see the expired nodes")
+	requireExplicitAcceptanceOfExpiredNodes(s, "us-west-replica-1")
 	response, err := replica.Get(s.newContext(), &api.GetRequest{Key: []byte("routing/a")})
 	require.NoError(t, err)
 	require.True(t, response.Header.Stale)
@@ -61,15 +57,43 @@ func TestSilentMembersExpireWithoutAnOperator(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "fenced")
 	fleet := s.runFleetCommand(0, "fleet")
-	require.Len(t, fleet.Nodes, 9)
+	require.Len(t, fleet.Nodes, len(s.listNodes())-2)
 	require.Len(t, fleet.Expired, 2)
 	require.Len(t, s.runFleetCommand(0, "verify").Expired, 2)
 
 	s.restartNodes(killedReplica)
 	s.healFaults()
-	testnode.WaitUntil(t, "both replicas have registered again", func() bool { return s.runFleetCommand(0, "fleet wait").ConfirmedCount == 11 })
+	testnode.WaitUntil(t, "both replicas have registered again", func() bool {
+		return s.runFleetCommand(0, "fleet wait --accept-expired").ConfirmedCount == len(s.listNodes())
+	})
 	require.Zero(t, s.runFleetCommand(0, "fleet wait").ExpiredCount)
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
+}
+
+// requireExplicitAcceptanceOfExpiredNodes calls each interface of one node while remoteReplica is expired (K376).
+func requireExplicitAcceptanceOfExpiredNodes(s *scenario, name string) {
+	t, address := s.t, s.getNode(name).Address
+	_, stderr := runCommand(t, exitUnconfirmed, "fleet", "wait", "--endpoint", address)
+	for _, expected := range []string{remoteReplica, "fleet remove", "max-staleness", "--accept-expired"} {
+		require.Contains(t, stderr, expected)
+	}
+	runCommand(t, exitSuccess, "fleet", "wait", "--accept-expired", "--endpoint", address)
+
+	require.Equal(t, http.StatusGatewayTimeout, s.callHTTP(name, "/v1/wait-fleet", "{}"))
+	require.Equal(t, http.StatusOK, s.callHTTP(name, "/v1/wait-fleet", `{"options": {"accept_expired": true}}`))
+	require.Equal(t, http.StatusAccepted, s.callHTTP(name, "/v1/put", `{"key": "routing/b", "options": {"wait_fleet": {}}}`))
+	require.Equal(t, http.StatusOK, s.callHTTP(name, "/v1/put", `{"key": "routing/b", "options": {"wait_fleet": {"accept_expired": true}}}`))
+
+	for acceptsExpired, expectedError := range map[bool]error{false: client.ErrUnconfirmed, true: nil} {
+		c, err := client.New(client.Options{Endpoints: []string{address}, AcceptExpired: acceptsExpired})
+		require.NoError(t, err)
+		defer c.Close()
+		_, err = c.WaitFleet(s.newContext(), 0)
+		require.ErrorIs(t, err, expectedError)
+	}
+	response, err := api.NewTidemarkClient(s.connectNode(name)).WaitFleet(s.newContext(), &api.WaitFleetRequest{})
+	require.NoError(t, err)
+	require.False(t, response.Confirmed)
 }
 
 func listTLSFlags(files config.TLS) []string {

@@ -103,7 +103,7 @@ func newGoClientDriver(address string) optionDriver {
 		},
 		write: func(ctx context.Context, options callOptions) (writeReceipt, error) {
 			c, err := client.New(client.Options{
-				Endpoints: []string{address}, ClusterID: options.write.GetClusterId(), RejectExpired: !options.write.GetWaitFleet().GetAcceptExpired(),
+				Endpoints: []string{address}, ClusterID: options.write.GetClusterId(), AcceptExpired: options.write.GetWaitFleet().GetAcceptExpired(),
 			})
 			if err != nil {
 				return writeReceipt{}, err

@@ -166,7 +166,7 @@ func (f *clientFlags) runWithClient(run func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Options{Endpoints: endpoints, TLS: network.TLS, ClusterID: f.clusterID, GetConnections: 1, RejectExpired: !f.acceptsExpired})
+	c, err := client.New(client.Options{Endpoints: endpoints, TLS: network.TLS, ClusterID: f.clusterID, GetConnections: 1, AcceptExpired: f.acceptsExpired})
 	if err != nil {
 		return newUsageError("%w", err)
 	}

@@ -20,7 +20,7 @@ const summaryNameCount = 3
 
 // addFleetFlags registers the flags of a confirmation, and returns the value of --fleet-regions.
 func (f *clientFlags) addFleetFlags(command *cobra.Command) *[]string {
-	command.Flags().BoolVar(&f.acceptsExpired, "accept-expired", true, "let the confirmation succeed although it reports expired nodes, which may serve old data marked stale")
+	command.Flags().BoolVar(&f.acceptsExpired, "accept-expired", false, "let the confirmation succeed although it reports expired nodes, which may serve old data marked stale")
 	return command.Flags().StringSlice("fleet-regions", nil, "wait only for the nodes of these `regions`")
 }
 
@@ -31,8 +31,8 @@ func newFleetWaitCommand() *cobra.Command {
 		Long: `Wait until no node can answer a read from before CURSOR, or without a write or permission change that was
 saved before the command began. At --timeout it names the nodes in doubt, and exits with status 6.
 
-A node that stays silent expires, and is then reported without being waited for. Without --timeout,
-the command waits for as long as that can take.`,
+A node that stays silent expires, and is no longer waited for. It may still serve the earlier state, so the status
+is then 6 too, except with --accept-expired. Without --timeout, the command waits for as long as an expiry can take.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -137,9 +137,8 @@ func printConfirmation(output io.Writer, confirmation client.Confirmation) error
 	for _, region := range confirmation.Regions {
 		silentCount += region.FencedCount + region.UnconfirmedCount
 	}
-	// A node of release 0.2.0 gives every name, and no regions.
-	nodeCount := confirmation.ConfirmedCount + max(silentCount, len(confirmation.Fenced)+len(confirmation.Unconfirmed))
-	if nodeCount+confirmation.ExpiredCount == 0 {
+	nodeCount := confirmation.ConfirmedCount + silentCount + confirmation.ExpiredCount
+	if nodeCount == 0 {
 		return nil // The node gave no result.
 	}
 	_, err := fmt.Fprintf(output, "%d of %d nodes confirmed cursor %d\n", confirmation.ConfirmedCount, nodeCount, confirmation.Cursor)

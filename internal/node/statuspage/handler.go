@@ -66,7 +66,6 @@ func NewHandler(observer string, walkFleet func(context.Context) []replica.Fleet
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
-	writer.Header().Set("Cache-Control", "no-store")
 	// The walk is shared, so it must outlive this request. Each probe has a timeout.
 	_ = pageTemplate.Execute(writer, h.getPage(context.WithoutCancel(request.Context()))) // Fails only if the browser has left.
 }

@@ -111,7 +111,8 @@ func (c *Confirmation) GetResult(settings Settings, now time.Duration) Result {
 		}
 		result.Err = fmt.Errorf("%s may still answer from before cursor %d%s", joinFirstNames(result.Unconfirmed, result.getUnconfirmedCount()), c.target.Cursor, remedy)
 	case result.ExpiredCount > 0 && !c.target.AcceptsExpired:
-		result.Err = fmt.Errorf("%s expired, and may still answer from before cursor %d with the stale mark; run tidemark fleet remove for the nodes that are gone",
+		result.Err = fmt.Errorf("%s expired, and may still answer from before cursor %d with the stale mark; run tidemark fleet remove for the nodes that are gone, "+
+			"set max-staleness for all keys so that a silent node is fenced in future, or accept expired nodes (--accept-expired)",
 			joinFirstNames(result.Expired, result.ExpiredCount), c.target.Cursor)
 	}
 	return result

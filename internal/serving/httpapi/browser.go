@@ -34,6 +34,7 @@ func RejectBrowserRequests(next http.Handler, hostNames ...string) http.Handler 
 			http.Error(writer, message, http.StatusUnsupportedMediaType)
 		default:
 			writer.Header().Set("X-Content-Type-Options", "nosniff")
+			writer.Header().Set("Cache-Control", "no-store") // A browser or a proxy would otherwise answer with a revoked rule.
 			next.ServeHTTP(writer, request)
 		}
 	})

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +13,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/dosmark/tidemark/internal/serving/server"
-
-	"github.com/dosmark/tidemark/api"
 )
 
 const (
@@ -43,26 +40,7 @@ func (jsonMarshaler) Marshal(value any) ([]byte, error) {
 }
 
 func (jsonMarshaler) Unmarshal(data []byte, value any) error {
-	if err := decodeMessage(data, value.(proto.Message)); err != nil {
-		return err
-	}
-	applyFleetDefaults(value)
-	return nil
-}
-
-// applyFleetDefaults makes accept_expired true unless it is given, since every HTTP response shows the expired nodes.
-func applyFleetDefaults(request any) {
-	var options *api.FleetOptions
-	switch request := request.(type) {
-	case *api.WaitFleetRequest:
-		request.Options = cmp.Or(request.Options, new(api.FleetOptions))
-		options = request.Options
-	case interface{ GetOptions() *api.WriteOptions }:
-		options = request.GetOptions().GetWaitFleet()
-	}
-	if options != nil && options.AcceptExpired == nil {
-		options.AcceptExpired = new(true)
-	}
+	return decodeMessage(data, value.(proto.Message))
 }
 
 func (m jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {

@@ -188,7 +188,7 @@ type confirmationTiming struct {
 // startPublisher makes about rate writes a second of the first gateway wait for the fleet. The caller must close the result's native.
 func (r *Run) startPublisher(rate float64) (*confirmingClient, error) {
 	gateway := &r.Gateways[0]
-	native, err := client.New(client.Options{Endpoints: []string{gateway.Address}, TLS: gateway.TLS})
+	native, err := client.New(client.Options{Endpoints: []string{gateway.Address}, TLS: gateway.TLS, AcceptExpired: true})
 	if err != nil {
 		return nil, err
 	}
