@@ -8,6 +8,12 @@ import (
 	"slices"
 )
 
+// The bounds of a cluster's number of voters.
+const (
+	MinVoterCount = 3
+	MaxVoterCount = 6
+)
+
 // Voter is a voter's configuration file. Everything outside Common is the same on all voters.
 type Voter struct {
 	// Cluster is a name that keeps the voters and disks of different clusters apart.
@@ -109,15 +115,19 @@ func ValidateSlots(slots []Slot) error {
 // ValidatePlacement takes each voter's region. If no region holds half of the
 // voters, every majority spans two regions, and one survives any region's loss.
 func ValidatePlacement(regions []string) error {
-	if len(regions) != 3 && len(regions) != 5 {
-		return fmt.Errorf("a cluster has 3 or 5 voters, not %d", len(regions))
+	if len(regions) < MinVoterCount || len(regions) > MaxVoterCount {
+		return fmt.Errorf("a cluster has %d to %d voters, not %d", MinVoterCount, MaxVoterCount, len(regions))
 	}
 	voterCounts := map[string]int{}
 	for _, region := range regions {
 		if voterCounts[region]++; 2*voterCounts[region] >= len(regions) {
-			return fmt.Errorf("region %q holds a majority of the %d voters, so the cluster would not survive its loss: use at least three regions, with at most %d voters in each",
-				region, len(regions), len(regions)/2)
+			return fmt.Errorf("region %q holds at least half of the %d voters, so the cluster would not survive its loss: use more regions, with at most %d in each",
+				region, len(regions), (len(regions)-1)/2)
 		}
 	}
 	return nil
 }
+
+// HasRollbackTolerance reports whether any two majorities of voterCount voters
+// share two voters, so that one of those can be reverted without a loss (I16).
+func HasRollbackTolerance(voterCount int) bool { return voterCount%2 == 0 }

@@ -52,8 +52,8 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		{"data_dir", "datadir", `voter.toml:3: unknown setting "datadir"`},
 		{`"5m"`, `"soon"`, `invalid duration "soon"`},
 		{`"policy"`, `policy`, "voter.toml:1:"},
-		{`"north"`, `"west"`, `region "west" holds a majority`},
-		{`  {name = "c"`, `# {name = "c"`, "3 or 5 voters, not 2"},
+		{`"north"`, `"west"`, `region "west" holds at least half`},
+		{`  {name = "c"`, `# {name = "c"`, "3 to 6 voters, not 2"},
 		{"127.0.0.1:3", "127.0.0.1:2", "share a name or an address"},
 		{"127.0.0.1:3", "127.0.0.1", "missing port"},
 		{"127.0.0.1:1", "0.0.0.0:1", "not loopback and TLS is off"},
@@ -63,5 +63,14 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 	} {
 		_, err := loadText(t, t.TempDir(), strings.Replace(sampleFile, test.old, test.new, 1))
 		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func TestPlacementSurvivesTheLossOfAnyRegion(t *testing.T) {
+	for _, regions := range []string{"abc", "abcd", "aabbc", "aabbcc", "aabcde"} {
+		require.NoError(t, ValidatePlacement(strings.Split(regions, "")), regions)
+	}
+	for regions, expected := range map[string]string{"aabc": "at most 1 in each", "aaabbc": "at most 2 in each", "aabbccd": "not 7"} {
+		require.ErrorContains(t, ValidatePlacement(strings.Split(regions, "")), expected)
 	}
 }

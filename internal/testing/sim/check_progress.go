@@ -76,7 +76,7 @@ func (s *simulation) drawMajority() (majority, minority []*machine) {
 	voters := s.listVoters()
 	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	for _, m := range voters {
-		if !m.hasFlippedBit && 2*len(majority) < len(voters) {
+		if !m.hasFlippedBit && 2*len(majority) <= len(voters) {
 			majority = append(majority, m)
 		} else {
 			minority = append(minority, m)

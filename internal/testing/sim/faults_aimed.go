@@ -93,7 +93,7 @@ func (s *simulation) rebootWithFullDisk(target *machine) {
 func (s *simulation) rebootWithBareMajority(target *machine) {
 	s.rebootVoters()
 	s.toggleFault(lastingPowerLoss, target)
-	if s.scenario.voterCount == 5 {
+	if s.scenario.voterCount >= 5 {
 		s.toggleFault(lastingPowerLoss, s.drawOtherVoter(target))
 	}
 	if s.drawChance(0.5) {

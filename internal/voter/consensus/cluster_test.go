@@ -164,7 +164,12 @@ func newStoppedCluster(t testing.TB, voterCount int) *testCluster {
 	c := &testCluster{t: t, limits: DefaultLimits, writers: map[uint64]batch.Incarnation{}}
 	c.limits.ReservationDuration = 0
 	c.getDelay = func(packet) time.Duration { return stepDuration }
-	regions := map[int][]string{3: {"east", "west", "europe"}, 5: {"east", "east", "west", "west", "europe"}}[voterCount]
+	regions := map[int][]string{
+		3: {"east", "west", "europe"},
+		4: {"east", "west", "europe", "asia"},
+		5: {"east", "east", "west", "west", "europe"},
+		6: {"east", "east", "west", "west", "europe", "europe"},
+	}[voterCount]
 	var slots []config.Slot
 	for i, region := range regions {
 		slots = append(slots, newSlot(string(rune('A'+i)), region))
@@ -195,7 +200,7 @@ func newQuietCluster(t testing.TB, voterCount int) *testCluster {
 }
 
 func (c *testCluster) startAll() {
-	names := "ABCDE"[:len(c.voters)]
+	names := "ABCDEF"[:len(c.voters)]
 	c.startVoters(names)
 	require.Equal(c.t, "A", c.waitForWriter(names).Name)
 	c.waitForAdmission(names)
