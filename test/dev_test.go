@@ -27,7 +27,7 @@ func TestWriteInAnyRegionIsReadInAllAndSurvivesARestart(t *testing.T) {
 	for _, node := range nodes {
 		roleCounts[node.Role]++
 	}
-	require.Equal(t, map[string]int{"voter": 5, "replica": 6}, roleCounts)
+	require.Equal(t, map[string]int{"voter": 6, "replica": 6}, roleCounts)
 
 	for _, origin := range topology.GetDefault().Regions {
 		var write writeResult
@@ -60,21 +60,21 @@ func TestDevCommandsKeepTheManifestCurrent(t *testing.T) {
 	startWatchdog(t)
 	dev := startDev(t, t.TempDir())
 	runCommand(t, exitSuccess, "dev", "add-replica", "--dir", dev.directory, "--region", "sa-east", "--count", "2")
-	added := dev.getNodes()[11:]
+	added := dev.getNodes()[12:]
 	require.Equal(t, []string{"sa-east-replica-2", "sa-east-replica-3"}, devcluster.GetNames(added))
 	runCommand(t, exitSuccess, "get", "policy/checkout/payments", "--endpoint", added[1].Address)
 
 	runCommand(t, exitSuccess, "dev", "remove-replica", added[1].Name)
-	require.Len(t, dev.getNodes(), 12)
+	require.Len(t, dev.getNodes(), 13)
 	require.NoDirExists(t, added[1].DataDirectory)
 
 	runCommand(t, exitSuccess, "dev", "fault", "kill", added[0].Name)
-	require.Zero(t, dev.getNodes()[11].PID)
+	require.Zero(t, dev.getNodes()[12].PID)
 	runCommand(t, exitSuccess, "dev", "fault", "start", "sa-east")
-	restarted := dev.getNodes()[11]
+	restarted := dev.getNodes()[12]
 	require.Equal(t, added[0].Address, restarted.Address)
 	require.NoError(t, syscall.Kill(restarted.PID, syscall.SIGKILL))
-	require.Eventually(t, func() bool { return dev.getNodes()[11].PID == 0 }, progressTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return dev.getNodes()[12].PID == 0 }, progressTimeout, 10*time.Millisecond)
 	runCommand(t, exitSuccess, "dev", "remove-replica", restarted.Name)
 
 	report, _ := runCommand(t, exitSuccess, "check", "--faults", "--seed", "1", "--duration", "1s", "--writers", "22", "--exclusive")
@@ -126,7 +126,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 		{[]string{"dev", "--dir", unusedDirectory, "--replicas-per-region", "-1"}, exitFailure, "is -1"},
 		{[]string{"dev", "--dir", dev.directory}, exitFailure, "in use"},
 		{[]string{"voter", "--config", withDataDirectory(nodes[0].DataDirectory)}, exitFailure, "in use"},
-		{append(replicaArguments, nodes[5].DataDirectory), exitFailure, "in use"},
+		{append(replicaArguments, nodes[6].DataDirectory), exitFailure, "in use"},
 		{[]string{"voter", "--config", withDataDirectory(otherNodes[0].DataDirectory)}, exitFailure, "cluster"},
 		{[]string{"dev", "fault", "--dir", dev.directory, "kill", "us-east", "mars"}, exitFailure, `unknown target "mars"`},
 		{[]string{"dev", "fault", "--dir", dev.directory, "melt", "us-east"}, exitUsage, `unknown action "melt"`},
@@ -137,7 +137,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 		require.Contains(t, stdout+stderr, test.expectedCause)
 	}
 
-	requireReplicaWaitsForRejoin(t, append(replicaArguments, otherNodes[5].DataDirectory))
+	requireReplicaWaitsForRejoin(t, append(replicaArguments, otherNodes[6].DataDirectory))
 
 	require.NoDirExists(t, unusedDirectory)
 	require.Equal(t, nodes, dev.getNodes())

@@ -81,7 +81,7 @@ func checkEtcdctl(t *testing.T, address string) {
 		{"get ctl/ --prefix --order=DESCEND --limit=1 --consistency=s", "^ctl/b\netcd\n$"},
 		{"del ctl/ --prefix", "^2\n$"},
 		{fmt.Sprint("compaction ", written.Cursor), "^compacted revision"},
-		{"member list", `(?s)^(\w+, started, \S+-voter-\d, [^\n]+, false\n){5}\w+, started, ap-south-replica-1, [^\n]+, true\n$`},
+		{"member list", `(?s)^(\w+, started, \S+-voter-\d, [^\n]+, false\n){6}\w+, started, ap-south-replica-1, [^\n]+, true\n$`},
 		{"alarm list", "^$"},
 		{"endpoint status -w json", `"version":"3.6.0"`},
 		{"endpoint health --cluster -w json", `^\[(\{[^}]+"health":true[^}]+\},?){6}\]`},

@@ -90,7 +90,7 @@ func TestEveryMinorityOfVotersCanCrash(t *testing.T) {
 			minorities = append(minorities, []string{other, voter})
 		}
 	}
-	require.Len(t, minorities, 15)
+	require.Len(t, minorities, 21)
 	for index := 0; index < len(minorities); index += selectSize(4, 1) {
 		s.injectAction(devcluster.ActionPowerLoss, minorities[index]...)
 		s.waitForWrites()

@@ -89,7 +89,7 @@ func TestIsolatedReplicaIsNamedByEveryInterface(t *testing.T) {
 	s := startCluster(t, devcluster.Options{})
 	s.runFleetCommand(0, "admin set member-timeout 0s")
 	allowed := s.runFleetCommand(0, "put a allow --wait-fleet")
-	require.Equal(t, 11, allowed.ConfirmedCount)
+	require.Equal(t, 12, allowed.ConfirmedCount)
 	s.runFleetCommand(3, "put a other --wait-fleet --fleet-regions ap-sout")
 	s.runFleetCommand(3, "fleet remove "+remoteReplica)
 	s.injectAction(devcluster.ActionIsolate, "ap-south")
@@ -97,7 +97,7 @@ func TestIsolatedReplicaIsNamedByEveryInterface(t *testing.T) {
 	denied := s.runFleetCommand(0, "put a deny --wait-fleet --fleet-regions us-east,sa-east")
 	require.Equal(t, allowed.Cursor+1, denied.Cursor, "the write with a misspelt region was saved")
 	require.Equal(t, 4, denied.ConfirmedCount)
-	expected := fleetOutput{Cursor: denied.Cursor, ConfirmedCount: 10, Fenced: []string{}, Unconfirmed: []string{remoteReplica}, Expired: []any{}}
+	expected := fleetOutput{Cursor: denied.Cursor, ConfirmedCount: 11, Fenced: []string{}, Unconfirmed: []string{remoteReplica}, Expired: []any{}}
 	require.Equal(t, expected, s.runFleetCommand(exitUnconfirmed, fmt.Sprint("fleet wait --timeout 3s ", denied.Cursor)))
 	require.Equal(t, "saved", s.runFleetCommand(exitUnconfirmed, "delete b --wait-fleet --timeout 3s").Outcome)
 
@@ -126,7 +126,7 @@ func TestIsolatedReplicaIsNamedByEveryInterface(t *testing.T) {
 	s.runFleetCommand(1, "verify")
 
 	s.healFaults()
-	require.Equal(t, 11, s.runFleetCommand(0, "fleet wait").ConfirmedCount)
+	require.Equal(t, 12, s.runFleetCommand(0, "fleet wait").ConfirmedCount)
 }
 
 func TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt(t *testing.T) {

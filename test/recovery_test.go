@@ -17,11 +17,11 @@ import (
 )
 
 // I6 and I7. The restored voters have forgotten writes that they acknowledged.
-// With the third voter of that quorum down, only they could overrule those writes.
+// With the other voters of that quorum down, only they could overrule those writes.
 func TestOldDisksCatchUpBeforeTheyCount(t *testing.T) {
 	s := startScenario(t)
 	voters := s.listVoters()
-	restored, holder, lagging := []string{voters[0], voters[2], "ap-south-replica-1"}, voters[4], []string{voters[1], voters[3]}
+	restored, holders, lagging := []string{voters[0], voters[2], "ap-south-replica-1"}, voters[4:], []string{voters[1], voters[3]}
 	backups := t.TempDir()
 	for _, name := range s.injectAction(devcluster.ActionKill, restored...) {
 		require.NoError(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(s.getNode(name).DataDirectory)))
@@ -30,7 +30,7 @@ func TestOldDisksCatchUpBeforeTheyCount(t *testing.T) {
 	s.injectAction(devcluster.ActionIsolate, lagging...)
 	s.waitForWrites()
 
-	s.injectAction(devcluster.ActionPause, holder)
+	s.injectAction(devcluster.ActionPause, holders...)
 	for _, name := range s.injectAction(devcluster.ActionWipe, restored...) {
 		require.NoError(t, os.Rename(filepath.Join(backups, name), s.getNode(name).DataDirectory))
 	}
@@ -40,7 +40,7 @@ func TestOldDisksCatchUpBeforeTheyCount(t *testing.T) {
 	for _, name := range restored {
 		require.False(t, s.getStatus(name).Serving, "%s serves without a quorum", name)
 	}
-	s.injectAction(devcluster.ActionResume, holder)
+	s.injectAction(devcluster.ActionResume, holders...)
 	s.healFaults()
 	s.waitForWrites()
 	s.checkPromises()

@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/topology"
 )
 
 // These tests follow the runbooks of docs/operations.md under load.
@@ -41,7 +42,8 @@ func TestRestartAndSyncErrorWithRegionDownNeedNoOperator(t *testing.T) {
 
 // The documented price of I6, and the way out of it, also after a disk is lost as well.
 func TestRebootWithTwoVotersDownStopsWritesUntilTheQuorumIsForced(t *testing.T) {
-	s := startScenario(t)
+	s := startCluster(t, devcluster.Options{Topology: topology.GetDefault().KeepFirstVoters(5)})
+	s.startWorkload(getDefaultWorkload())
 	missing := s.injectAction(devcluster.ActionKill, "us-west-voter-1", "us-west-voter-2")
 	s.waitForWrites()
 	restarted := s.injectAction(devcluster.ActionPowerLoss, "eu-west-voter-1")

@@ -23,7 +23,7 @@ import (
 // hang, and is no measure of speed.
 const progressTimeout = time.Minute
 
-// scenario is a cluster of five voters and six replicas under a checked workload.
+// scenario is a cluster of six voters and six replicas under a checked workload.
 type scenario struct {
 	t          *testing.T
 	cluster    *devcluster.Cluster

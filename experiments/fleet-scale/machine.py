@@ -97,7 +97,7 @@ permissions_file = '{self.directory}/permissions.toml'
 voters = [{slots}]
 tls = {{ca_file = '{tls}/ca.pem', cert_file = '{tls}/voter-{name}.pem', key_file = '{tls}/voter-{name}-key.pem'}}
 """)
-        subprocess.run([self.program, "init", "--config", config], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([self.program, "init", "--rollback-tolerance=0", "--config", config], check=True, stdout=subprocess.DEVNULL)
         self.start_process(name, ["voter", "--config", config])
 
     def start_replica(self, name: str, line: Line, process_index: int = 0) -> None:

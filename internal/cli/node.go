@@ -111,13 +111,24 @@ func newInitCommand() *cobra.Command {
 Never run it to replace a lost disk: start that voter blank, and it rejoins.`,
 		Args: cobra.NoArgs,
 	}
-	path := addConfigFlag(command)
+	path, getTolerance := addConfigFlag(command), addRollbackToleranceFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		tolerance, err := getTolerance()
+		if err != nil {
+			return err
+		}
 		settings, err := config.LoadVoter(*path)
 		if err != nil {
 			return err
 		}
 		settings.Insecure = true // Formatting opens no listener.
+		if err := settings.Validate(); err != nil {
+			return err
+		}
+		if tolerance > 0 && len(settings.Voters)%2 == 1 {
+			return exitError{status: exitRefused, err: fmt.Errorf("with %d voters, one whose virtual machine is reverted can lose saved writes: "+
+				"list six voters as 2+2+2, or four in four regions, or waive that protection with --rollback-tolerance 0", len(settings.Voters))}
+		}
 		if err := node.FormatVoter(settings); err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ for action; do
 		echo '{}' >"$WORK_DIRECTORY/faults.json"
 		if is_voter; then
 			write_voter_configuration >"$WORK_DIRECTORY/voter.toml"
-			"$TIDEMARK" init --config "$WORK_DIRECTORY/voter.toml"
+			"$TIDEMARK" init --rollback-tolerance=0 --config "$WORK_DIRECTORY/voter.toml"
 		fi
 		;;
 	start) start_nodes ;;

@@ -197,7 +197,9 @@ func (c *Cluster) configureVoter(ctx context.Context, voter *member, isNew bool)
 	if err := os.WriteFile(path, content, 0o644); err != nil || !isNew {
 		return err
 	}
-	if output, err := exec.CommandContext(ctx, c.options.Executable, "init", "--config", path).CombinedOutput(); err != nil {
+	command := exec.CommandContext(ctx, c.options.Executable, "init", "--config", path)
+	command.Env = append(os.Environ(), "TIDEMARK_ROLLBACK_TOLERANCE=0") // The topology decides the number of voters.
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("format %s: %w: %s", voter.Name, err, output)
 	}
 	if c.options.PrepareVoter != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newUnstartedCluster saves a layout with five voters, whose search for ports begins at firstOffset.
+// newUnstartedCluster saves a layout with six voters, whose search for ports begins at firstOffset.
 func newUnstartedCluster(t *testing.T, firstOffset int) *Cluster {
 	c := &Cluster{options: Options{Directory: t.TempDir()}, ports: newPortAllocator()}
 	c.ports.nextOffset = firstOffset
@@ -28,7 +28,7 @@ func TestNewClusterAvoidsThePortsOfRunningAndStoppedClusters(t *testing.T) {
 			isUsed[node.Address], isUsed[node.HTTPAddress] = true, true
 		}
 	}
-	require.Len(t, isUsed, 3*5*2)
+	require.Len(t, isUsed, 3*6*2)
 }
 
 func TestRegistryForgetsADeletedCluster(t *testing.T) {

@@ -41,13 +41,19 @@ type Topology struct {
 }
 
 // GetDefault returns the built-in topology: six regions that are 80 to 200 ms
-// apart, with five voters placed 2+2+1.
+// apart, with six voters placed 2+2+2.
 func GetDefault() Topology {
 	topology, err := parseTopology(sixRegionsJSON)
 	if err != nil {
 		panic(err)
 	}
 	return topology
+}
+
+// KeepFirstVoters returns the topology with only its first count voters.
+func (t Topology) KeepFirstVoters(count int) Topology {
+	t.Voters = t.Voters[:count:count]
+	return t
 }
 
 // Load reads and validates a topology file. An empty path selects GetDefault.

@@ -33,7 +33,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{`"sa-east", `, `"sa-east", "sa-east", `, `"sa-east" is listed twice`},
 		{`"sa-east", `, `"../sa", `, `"../sa" does not match`},
 		{`"us-west", "us-west", `, `"us-east", "us-west", `, `"us-east" holds a majority`},
-		{`"us-west", "us-west", `, `"us-west", `, "not 4"},
+		{`"us-east", "us-west", "us-west", "eu-west", `, ``, "not 2"},
 		{`"us-west", "us-west", `, `"us-west", "mars", `, `unknown region "mars"`},
 		{`_region": "us-east"`, `_region": "sa-east"`, `"sa-east" has no voter`},
 		{`{"ap-south": 130}`, `{}`, "no entry for ap-northeast and ap-south"},
@@ -49,15 +49,16 @@ func TestParseNamesTheCause(t *testing.T) {
 }
 
 func TestFloorsWithoutVotersOrAPath(t *testing.T) {
-	full := GetDefault()
+	full := GetDefault().KeepFirstVoters(5)
 	for name, test := range map[string]struct {
 		remaining  Topology
 		expectedMS []int64
 	}{
-		"one voter in us-east": {full.RemoveVoter("us-east"), []int64{80, 40, 110, 125, 90, 140}},
-		"one voter in us-west": {full.RemoveVoter("us-west"), []int64{80, 40, 40, 125, 90, 100}},
-		"both in us-east":      {full.RemoveVoter("us-east").RemoveVoter("us-east"), []int64{150, 180, 110, 200, 210, 170}},
-		"us-east to us-west":   {full.RemovePath("us-west", "us-east"), []int64{80, 110, 40, 130, 140, 100}},
+		"one voter in us-east":  {full.RemoveVoter("us-east"), []int64{80, 40, 110, 125, 90, 140}},
+		"one voter in us-west":  {full.RemoveVoter("us-west"), []int64{80, 40, 40, 125, 90, 100}},
+		"one of six in us-west": {GetDefault().RemoveVoter("us-west"), []int64{80, 110, 40, 130, 140, 100}},
+		"both in us-east":       {full.RemoveVoter("us-east").RemoveVoter("us-east"), []int64{150, 180, 110, 200, 210, 170}},
+		"us-east to us-west":    {full.RemovePath("us-west", "us-east"), []int64{80, 110, 40, 130, 140, 100}},
 	} {
 		for index, region := range full.Regions {
 			require.Equal(t, test.expectedMS[index], test.remaining.GetFloor("us-east", region).Milliseconds(), "%s without %s", region, name)

@@ -67,7 +67,7 @@ type treeBatch struct {
 // RunTree simulates a fleet of replicaCount replicas: its start, faults one at a time, and then many faults at once.
 func RunTree(seed uint64, replicaCount int) (result TreeResult, err error) {
 	s := &treeSimulation{
-		random: rand.New(rand.NewPCG(seed, 0)), topology: topology.GetDefault(),
+		random: rand.New(rand.NewPCG(seed, 0)), topology: topology.GetDefault().KeepFirstVoters(5),
 		nodes: map[string]*treeNode{}, batches: make([]treeBatch, 1),
 	}
 	defer func() {

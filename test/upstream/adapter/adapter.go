@@ -96,7 +96,7 @@ func formatVoters(directory, settings string, count int) (voters []*voter) {
 	for i, v := range voters {
 		config := fmt.Sprintf("cluster = 'test'\nname = 'voter-%d'\ndata_dir = 'data-%[1]d'\nlisten = '%s'\nvoters = [%s]\n", i, v.address, slots)
 		requireNoError(os.WriteFile(v.configPath, []byte(settings+config), 0o600))
-		runCommand("init", "--config", v.configPath)
+		runCommand("init", "--rollback-tolerance=0", "--config", v.configPath)
 	}
 	return voters
 }

@@ -30,7 +30,7 @@ var etcdFlags = []string{
 //
 // A learner accepts neither writes nor watches. A region with a voter therefore uses a follower,
 // and the clients of every other region connect to a follower beside the leader. That
-// has the same floor as a replica of the leader would, and etcd keeps five copies instead of eleven.
+// has the same floor as a replica of the leader would, and etcd keeps six copies instead of twelve.
 func NewEtcd(executable string) bench.System {
 	start := func(ctx context.Context, options bench.ClusterOptions) (bench.Cluster, error) {
 		cluster := &etcdCluster{peerGroup: peerGroup{options: options, executable: executable}, memberIDs: map[string]uint64{}}

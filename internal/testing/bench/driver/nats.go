@@ -54,6 +54,8 @@ type natsCluster struct {
 }
 
 func (n *natsCluster) startServers(ctx context.Context) (err error) {
+	const maxStreamReplicaCount = 5 // A limit of JetStream.
+	n.options.Topology = n.options.Topology.KeepFirstVoters(min(len(n.options.Topology.Voters), maxStreamReplicaCount))
 	if n.voters, err = n.allocateVoters(); err != nil {
 		return err
 	}
