@@ -32,7 +32,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{`"regions"`, `"zones"`, `unknown field "zones"`},
 		{`"sa-east", `, `"sa-east", "sa-east", `, `"sa-east" is listed twice`},
 		{`"sa-east", `, `"../sa", `, `"../sa" does not match`},
-		{`"us-west", "us-west", `, `"us-east", "us-west", `, `"us-east" holds a majority`},
+		{`"us-west", "us-west", `, `"us-east", "us-west", `, `"us-east" holds at least half`},
 		{`"us-east", "us-west", "us-west", "eu-west", `, ``, "not 2"},
 		{`"us-west", "us-west", `, `"us-west", "mars", `, `unknown region "mars"`},
 		{`_region": "us-east"`, `_region": "sa-east"`, `"sa-east" has no voter`},
