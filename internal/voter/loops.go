@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -102,8 +103,9 @@ func admitsOmittedSlot(previous *batch.Membership, applied []batch.Batch) bool {
 		if next == nil {
 			continue
 		}
-		for slotIndex, voter := range next.Voters {
-			if previous != nil && slotIndex < len(previous.Voters) && previous.Voters[slotIndex].Incarnation.IsZero() && !voter.Incarnation.IsZero() {
+		for _, voter := range next.Voters {
+			wasOmitted := func(old batch.Voter) bool { return old.Name == voter.Name && old.Incarnation.IsZero() }
+			if previous != nil && slices.ContainsFunc(previous.Voters, wasOmitted) && !voter.Incarnation.IsZero() {
 				return true
 			}
 		}

@@ -44,8 +44,31 @@ func (id ID) IsBefore(other ID) bool {
 	return id.Epoch < other.Epoch || id.Epoch == other.Epoch && id.Index < other.Index
 }
 
+// Transition is a slot's part in a change of the voters. It is empty for a slot that stays.
+type Transition string
+
+// A change has three records: one with learners and leaving slots, a joint one with incoming
+// and outgoing slots, and one without transitions. They need Features.HasJointMembership.
+const (
+	// TransitionLearner is a new slot that counts in no quorum yet.
+	TransitionLearner Transition = "learner"
+	// TransitionLeaving is a slot that will be removed, and counts in every quorum meanwhile.
+	TransitionLeaving Transition = "leaving"
+	// TransitionIncoming counts only toward the majority of the new voters.
+	TransitionIncoming Transition = "incoming"
+	// TransitionOutgoing counts only toward the majority of the old voters.
+	TransitionOutgoing Transition = "outgoing"
+)
+
+// IsAddition reports whether the slot is not one of the old voters.
+func (t Transition) IsAddition() bool { return t == TransitionLearner || t == TransitionIncoming }
+
+// IsRemoval reports whether the slot is not one of the new voters.
+func (t Transition) IsRemoval() bool { return t == TransitionLeaving || t == TransitionOutgoing }
+
 // Voter is one voter slot and the incarnation that is admitted in it, which is zero if there is none.
 type Voter struct {
+	// Name is the slot's stable ID. Its index in Membership.Voters can differ between records.
 	Name        string      `json:"name"`
 	Region      string      `json:"region"`
 	Address     string      `json:"address"`
@@ -59,7 +82,8 @@ type Voter struct {
 	// AdmissionDeferred is true if a cold start without force has left the slot without an incarnation.
 	AdmissionDeferred bool `json:"admission_deferred,omitempty"`
 	// PreviousName is the voter that this one replaced. It is empty if there was none, or if release 0.2.0 has written a record since.
-	PreviousName string `json:"previous_name,omitempty"`
+	PreviousName string     `json:"previous_name,omitempty"`
+	Transition   Transition `json:"transition,omitempty"`
 }
 
 // EpochCause says why an epoch began. Only an epoch-start batch carries one.
@@ -77,11 +101,16 @@ type EpochCause struct {
 // Membership is the control record of an epoch-start or admission batch. It is
 // complete, so the latest one is all that a node needs.
 type Membership struct {
+	// Voters holds the old and the new slots during a change.
 	Voters []Voter `json:"voters"`
 	// Writer is the index in Voters of the epoch's writer.
 	Writer int `json:"writer"`
-	// ReplacementCount is the number of times that a slot has been given to another voter or disk.
+	// ReplacementCount is the number of times that a slot has been added, removed, or given to another voter or disk.
 	ReplacementCount uint64 `json:"replacement_count,omitempty"`
+	// ChangeCount is the number of commands that have changed the intended voters, with Features.HasJointMembership.
+	ChangeCount uint64 `json:"change_count,omitempty"`
+	// RemovedNames are the latest voters that those commands have removed, oldest first.
+	RemovedNames []string `json:"removed_names,omitempty"`
 	// RetiredDisks are the latest disks that have lost their slots, oldest first. None is admitted again.
 	RetiredDisks []DiskID `json:"retired_disks,omitempty"`
 	// PlannedSinceEpoch is the earliest epoch after which each one was planned. It is 0 unless this one was.
@@ -101,6 +130,11 @@ func (m *Membership) IsRetired(disk DiskID) bool {
 // HasVoter reports whether a slot has this name. A nil Membership has no slots.
 func (m *Membership) HasVoter(name string) bool {
 	return m != nil && slices.ContainsFunc(m.Voters, func(voter Voter) bool { return voter.Name == name })
+}
+
+// IsChanging reports whether a change of the voters is in progress.
+func (m *Membership) IsChanging() bool {
+	return slices.ContainsFunc(m.Voters, func(voter Voter) bool { return voter.Transition != "" })
 }
 
 // Encode returns the record as JSON, or nothing if m is nil.

@@ -16,6 +16,8 @@ var errNeedsForce = errors.New("start each voter on its latest disk, and run tid
 // that its disk is current, so every voter takes part: while at most a minority
 // has lost data, one of the rest holds each saved batch.
 //
+// Under a joint record these are the old and the new voters. A learner takes no part, and is admitted again afterwards.
+//
 // One round of votes is not enough. A voter could vote for one candidate, be
 // restored from a backup, and vote for another. So the pre-vote fixes each
 // slot's incarnation, and only that incarnation's vote counts. All of them were
@@ -64,7 +66,7 @@ func (s *peerSet) isIntactParticipant(voter batch.Voter) bool {
 
 // checkColdStart returns an error unless the voters that are running hold every saved batch, and can save more.
 func (s *peerSet) checkColdStart(isForced bool) error {
-	voters := s.getVoters()
+	voters := s.getVotingSlots()
 	isIntactAndAvailable := func(voter batch.Voter) bool {
 		return s.isIntactParticipant(voter) && s.isAvailable(s.findPeer(voter.Name))
 	}
@@ -73,22 +75,30 @@ func (s *peerSet) checkColdStart(isForced bool) error {
 		return !record.needsOneOf(isIntactAndAvailable)
 	})
 	if !hasQuorum(voters, s.isIntactParticipant) && !isSufficientMinority {
-		return fmt.Errorf("%d of %d voters must be running with intact data, but only these are: [%s]",
-			len(voters)/2+1, len(voters), strings.Join(listNames(voters, s.isIntactParticipant), ", "))
+		return fmt.Errorf("%s must be running with intact data, but only these are: [%s]",
+			describeQuorum(voters), strings.Join(listNames(voters, s.isIntactParticipant), ", "))
 	}
 	if !hasQuorum(voters, func(voter batch.Voter) bool { return s.isAvailable(s.findPeer(voter.Name)) }) {
-		return fmt.Errorf("%d of %d voters must be running on working disks, which may be empty; these are not: [%s]",
-			len(voters)/2+1, len(voters), strings.Join(s.listMissingVoters(), ", "))
+		return fmt.Errorf("%s must be running on working disks, which may be empty; these are not: [%s]",
+			describeQuorum(voters), strings.Join(s.listMissingVoters(), ", "))
 	}
 	// The record would name a new disk, and a later cold start could omit all that know its predecessor to be retired.
 	if isForced && !hasQuorum(voters, isIntactAndAvailable) && !isSufficientMinority {
-		return fmt.Errorf("%d of %d voters must have intact data on working disks, but only these do: [%s]; repair a failed disk, or copy its data directory to another",
-			len(voters)/2+1, len(voters), strings.Join(listNames(voters, isIntactAndAvailable), ", "))
+		return fmt.Errorf("%s must have intact data on working disks, but only these do: [%s]; repair a failed disk, or copy its data directory to another",
+			describeQuorum(voters), strings.Join(listNames(voters, isIntactAndAvailable), ", "))
 	}
 	if !isForced {
 		return s.checkExcludedSlots()
 	}
 	return nil
+}
+
+func describeQuorum(voters []batch.Voter) string {
+	oldCount, newCount := len(listOldSlots(voters)), len(listNewSlots(voters))
+	if isJoint(voters) {
+		return fmt.Sprintf("%d of the %d old voters and %d of the %d new voters", oldCount/2+1, oldCount, newCount/2+1, newCount)
+	}
+	return fmt.Sprintf("%d of %d voters", oldCount/2+1, oldCount)
 }
 
 // checkExcludedSlots returns an error unless the intact voters are a majority even without those that one record excludes.
@@ -113,7 +123,7 @@ func (s *peerSet) checkExcludedSlots() error {
 func (v *preVote) planColdStart() *coldStart {
 	isForced := slices.ContainsFunc(v.peers.all, func(p *peer) bool { return v.peers.isPresent(p) && p.report.ForcesQuorum })
 	var plan coldStart
-	for _, voter := range v.peers.getVoters() {
+	for _, voter := range v.peers.getVotingSlots() {
 		p := v.peers.findPeer(voter.Name)
 		if isForced && !v.peers.canJoinColdStart(p) {
 			continue
@@ -161,7 +171,7 @@ func (v *preVote) admitVoters(isSelected func(*peer) bool, isForced bool) []batc
 	voters := slices.Clone(v.peers.getVoters())
 	for i, voter := range voters {
 		p := v.peers.findPeer(voter.Name)
-		isRecorded := v.peers.canJoinColdStart(p) && (isSelected(p) || v.log.namesIncarnation(p.report.Incarnation))
+		isRecorded := v.peers.isVoting(p) && v.peers.canJoinColdStart(p) && (isSelected(p) || v.log.namesIncarnation(p.report.Incarnation))
 		if isRecorded {
 			voters[i] = admitIncarnation(voter, &p.report, v.log.getLastIndex()+1)
 		}

@@ -1,14 +1,32 @@
 package consensus
 
-import "github.com/dosmark/tidemark/internal/model/batch"
+import (
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// canStand is false for a witness, and for a voter that its latest record does not count.
+// The vote of either can be needed by a candidate that lacks its batches.
+func (s *baseState) canStand() bool { return s.failure == nil && s.peers.isVoting(s.self) }
+
+// hasUnsavedRemoval reports whether this voter has an outgoing slot in a record that may still be in force.
+func (s *baseState) hasUnsavedRemoval() bool {
+	isOwnOutgoingSlot := func(voter batch.Voter) bool {
+		return voter.Transition == batch.TransitionOutgoing && voter.Disk == s.self.report.Disk
+	}
+	return !s.state.LostData && slices.ContainsFunc(s.log.records, func(record membershipRecord) bool {
+		return record.Membership != nil && slices.ContainsFunc(record.Voters, isOwnOutgoingSlot)
+	})
+}
 
 // canExtendLog reports whether this voter may send its batches to p, which should stand in its place:
-// because this voter is a witness, or because only p is in the preferred region.
+// because this voter cannot, or because only p is in the preferred region.
 func (s *baseState) canExtendLog(p *peer) bool {
 	isPreferred := s.peers.getRegion(p.name) == s.preferredRegion && s.peers.getRegion(s.self.name) != s.preferredRegion
 	// This voter's own unsynced batches must not leave it (I3).
-	return (s.failure != nil || isPreferred) && s.isPreVoting(p) && p.report.canWrite() &&
-		s.self.report.Intact && s.disk.authored <= s.disk.synced
+	return (!s.canStand() || isPreferred) && s.isPreVoting(p) && p.report.canWrite() &&
+		(s.self.report.Intact || s.hasUnsavedRemoval()) && s.disk.authored <= s.disk.synced
 }
 
 // findExtensionStart returns the index after which this voter's batches are of use to a log that ends at last.
@@ -16,9 +34,9 @@ func (s *baseState) findExtensionStart(last batch.Position) uint64 {
 	if s.log.containsPosition(last) {
 		return last.Index
 	}
-	// A witness cannot stand, so its batches of later epochs must replace a conflicting suffix.
+	// If this voter cannot stand, its batches of later epochs must replace a conflicting suffix.
 	index := s.log.getLastIndex()
-	for s.failure != nil && index > s.log.base.Index && s.log.getBatch(index).GetEpoch() > last.Epoch {
+	for !s.canStand() && index > s.log.base.Index && s.log.getBatch(index).GetEpoch() > last.Epoch {
 		index--
 	}
 	if index >= last.Index {

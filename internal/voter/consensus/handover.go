@@ -46,7 +46,7 @@ func (w *Writer) isLagging(p *peer) bool {
 
 func (w *Writer) isQualifiedSuccessor(voter batch.Voter) bool {
 	p, report := w.peers.findPeer(voter.Name), w.peers.getCountedReport(voter)
-	return p != w.self && report != nil && w.peers.isConnected(p) &&
+	return p != w.self && voter.Transition != batch.TransitionLearner && report != nil && w.peers.isConnected(p) &&
 		report.canWrite() && !report.Isolated && report.Epoch == w.state.Epoch && report.Ack != 0
 }
 
@@ -58,16 +58,18 @@ func (w *Writer) hasKeptUp(voter batch.Voter) bool {
 // isPreferredSuccessor reports whether voter has a better region than the writer, and has outlasted its backoff.
 func (w *Writer) isPreferredSuccessor(voter batch.Voter) bool {
 	p := w.peers.findPeer(voter.Name)
-	return voter.Region == w.preferredRegion && w.hasKeptUp(voter) && w.now >= w.getProgress(p).unqualifiedTime+p.backoff.trialDuration
+	return voter.Region == w.preferredRegion && !voter.Transition.IsRemoval() &&
+		w.hasKeptUp(voter) && w.now >= w.getProgress(p).unqualifiedTime+p.backoff.trialDuration
 }
 
 // findSuccessor returns the name of the best follower that satisfies isEligible, or "":
-// one that keeps up, then one in the preferred region, then the most advanced.
+// one that keeps up, then one that stays a voter, then one in the preferred region, then the most advanced.
 func (w *Writer) findSuccessor(isEligible func(batch.Voter) bool) string {
 	isBetter := func(a, b batch.Voter) bool {
 		peerA, peerB := w.peers.findPeer(a.Name), w.peers.findPeer(b.Name)
 		return cmp.Or(
 			compareBools(w.isLagging(peerB), w.isLagging(peerA)),
+			compareBools(b.Transition.IsRemoval(), a.Transition.IsRemoval()),
 			w.compareRegions(a, b),
 			cmp.Compare(peerA.report.Ack, peerB.report.Ack),
 		) > 0
@@ -143,6 +145,9 @@ func (w *Writer) planHandover() Handover {
 		return w.requestedHandover
 	case w.isStopping:
 		return Handover{Successor: w.findSuccessor(w.isQualifiedSuccessor), Reason: "writer " + name + " is shutting down"}
+	case w.isOutgoing():
+		isEligible := func(voter batch.Voter) bool { return w.isQualifiedSuccessor(voter) && !voter.Transition.IsRemoval() }
+		return Handover{Successor: w.findSuccessor(isEligible), Reason: "writer " + name + " is being removed from the voters"}
 	case w.apply.lacksRequests: // Only a follower can copy them.
 		return Handover{Successor: w.findSuccessor(w.isQualifiedSuccessor), Reason: "the store of writer " + name + " lacks the request IDs"}
 	case w.now >= w.healthyTime+slowHandoverDelay || w.starvation.isStarved():
@@ -190,6 +195,8 @@ func (w *Writer) handOverTo(name string) (successorName string, epoch uint64, er
 	case name == "":
 	case !isMember:
 		return "", 0, fmt.Errorf("%q is not a voter", name)
+	case voter.Transition == batch.TransitionLearner:
+		return "", 0, fmt.Errorf("voter %s is a learner until the change of the voters is complete", name)
 	case w.peers.getVoterState(voter) != StateAdmitted:
 		return "", 0, fmt.Errorf("voter %s is %s", name, w.peers.getVoterState(voter))
 	case !w.isQualifiedSuccessor(voter):

@@ -42,9 +42,9 @@ func (r membershipRecord) namesIncarnation(incarnation batch.Incarnation) bool {
 	return r.Membership != nil && slices.ContainsFunc(r.Voters, func(voter batch.Voter) bool { return voter.Incarnation == incarnation })
 }
 
-// needsOneOf reports whether every quorum of the record includes a voter that satisfies isIncluded.
+// needsOneOf reports whether every quorum of the record, and of any next one, includes a voter that satisfies isIncluded.
 func (r membershipRecord) needsOneOf(isIncluded func(batch.Voter) bool) bool {
-	return r.Membership != nil && !hasQuorum(r.Voters, func(voter batch.Voter) bool { return !isExcludedSlot(voter) && !isIncluded(voter) })
+	return r.Membership != nil && !hasMajority(listDecidingSlots(r.Voters), func(voter batch.Voter) bool { return !isExcludedSlot(voter) && !isIncluded(voter) })
 }
 
 func (r membershipRecord) excludesVoter(name string) bool {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,12 +11,15 @@ import (
 )
 
 // GetMembershipChange returns the record that the writer's next batch must
-// carry, or nil. A record changes one slot, and only when all earlier records
-// are saved, so that the quorums before and after it intersect.
+// carry, or nil. A record changes one slot or takes one step of joint consensus, and only when
+// all earlier records are saved, so that the quorums before and after it intersect.
 func (w *Writer) GetMembershipChange() *batch.Membership {
 	current := w.log.getLatestRecord()
 	if current.index > w.log.watermark.Index {
 		return nil
+	}
+	if next := w.planTransition(); next != nil {
+		return next
 	}
 	for slotIndex, voter := range current.Voters {
 		next, isChanged := w.planSlot(voter)
@@ -31,12 +35,16 @@ func (w *Writer) GetMembershipChange() *batch.Membership {
 
 // DeferMembershipChange makes the next change wait until a quorum of the other slots has acknowledged a batch that is not sealed yet.
 func (w *Writer) DeferMembershipChange() {
+	w.jointIndex = w.log.getLastIndex() + 1
 	for _, progress := range w.followers {
 		progress.changeIndex = w.log.getLastIndex() + 1
 	}
 }
 
 func (w *Writer) updateChangeIndexes() {
+	if !w.canEnterJoint(0) {
+		w.jointIndex = w.log.getLastIndex() + 1
+	}
 	for _, voter := range w.peers.getVoters() {
 		if _, isChanged := w.planSlot(voter); !isChanged {
 			w.getProgress(w.peers.findPeer(voter.Name)).changeIndex = w.log.getLastIndex() + 1
@@ -67,9 +75,13 @@ func (w *Writer) planSlot(voter batch.Voter) (next batch.Voter, isChanged bool) 
 // hasQuorumWithout reports whether the other slots have acknowledged ackIndex, and can save a change to the named one.
 // Until they have, neither its old nor its new incarnation counts, so a change that they cannot save would stop all writes.
 func (w *Writer) hasQuorumWithout(name string, ackIndex uint64) bool {
-	return w.peers.hasAdmittedQuorum(func(p *peer) bool {
-		return p.name != name && w.isResponsive(p) && p.report.canWrite() && p.report.Ack >= ackIndex
-	})
+	return hasQuorum(w.peers.getVoters(), func(voter batch.Voter) bool { return voter.Name != name && w.hasAcknowledged(voter, ackIndex) })
+}
+
+// hasAcknowledged reports whether voter's admitted incarnation has acknowledged ackIndex, and can save more batches.
+func (w *Writer) hasAcknowledged(voter batch.Voter, ackIndex uint64) bool {
+	p := w.peers.findPeer(voter.Name)
+	return w.peers.getCountedReport(voter) != nil && w.isResponsive(p) && p.report.canWrite() && p.report.Ack >= ackIndex
 }
 
 // admitIncarnation returns voter's slot as the record at index gives it to the sender of report.
@@ -88,10 +100,15 @@ func buildMembership(previous *batch.Membership, voters []batch.Voter, writerInd
 	if previous == nil {
 		return next
 	}
-	next.PlannedSinceEpoch = previous.PlannedSinceEpoch
+	next.PlannedSinceEpoch, next.ChangeCount, next.RemovedNames = previous.PlannedSinceEpoch, previous.ChangeCount, previous.RemovedNames
 	next.ReplacementCount, next.RetiredDisks = previous.ReplacementCount, slices.Clone(previous.RetiredDisks)
-	for slotIndex, old := range previous.Voters {
-		voter := voters[slotIndex]
+	for _, voter := range voters {
+		if voter.Transition == batch.TransitionLearner && !previous.HasVoter(voter.Name) {
+			next.ReplacementCount++
+		}
+	}
+	for _, old := range previous.Voters {
+		voter, _ := findVoter(voters, old.Name)
 		// A slot has no disk before its first admission, or if release 0.1.0 wrote the record.
 		if voter.Name == old.Name && (voter.Disk == old.Disk || old.Disk == 0) {
 			continue
@@ -110,7 +127,7 @@ func (w *Writer) replaceVoter(oldName string, replacement config.Slot) error {
 	voters := w.peers.getVoters()
 	slots := make([]config.Slot, len(voters))
 	for i, voter := range voters {
-		slots[i] = config.Slot{Name: voter.Name, Region: voter.Region, Address: voter.Address}
+		slots[i] = convertToSlot(voter)
 		if voter.Name == oldName {
 			slots[i] = replacement
 		}
@@ -119,6 +136,8 @@ func (w *Writer) replaceVoter(oldName string, replacement config.Slot) error {
 	switch {
 	case findSlotIndex(voters, oldName) < 0:
 		return fmt.Errorf("%q is not a voter", oldName)
+	case w.log.getLatestRecord().IsChanging() || w.requestedSlots != nil:
+		return errors.New("a change of the voters is in progress; wait for it, or amend it with tidemark admin set-voters")
 	case oldName == replacement.Name:
 		return fmt.Errorf("the replacement of %s needs another name", oldName)
 	case findSlotIndex(voters, w.replacedName) >= 0 && next != w.replacement:

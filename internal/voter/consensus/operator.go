@@ -46,7 +46,7 @@ func (m *StateMachine) ForceQuorum() (absentNames []string, epoch uint64, err er
 	}
 	if !m.peers.isIntact(m.self) {
 		lostData := &LostDataError{Name: m.self.name}
-		for _, voter := range m.peers.getVoters() {
+		for _, voter := range m.peers.getVotingSlots() {
 			if m.peers.isIntactParticipant(voter) {
 				lostData.IntactAddresses = append(lostData.IntactAddresses, m.peers.findPeer(voter.Name).address)
 			}

@@ -97,9 +97,10 @@ const (
 	// maxTaskSize bounds the batches of one disk or apply task; the last one may exceed it.
 	maxTaskSize = 16 << 20
 	// maxPeerCount bounds the members and the other voters that a voter tracks.
-	maxPeerCount = 16
-	// maxRetiredDiskCount bounds the size of a membership record.
+	maxPeerCount = 24
+	// maxRetiredDiskCount and maxRemovedNameCount bound the size of a membership record.
 	maxRetiredDiskCount = 256
+	maxRemovedNameCount = 16
 )
 
 // Limits bounds memory (I10), and the wait for a voter that has failed. One batch may exceed a size.

@@ -69,6 +69,11 @@ func (s *peerSet) getVoters() []batch.Voter {
 	return s.configuredVoters
 }
 
+// getVotingSlots is getVoters without the learners, for which no election waits.
+func (s *peerSet) getVotingSlots() []batch.Voter {
+	return omitTransitions(s.getVoters(), batch.TransitionLearner)
+}
+
 // getRegion returns "" unless name is a member.
 func (s *peerSet) getRegion(name string) string {
 	voter, _ := findVoter(s.getVoters(), name)
@@ -92,6 +97,8 @@ func (s *peerSet) isConnected(p *peer) bool {
 }
 
 func (s *peerSet) isMember(p *peer) bool { return findSlotIndex(s.getVoters(), p.name) >= 0 }
+
+func (s *peerSet) isVoting(p *peer) bool { return findSlotIndex(s.getVotingSlots(), p.name) >= 0 }
 
 // updateMembers gives every member a peer, and forgets the other processes once they are absent.
 func (s *peerSet) updateMembers() {

@@ -27,7 +27,7 @@ func (v *preVote) runStep() (plan *coldStart, isDue bool) {
 }
 
 func (v *preVote) planElection() (plan *coldStart, canWin bool) {
-	if !v.isPreVoting(v.self) || !v.self.report.canWrite() || !v.peers.isMember(v.self) {
+	if !v.isPreVoting(v.self) || !v.self.report.canWrite() || !v.peers.isVoting(v.self) {
 		return nil, false
 	}
 	if v.peers.isSelfCounted() && v.peers.hasAdmittedQuorum(func(p *peer) bool { return v.isSupporter(p, false) }) {
@@ -45,7 +45,7 @@ func (v *preVote) isSupporter(p *peer, isColdStart bool) bool {
 
 // getRank returns the number of voters that this one lets try first. Two of equal rank split the vote.
 func (v *preVote) getRank(isColdStart bool) (rank int) {
-	voters := v.peers.getVoters()
+	voters := v.peers.getVotingSlots()
 	if v.now < v.isolationEndTime || v.apply.lacksRequests {
 		rank = len(voters)
 	}
@@ -60,7 +60,7 @@ func (v *preVote) getRank(isColdStart bool) (rank int) {
 // countBetterCandidates counts the voters that should be given the first try: the admitted ones, which need no
 // cold start, then those in the preferred region, whose logs the others extend, then more advanced logs, then earlier slots.
 func (v *preVote) countBetterCandidates(isColdStart bool) (count int) {
-	voters := v.peers.getVoters()
+	voters := v.peers.getVotingSlots()
 	ownIndex, own := findSlotIndex(voters, v.self.name), &v.self.report
 	for index, voter := range voters {
 		p := v.peers.findPeer(voter.Name)

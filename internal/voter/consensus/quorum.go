@@ -6,8 +6,50 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
-// hasQuorum reports whether the voters that satisfy isCounted are a majority in at least two regions (I1).
+// hasQuorum reports whether the slots that satisfy isCounted are a majority of each configuration of voters (I1).
 func hasQuorum(voters []batch.Voter, isCounted func(batch.Voter) bool) bool {
+	return hasMajority(listOldSlots(voters), isCounted) && (!isJoint(voters) || hasMajority(listNewSlots(voters), isCounted))
+}
+
+// isJoint reports whether a quorum of voters needs a majority of the old slots and one of the new slots.
+func isJoint(voters []batch.Voter) bool {
+	return hasTransition(voters, batch.TransitionIncoming, batch.TransitionOutgoing)
+}
+
+// listOldSlots returns the configuration before the change that is in progress, if any.
+func listOldSlots(voters []batch.Voter) []batch.Voter {
+	return omitTransitions(voters, batch.TransitionLearner, batch.TransitionIncoming)
+}
+
+// listNewSlots returns the configuration after the change that is in progress, if any.
+func listNewSlots(voters []batch.Voter) []batch.Voter {
+	return omitTransitions(voters, batch.TransitionLeaving, batch.TransitionOutgoing)
+}
+
+// listDecidingSlots returns a configuration of which every quorum of voters, and of any record that can follow it, holds a majority.
+func listDecidingSlots(voters []batch.Voter) []batch.Voter {
+	return omitTransitions(voters, batch.TransitionLearner, batch.TransitionOutgoing)
+}
+
+func hasTransition(voters []batch.Voter, transitions ...batch.Transition) bool {
+	for index := range voters {
+		if voters[index].Transition != "" && slices.Contains(transitions, voters[index].Transition) {
+			return true
+		}
+	}
+	return false
+}
+
+// omitTransitions returns voters itself if it has none of transitions.
+func omitTransitions(voters []batch.Voter, transitions ...batch.Transition) []batch.Voter {
+	if !hasTransition(voters, transitions...) {
+		return voters
+	}
+	return slices.DeleteFunc(slices.Clone(voters), func(voter batch.Voter) bool { return slices.Contains(transitions, voter.Transition) })
+}
+
+// hasMajority reports whether the voters that satisfy isCounted are more than half, in at least two regions.
+func hasMajority(voters []batch.Voter, isCounted func(batch.Voter) bool) bool {
 	count, region, spansRegions := 0, "", false
 	for _, voter := range voters {
 		if isCounted(voter) {
@@ -82,8 +124,8 @@ func (s *peerSet) hasAdmittedQuorum(isCounted func(*peer) bool) bool {
 
 // isSelfCounted reports whether this voter is part of its latest membership's quorums.
 func (s *peerSet) isSelfCounted() bool {
-	voter, isMember := findVoter(s.getVoters(), s.self.name)
-	return isMember && s.getCountedReport(voter) != nil
+	voter, isVoting := findVoter(s.getVotingSlots(), s.self.name)
+	return isVoting && s.getCountedReport(voter) != nil
 }
 
 // wouldVote reports whether the sender of voter accepts a candidate whose log ends at last.

@@ -84,7 +84,7 @@ func (m *StateMachine) GetStaleReason() string {
 	case m.failure != nil:
 		return m.failure.Error()
 	case !m.peers.isMember(m.self):
-		return m.self.name + " has no voter slot: it was replaced, or replace-voter has not yet named it"
+		return m.self.name + " has no voter slot: it was replaced or removed, or no add-voter, set-voters or replace-voter has named it yet"
 	case (!m.self.report.Admitted || !isFresh) && m.peers.isSelfDuplicate():
 		return "another process is running as voter " + m.self.name + ": stop one of the two"
 	case m.self.report.SeeksWriter:
@@ -98,13 +98,13 @@ func (m *StateMachine) GetStaleReason() string {
 
 // listMissingVoters returns the names of the voters that send no usable reports.
 func (s *peerSet) listMissingVoters() []string {
-	return listNames(s.getVoters(), func(voter batch.Voter) bool { return !s.isAvailable(s.findPeer(voter.Name)) })
+	return listNames(s.getVotingSlots(), func(voter batch.Voter) bool { return !s.isAvailable(s.findPeer(voter.Name)) })
 }
 
 // findRetiredVoter returns the name of a member that runs on a disk which the latest record retires, or "".
 func (s *peerSet) findRetiredVoter() string {
 	for _, p := range s.all {
-		if s.isPresent(p) && s.getClaim(&p.report) == claimRetired && s.isMember(p) {
+		if s.isPresent(p) && s.getClaim(&p.report) == claimRetired && s.isVoting(p) {
 			return p.name
 		}
 	}
@@ -144,7 +144,7 @@ func (s *peerSet) explainMissingWriter() string {
 	rejectedIndex := slices.IndexFunc(s.all, func(p *peer) bool { return p.rejection != nil })
 	// The record that retires a disk may be in one voter's log only.
 	retiredIndex := slices.IndexFunc(s.all, func(p *peer) bool { return s.isPresent(p) && p.report.RetiredVoter != "" })
-	disconnectedNames := listNames(s.getVoters(), func(voter batch.Voter) bool { return !s.isConnected(s.findPeer(voter.Name)) })
+	disconnectedNames := listNames(s.getVotingSlots(), func(voter batch.Voter) bool { return !s.isConnected(s.findPeer(voter.Name)) })
 	coldStartErr := s.checkColdStart(false)
 	switch {
 	case rejectedIndex >= 0:

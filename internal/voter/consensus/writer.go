@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
@@ -36,12 +37,16 @@ type Writer struct {
 	// replacedName is the voter whose slot goes to replacement with the next membership record.
 	replacedName string
 	replacement  batch.Voter
+	// requestedSlots, if not nil, are the new voters of the next membership record.
+	requestedSlots []config.Slot
+	// jointIndex is that of the first batch which the writer sealed after a joint record became due.
+	jointIndex uint64
 }
 
 func newWriter(winner *candidate) *Writer {
 	epochStart := winner.buildEpochStart()
 	w := &Writer{
-		baseState: winner.baseState, startIndex: epochStart.GetIndex(), quorumTime: winner.now,
+		baseState: winner.baseState, startIndex: epochStart.GetIndex(), jointIndex: epochStart.GetIndex() + 1, quorumTime: winner.now,
 		healthyTime: winner.now, followers: map[string]*followerProgress{}, isPinned: winner.isPinned,
 	}
 	w.appendBatch(epochStart)
@@ -125,7 +130,12 @@ func (w *Writer) Propose(b batch.Batch) {
 	if !w.IsWriting() || w.handover.Successor != "" || b.GetEpoch() != w.state.Epoch {
 		panic(fmt.Sprintf("cannot propose %v in epoch %d", b.GetPosition(), w.state.Epoch))
 	}
+	changeCount := w.log.getLatestRecord().ChangeCount
 	w.appendBatch(b)
+	w.peers.updateMembers()
+	if w.log.getLatestRecord().ChangeCount != changeCount {
+		w.requestedSlots = nil
+	}
 	if len(w.log.records) > 2 {
 		panic(fmt.Sprintf("%v changes the membership while an earlier change is unsaved", b.GetPosition()))
 	}
