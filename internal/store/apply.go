@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -84,7 +85,7 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 	digest := head.Digest - head.State.GetDigest() + head.ApplyBatch(b).State.GetDigest()
 	lastCursor := b.GetPosition().Cursor
 	terms := make(map[xxh3.Uint128]uint64, lastCursor-head.Cursor) // of the keys that b has changed so far
-	a.visitChanges(b, func(group []change) {
+	visitChanges(b, func(group []batch.SavedChange) {
 		defer a.mutex.RLock().Unlock()
 		a.index.PrefetchUpdates(len(group), func(i int) []byte { return group[i].Key })
 		for i := range group {
@@ -96,7 +97,7 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 				previousTerm = kv.HashRecord(key, previous.GetMetadata(a.index.GetLease(key, &previous)))
 			}
 			term := kv.HashRecord(key, group[i].Metadata)
-			if group[i].cursor < lastCursor { // A large transaction ends its batch, and changes no key twice.
+			if group[i].Cursor < lastCursor { // A large transaction ends its batch, and changes no key twice.
 				terms[keyHash] = term
 			}
 			digest += term - previousTerm
@@ -110,7 +111,7 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 // moves last.
 func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
-	a.visitChanges(b, func(group []change) {
+	visitChanges(b, func(group []batch.SavedChange) {
 		a.applyChanges(group, location)
 		changeCount += len(group)
 	})
@@ -146,10 +147,10 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 
 // applyChanges finds the positions of new keys under the read lock: that is most of the cost of creating them, and the
 // writer reads the index to order further writes. It prefetches again, since a large batch exceeds the processor's cache.
-func (a *applier) applyChanges(group []change, location index.Location) {
+func (a *applier) applyChanges(group []batch.SavedChange, location index.Location) {
 	newKeys := make([][]byte, 0, index.GroupLength)
 	for i := range group {
-		if group[i].isCreation() {
+		if isCreation(&group[i]) {
 			newKeys = append(newKeys, group[i].Key)
 		}
 	}
@@ -164,10 +165,10 @@ func (a *applier) applyChanges(group []change, location index.Location) {
 	defer a.mutex.Unlock()
 	for i := range group {
 		var hint index.Position
-		if group[i].isCreation() {
+		if isCreation(&group[i]) {
 			hint, hints = hints[0], hints[1:]
 		}
-		a.index.Set(group[i].Key, group[i].newRevision(location), hint)
+		a.index.Set(group[i].Key, newRevision(&group[i], location), hint)
 		if group[i].Lease != 0 {
 			a.index.SetLease(group[i].Key, group[i].Lease)
 		}
@@ -194,43 +195,23 @@ func collectEntries(b batch.Batch) (compactCursor uint64, dictionaries [][]byte)
 
 // applyScratch is memory that Apply reuses.
 type applyScratch struct {
-	changes  [index.GroupLength]change
 	search   index.Search
 	requests []requests.Entry
 }
 
-// change is a mutation and its cursor, which a delete does not carry.
-type change struct {
-	batch.Mutation
-	cursor uint64
-}
-
 // visitChanges calls handle for each group of b's changes, in order.
-func (a *applier) visitChanges(b batch.Batch, handle func(group []change)) {
-	group := a.scratch.changes[:0]
-	flushGroup := func() {
-		if len(group) > 0 {
-			handle(group)
-		}
-		clear(group) // So as not to retain the batch.
-		group = group[:0]
+func visitChanges(b batch.Batch, handle func(group []batch.SavedChange)) {
+	for group := range slices.Chunk(b.GetChangeSet().Changes, index.GroupLength) {
+		handle(group)
 	}
-	for entry := range b.GetEntries() {
-		for mutation := range entry.GetMutations() {
-			if group = append(group, change{Mutation: mutation, cursor: entry.Cursor}); len(group) == cap(group) {
-				flushGroup()
-			}
-		}
-	}
-	flushGroup()
 }
 
-func (c *change) isCreation() bool { return c.PutCount == 1 }
+func isCreation(c *batch.SavedChange) bool { return c.PutCount == 1 }
 
-func (c *change) newRevision(batchLocation index.Location) index.Revision {
+func newRevision(c *batch.SavedChange, batchLocation index.Location) index.Revision {
 	revision := index.NewRevision(c.Metadata)
 	revision.SetSizes(c.Value.Size, len(c.Value.Data))
-	revision.Version = c.cursor // A tombstone has a version too.
+	revision.Version = c.Cursor // A tombstone has a version too.
 	if revision.ValueSize != 0 {
 		revision.Location = index.Location{Segment: batchLocation.Segment, Offset: batchLocation.Offset + uint32(c.ValueOffset)}
 	}

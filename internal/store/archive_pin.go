@@ -62,3 +62,11 @@ func (t *trimmer) waitsForArchive() bool {
 	t.archivePin.blockedCursor.Store(cursor)
 	return true
 }
+
+// GetBacklog returns the size of the batches after cursor, as a fraction of the limit at which the store trims them despite the archive's pin.
+func (r *journalReader) GetBacklog(cursor uint64) float64 {
+	batchIndex, _ := r.FindIndex(min(cursor, r.GetHead().Cursor)) // It is 0 if cursor is trimmed.
+	defer r.mutex.RLock().Unlock()
+	start, newest := r.journal.getRecord(max(batchIndex, r.GetHead().TrimIndex)), r.journal.getNewest()
+	return max(float64(newest.totalBytes-start.totalBytes)/maxUnarchivedBytes, float64(newest.totalChanges-start.totalChanges)/maxUnarchivedChanges)
+}

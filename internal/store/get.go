@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
@@ -36,6 +37,21 @@ func (r *keyReader) Get(key []byte, cursor uint64, buffer []byte) (kv.Record, er
 	}
 	value, err := r.values.appendValue(buffer[:0], key, source.valueSource, formDecoded)
 	return kv.Record{Key: key, Value: value, Metadata: source.getMetadata()}, err
+}
+
+// GetStoredValue returns a verified copy of the value of key at cursor, in a stored form that needs no dictionary.
+func (r *keyReader) GetStoredValue(key []byte, cursor uint64, buffer []byte) (compression.StoredValue, error) {
+	dictionaries := r.GetHead().Dictionaries // A later head may have retired them.
+	source, err := r.findSource(key, cursor)
+	if err != nil {
+		return compression.StoredValue{}, err
+	}
+	stored := compression.StoredValue{Size: int(source.ValueSize)}
+	stored.Data, err = r.values.appendValue(buffer[:0], key, source.valueSource, formStored)
+	if err == nil {
+		stored.Data, err = dictionaries.RemoveDictionary(stored)
+	}
+	return stored, err
 }
 
 // GetMetadata is Get without the value. It works while values are missing.

@@ -47,6 +47,8 @@ type CoreOptions struct {
 	Now time.Duration
 	// GetWallTime dates the batches. No decision depends on it.
 	GetWallTime func() time.Time
+	// GetArchiveBacklog, if set, returns the store.Reader.GetBacklog that throttles writes. It must not block.
+	GetArchiveBacklog func() float64
 }
 
 // Protocol is the part of consensus.StateMachine that involves neither the sequencer nor the store.
@@ -80,6 +82,8 @@ type Core struct {
 	ttlClock    *ttlclock.Estimator
 	now         time.Duration
 	getWallTime func() time.Time
+	// getArchiveBacklog may be nil.
+	getArchiveBacklog func() float64
 
 	// sequencer is nil unless this voter orders the writes of sequencerEpoch.
 	sequencer      *sequencer.Sequencer
@@ -136,6 +140,8 @@ func NewCore(options CoreOptions) *Core {
 		now:         options.Now,
 		getWallTime: options.GetWallTime,
 		flow:        newFlowController(),
+
+		getArchiveBacklog: options.GetArchiveBacklog,
 	}
 }
 
@@ -159,6 +165,9 @@ func (c *Core) Tick(now time.Duration) {
 	c.now = now
 	c.machine.Tick(now)
 	c.flow.advanceTime(now)
+	if c.getArchiveBacklog != nil {
+		c.flow.throttle.observeBacklog(c.getArchiveBacklog(), now)
+	}
 	c.hasLostQuorum = c.sequencer != nil && now > c.leaseClockEnd && (c.hasLostQuorum || !c.machine.GetWriter().HasRecentQuorum(maxSaveInterval))
 }
 

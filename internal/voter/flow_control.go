@@ -29,16 +29,18 @@ type Submission struct {
 }
 
 // flowController decides when the writer orders each request, so that a backlog waits in front of
-// the journal, where requests can pass each other, and not in it. It has two rules, and no I/O:
+// the journal, where requests can pass each other, and not in it. It has three rules, and no I/O:
 //
 //  1. The bytes that are ordered and not yet applied stay within a window, which follows the quorum's throughput.
 //  2. While other clients write, bulk writes are paced to the throughput of the paths to those clients' nodes.
+//  3. While the voters' archives fall behind, all writes are throttled.
 //
 // Within a class, clients get equal shares. See journal/flow-control.md.
 type flowController struct {
 	live, bulk admission.Queue[identity.Client, *Submission]
 	window     admission.Window
 	pacer      pacer
+	throttle   archiveThrottle
 	feedback   feedbackSet
 
 	// orderedSize and appliedSize are running totals of Submission.Size. appliedSize <= orderedSize.
@@ -71,12 +73,12 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 func (f *flowController) getReadyTime() (readyTime time.Duration, isKnown bool) {
 	inFlightSize, windowSize := f.orderedSize-f.appliedSize, f.window.GetSize()
 	if f.live.GetLength() > 0 {
-		return 0, inFlightSize < windowSize
+		return f.throttle.getReadyTime(), inFlightSize < windowSize
 	}
 	if f.pacer.isLimiting() {
 		windowSize /= 2 // The other half stays free for the other clients.
 	}
-	return f.pacer.readyTime, f.bulk.GetLength() > 0 && inFlightSize < windowSize
+	return max(f.pacer.readyTime, f.throttle.getReadyTime()), f.bulk.GetLength() > 0 && inFlightSize < windowSize
 }
 
 // takeSubmission returns the request that the writer must order next, or nil if all must wait.
@@ -87,11 +89,12 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 	}
 	submission := f.popSubmission()
 	f.orderedSize += submission.Size
+	f.throttle.recordOrdered(submission.Size)
 	f.pacer.recordOrdered(submission.Size, submission.IsBulk, now)
 	return submission
 }
 
-// popSubmission ignores both rules. It returns nil if no request waits.
+// popSubmission ignores the rules. It returns nil if no request waits.
 func (f *flowController) popSubmission() *Submission {
 	switch {
 	case f.live.GetLength() > 0:

@@ -46,6 +46,8 @@ type Options struct {
 	Permissions *auth.Permissions
 	// ObserveProcess, if set, gets the sender of each stream of reports, even one that is refused.
 	ObserveProcess func(*peerpb.Peer)
+	// GetArchiveBacklog is as in CoreOptions.
+	GetArchiveBacklog func() float64
 	// ResumeFile may be nil. Every start of the process is then a new incarnation.
 	ResumeFile *ResumeFile
 	// Limits defaults to consensus.DefaultLimits.
@@ -152,7 +154,7 @@ func (v *Voter) replaceCore(disk *Disk, recovered consensus.Recovered) {
 		v.disk, v.core = disk, NewCore(CoreOptions{
 			Config: v.options.Config, Store: v.options.Store, TTLClock: v.options.TTLClock, Recovered: recovered, Limits: v.options.Limits,
 			ResumeRecord: v.resumeRecord, Incarnation: newRandomID(), NewClusterID: newRandomID(),
-			Now: v.options.Clock.GetElapsed(), GetWallTime: v.options.Clock.GetWallTime,
+			Now: v.options.Clock.GetElapsed(), GetWallTime: v.options.Clock.GetWallTime, GetArchiveBacklog: v.options.GetArchiveBacklog,
 		})
 		incarnation = v.core.GetStatus().Incarnation
 		tryReceive(v.applyTasks)

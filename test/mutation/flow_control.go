@@ -11,7 +11,7 @@ func init() { mutations = append(mutations, flowControlMutations...) }
 var flowControlMutations = []mutation{
 	{
 		"flow: order live writes without a window",
-		[]edit{{flowControlFile, "return 0, inFlightSize < windowSize", "return 0, true"}},
+		[]edit{{flowControlFile, "getReadyTime(), inFlightSize < windowSize", "getReadyTime(), true"}},
 		"testing/sim.TestLoadWaitsInFrontOfTheJournalOnANarrowLink",
 	},
 	{

@@ -70,11 +70,14 @@ var (
 
 // Batch is an immutable, validated batch. It is cheap to copy.
 type Batch struct {
-	data   []byte
-	packed *packedForm
+	data    []byte
+	packed  *packedForm
+	decoded *decodedForm
 }
 
-func newBatch(data []byte) Batch { return Batch{data: data, packed: new(packedForm)} }
+func newBatch(data []byte) Batch {
+	return Batch{data: data, packed: new(packedForm), decoded: new(decodedForm)}
+}
 
 // ReadSize returns the size that the batch at the start of data declares. It
 // needs HeaderSize bytes, and lets a caller split consecutive batches.

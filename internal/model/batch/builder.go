@@ -197,6 +197,7 @@ func (b *Builder) Seal(membership *Membership) Batch {
 	copy(data, hash[:])
 
 	sealed := newBatch(data)
+	b.cluster.recordChangeTime(sealed)
 	b.previous, b.entries, b.stateChanges = sealed.GetPosition(), b.entries[:0], b.stateChanges[:0]
 	return sealed
 }

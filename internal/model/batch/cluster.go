@@ -26,14 +26,27 @@ type Cluster struct {
 	// Uptime is the sum of the times for which the writers have worked, each on its own
 	// monotonic clock. It never runs faster than real time, so nothing that it times ends early.
 	Uptime time.Duration
-	State  *clusterstate.State
+	// MaxChangeTime is the highest time of any batch with changes, in Unix nanoseconds. The first batch
+	// with Features.HasChangeTimeBound counts too, for the changes before it. Until then it is 0.
+	MaxChangeTime int64
+	State         *clusterstate.State
 }
 
 // ApplyBatch returns the cluster after b.
 func (c Cluster) ApplyBatch(b Batch) Cluster {
-	return Cluster{
+	next := Cluster{
 		FormatVersion: max(c.FormatVersion, b.GetFormatVersion()),
 		Uptime:        max(c.Uptime, b.GetUptime()),
 		State:         c.State.ApplyChanges(b.GetStateChanges()...),
+		MaxChangeTime: c.MaxChangeTime,
+	}
+	next.recordChangeTime(b)
+	return next
+}
+
+func (c *Cluster) recordChangeTime(b Batch) {
+	hasChanges := b.readUint64(cursorOffset) > b.GetPreviousCursor()
+	if c.GetFeatures().HasChangeTimeBound && (hasChanges || c.MaxChangeTime == 0) && !b.GetTime().IsZero() {
+		c.MaxChangeTime = max(c.MaxChangeTime, b.GetTime().UnixNano())
 	}
 }

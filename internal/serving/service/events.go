@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/store"
@@ -125,7 +126,7 @@ func (s EventSource) getEncodedRun() (*encodedRun, error) {
 	})
 }
 
-func (s EventSource) encodeChanges(block *changeBlock, changes []change) (encoded *encodedRun, err error) {
+func (s EventSource) encodeChanges(block *changeBlock, changes []batch.SavedChange) (encoded *encodedRun, err error) {
 	data, value, previousValue := valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte)
 	defer valueBuffers.Put(data)
 	defer valueBuffers.Put(value)
@@ -148,9 +149,9 @@ func (s EventSource) encodeChanges(block *changeBlock, changes []change) (encode
 }
 
 // readPrevious returns no record if it is trimmed, as in etcd.
-func (s EventSource) readPrevious(block *changeBlock, c *change, buffer []byte) (kv.Record, error) {
+func (s EventSource) readPrevious(block *changeBlock, c *batch.SavedChange, buffer []byte) (kv.Record, error) {
 	// Other watches wait for this read, so it must not end with the context of one.
-	view := View{ctx: context.Background(), service: s.watch.service, cursor: c.cursor - 1, showsExpired: true}
+	view := View{ctx: context.Background(), service: s.watch.service, cursor: c.Cursor - 1, showsExpired: true}
 	view.isLocalOnly = s.watch.service.getMissingPrevious(block).changes[c] // The watch has asked every peer for those.
 	record, err := view.Get(c.Key, buffer)
 	if errors.Is(err, store.ErrTrimmed) || errors.Is(err, errWouldWait) {
@@ -160,11 +161,11 @@ func (s EventSource) readPrevious(block *changeBlock, c *change, buffer []byte) 
 }
 
 // decodeChange returns an event that is valid until buffer is used again.
-func (s *Service) decodeChange(block *changeBlock, c *change, buffer *[]byte) (_ Event, err error) {
+func (s *Service) decodeChange(block *changeBlock, c *batch.SavedChange, buffer *[]byte) (_ Event, err error) {
 	value := c.Value.Data
 	if c.Value.IsCompressed() {
 		*buffer, err = s.options.Store.GetHead().Dictionaries.AppendDecoded((*buffer)[:0], c.Value)
 		value = *buffer
 	}
-	return Event{Record: kv.Record{Key: c.Key, Value: value, Metadata: c.Metadata}, Cursor: c.cursor, Author: c.author, Time: block.time}, err
+	return Event{Record: kv.Record{Key: c.Key, Value: value, Metadata: c.Metadata}, Cursor: c.Cursor, Author: c.Author, Time: block.time}, err
 }

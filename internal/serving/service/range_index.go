@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
@@ -144,8 +145,8 @@ func (x *rangeIndex) matchBlocks(blocks []*changeBlock) (matched []*watchGroup) 
 	return matched
 }
 
-func (x *rangeIndex) matchHashed(matched []*watchGroup, c *change) []*watchGroup {
-	span := cursorSpan{c.cursor, c.cursor}
+func (x *rangeIndex) matchHashed(matched []*watchGroup, c *batch.SavedChange) []*watchGroup {
+	span := cursorSpan{c.Cursor, c.Cursor}
 	matched = x.byKey[string(c.Key)].recordChanges(matched, span)
 	for _, length := range x.prefixLengths {
 		if length <= len(c.Key) {

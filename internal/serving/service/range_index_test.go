@@ -32,10 +32,10 @@ func TestRangeIndexMatchesALinearSearch(t *testing.T) {
 			watches = watches[1:]
 		}
 		var changed [][]byte
-		var changes []change
+		var changes []batch.SavedChange
 		for range 1 + random.IntN(4) {
 			changed = append(changed, drawKey(1))
-			changes = append(changes, change{Mutation: batch.Mutation{Key: changed[len(changed)-1]}, cursor: 2})
+			changes = append(changes, batch.SavedChange{Mutation: batch.Mutation{Key: changed[len(changed)-1]}, Cursor: 2})
 		}
 		block := &changeBlock{afterCursor: 1, lastCursor: 2, chunks: []changeChunk{newChangeChunk(changes)}}
 		expected, actual := map[*Watch]bool{}, map[*Watch]bool{}

@@ -88,7 +88,7 @@ func (w *Watch) appendRun(update *Update, block *changeBlock, start, end int) (c
 		return len(changes), size, nil
 	}
 	source := EventSource{w, eventRun{format: w.format, batchIndex: block.batchIndex, start: changePosition{w.position.chunkIndex, start}, endIndex: end}}
-	if trimCursor := getTrimCursor(w.service.options.Store.GetHead()); w.format.WithPrevious && trimCursor >= changes[0].cursor {
+	if trimCursor := getTrimCursor(w.service.options.Store.GetHead()); w.format.WithPrevious && trimCursor >= changes[0].Cursor {
 		source.run.trimCursor = trimCursor
 	}
 	encoded, err := source.getEncodedRun()
@@ -110,7 +110,7 @@ func (w *Watch) moveTo(block *changeBlock, changeIndex int) {
 	}
 	w.cursor = block.lastCursor
 	if w.position.chunkIndex < len(block.chunks) {
-		w.cursor = block.chunks[w.position.chunkIndex].changes[w.position.changeIndex].cursor - 1
+		w.cursor = block.chunks[w.position.chunkIndex].changes[w.position.changeIndex].Cursor - 1
 	}
-	w.isPartial = changes[changeIndex-1].cursor > w.cursor
+	w.isPartial = changes[changeIndex-1].Cursor > w.cursor
 }

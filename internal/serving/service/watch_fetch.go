@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
@@ -70,7 +71,7 @@ type replacedValue struct {
 type missingValues struct {
 	once       sync.Once
 	references []replacedValue
-	changes    map[*change]bool
+	changes    map[*batch.SavedChange]bool
 	// fetchMutex keeps several watches from each fetching the same values.
 	fetchMutex sync.Mutex
 }
@@ -78,12 +79,12 @@ type missingValues struct {
 func (s *Service) getMissingPrevious(block *changeBlock) *missingValues {
 	missing := &block.missingPrevious
 	missing.once.Do(func() {
-		missing.changes = map[*change]bool{}
+		missing.changes = map[*batch.SavedChange]bool{}
 		for _, chunk := range block.chunks {
 			for i := range chunk.changes {
 				c := &chunk.changes[i]
-				if _, isMissing := s.options.Store.FindMissingValue(c.Key, c.cursor-1); isMissing {
-					missing.references, missing.changes[c] = append(missing.references, replacedValue{slices.Clone(c.Key), c.cursor - 1}), true
+				if _, isMissing := s.options.Store.FindMissingValue(c.Key, c.Cursor-1); isMissing {
+					missing.references, missing.changes[c] = append(missing.references, replacedValue{slices.Clone(c.Key), c.Cursor - 1}), true
 				}
 			}
 		}

@@ -123,6 +123,9 @@ func NewEncoder(header Header) *Encoder {
 		}
 		buffer = wire.AppendSized(binary.AppendUvarint(buffer, uint64(header.Cluster.Uptime)), rows)
 	}
+	if header.Cluster.GetFeatures().HasChangeTimeBound {
+		buffer = binary.AppendUvarint(buffer, uint64(header.Cluster.MaxChangeTime))
+	}
 	return &Encoder{buffer: buffer, formatVersion: header.Cluster.FormatVersion}
 }
 

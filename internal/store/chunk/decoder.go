@@ -135,6 +135,9 @@ func (d *Decoder) decodeHeader(input *wire.Decoder) (err error) {
 	header.Cluster.Uptime = time.Duration(input.ReadUvarint())
 	rows, err := clusterstate.ParseChanges(input.ReadSized())
 	header.Cluster.State = header.Cluster.State.ApplyChanges(rows...)
+	if header.Cluster.GetFeatures().HasChangeTimeBound {
+		header.Cluster.MaxChangeTime = int64(input.ReadUvarint())
+	}
 	d.digest = header.Cluster.State.GetDigest()
 	return err
 }

@@ -31,6 +31,8 @@ const (
 	KindCheckpoint Kind = "checkpoint"
 	// KindHistory holds a part of a voter's archive, which has a directory of its own.
 	KindHistory Kind = "history"
+	// KindMarker has only a footer, which says where an archive starts.
+	KindMarker Kind = "marker"
 
 	temporarySuffix = ".tmp"
 )
@@ -39,14 +41,24 @@ const (
 type Name struct {
 	ID   uint32
 	Kind Kind
+	// Stem, if not empty, replaces the ID. Only the archive has such files.
+	Stem string
 }
 
-func (n Name) String() string { return fmt.Sprintf("%010d.%s", n.ID, n.Kind) }
+func (n Name) String() string {
+	if n.Stem != "" {
+		return n.Stem + "." + string(n.Kind)
+	}
+	return fmt.Sprintf("%010d.%s", n.ID, n.Kind)
+}
 
 func parseName(text string) (Name, bool) {
 	digits, extension, _ := strings.Cut(text, ".")
 	id, err := strconv.ParseUint(digits, 10, 32)
 	name := Name{ID: uint32(id), Kind: Kind(extension)}
+	if err != nil && digits != "" && (name.Kind == KindHistory || name.Kind == KindMarker) {
+		return Name{Kind: name.Kind, Stem: digits}, true
+	}
 	isKnownKind := name.Kind == KindLog || name.Kind == KindValues || name.Kind == KindCheckpoint || name.Kind == KindHistory
 	return name, err == nil && id != 0 && isKnownKind && name.String() == text
 }
@@ -132,6 +144,11 @@ func (d *Directory) Remove(name Name) error {
 		return err
 	}
 	return nil
+}
+
+// Rename replaces any file that has newName.
+func (d *Directory) Rename(oldName, newName Name) error {
+	return d.fs.Rename(d.getPath(oldName), d.getPath(newName))
 }
 
 // Sync makes the names of all finished files durable. Unlike the sync of a file,

@@ -215,10 +215,15 @@ func (d *Directory) ReadFile(name Name, buffer *Buffer) (body, footer []byte, er
 
 // ReadFromDevice reads a range of a flushed segment past the page cache, and does not count toward warming it.
 func (s *Segment) ReadFromDevice(offset, size uint32, buffer *Buffer) ([]byte, error) {
-	file, err := s.directory.fs.OpenFile(s.directory.getPath(s.Name), vfs.ModeDirect)
+	return s.directory.ReadFromDevice(s.Name, int64(offset), int(size), buffer)
+}
+
+// ReadFromDevice reads a range of a finished file past the page cache. The result is valid until buffer is used again.
+func (d *Directory) ReadFromDevice(name Name, offset int64, size int, buffer *Buffer) ([]byte, error) {
+	file, err := d.fs.OpenFile(d.getPath(name), vfs.ModeDirect)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return buffer.readRange(bulkReader{file, &s.directory.readMutex}, int64(offset), int(size))
+	return buffer.readRange(bulkReader{file, &d.readMutex}, offset, size)
 }

@@ -116,17 +116,15 @@ func (s *scanSet) observeSaved(saved *store.Reader) error {
 }
 
 func (s *scanSet) observeBatch(b batch.Batch) error {
-	for entry := range b.GetEntries() {
-		for mutation := range entry.GetMutations() {
-			if !s.keys.ContainsKey(mutation.Key) {
-				continue
-			}
-			value, err := compression.Dictionaries(nil).DecodeValue(mutation.Value) // This writer uses no dictionary.
-			if err != nil {
-				return err
-			}
-			s.observeRecord(kv.Record{Key: mutation.Key, Value: value, Metadata: mutation.Metadata})
+	for _, mutation := range b.GetChangeSet().Changes {
+		if !s.keys.ContainsKey(mutation.Key) {
+			continue
 		}
+		value, err := compression.Dictionaries(nil).DecodeValue(mutation.Value) // This writer uses no dictionary.
+		if err != nil {
+			return err
+		}
+		s.observeRecord(kv.Record{Key: mutation.Key, Value: value, Metadata: mutation.Metadata})
 	}
 	s.index = b.GetIndex()
 	return nil
