@@ -115,7 +115,7 @@ func (r *Replica) GetAddress() string { return r.service.GetStatus().Address }
 func (r *Replica) IsComplete() bool { return r.service.GetStatus().IsComplete }
 
 // GetStopChannel returns a channel that is closed when the replica has stopped.
-// It stops by itself if its data contradicts the cluster's; Close then says why.
+// It stops by itself if its data contradicts the cluster's, and after "tidemark fleet rejoin"; Close then says why.
 func (r *Replica) GetStopChannel() <-chan struct{} { return r.stopped }
 
 // Close moves the replica's children to other nodes, stops it and keeps its data.

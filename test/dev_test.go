@@ -137,7 +137,7 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 		require.Contains(t, stdout+stderr, test.expectedCause)
 	}
 
-	requireReplicaWaitsForRejoin(t, append(replicaArguments, otherNodes[6].DataDirectory))
+	requireReplicaNamesTheMismatch(t, append(replicaArguments, otherNodes[6].DataDirectory))
 
 	require.NoDirExists(t, unusedDirectory)
 	require.Equal(t, nodes, dev.getNodes())
@@ -148,8 +148,8 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 	startDev(t, otherDev.directory)
 }
 
-// requireReplicaWaitsForRejoin runs a replica on another cluster's directory, which it cannot tell from one that predates a restore.
-func requireReplicaWaitsForRejoin(t *testing.T, arguments []string) {
+// requireReplicaNamesTheMismatch runs a replica on another cluster's directory. It keeps waiting for that cluster.
+func requireReplicaNamesTheMismatch(t *testing.T, arguments []string) {
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
 	defer logFile.Close()
@@ -164,8 +164,7 @@ func requireReplicaWaitsForRejoin(t *testing.T, arguments []string) {
 	_, stderr := runCommand(t, exitFailure, "get", "policy/checkout/payments", "--timeout", "1s", "--endpoint", address)
 	require.Contains(t, stderr, "cluster ID mismatch")
 	require.NoError(t, replica.Process.Signal(syscall.SIGTERM))
-	require.Error(t, replica.Wait())
-	require.Equal(t, exitFailure, replica.ProcessState.ExitCode())
+	require.NoError(t, replica.Wait())
 }
 
 func isListening(node devcluster.NodeSpec) bool {

@@ -1,11 +1,13 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
@@ -22,12 +24,17 @@ func (c *securedCluster) restoreVoters() {
 		stops.Go(voter.stopNode)
 	}
 	stops.Wait()
-	for _, voter := range c.voters {
+	var starts, waits strings.Builder
+	for index, voter := range c.voters {
 		require.NoError(c.t, os.RemoveAll(voter.settings.DataDirectory))
 		settings, err := toml.Marshal(c.getVoterSettings(voter))
 		require.NoError(c.t, err)
-		c.runScript(exitSuccess, "tidemark restore backup --reviewer tls/administrator-ops.pem --config "+writeFile(c.t, string(settings)))
+		fmt.Fprintf(&starts, "tidemark restore backup --reviewer tls/administrator-ops.pem --config %s & pid%d=$!\n", writeFile(c.t, string(settings)), index)
+		fmt.Fprintf(&waits, "wait $pid%d\n", index)
 	}
+	startTime := time.Now()
+	c.runScript(exitSuccess, starts.String()+waits.String())
+	require.GreaterOrEqual(c.t, time.Since(startTime), 10*time.Second, "restore waits out the permitted errors of two clocks")
 }
 
 // startReplicaProcess returns the address of a new replica process, and the options of an embedded replica with the same seeds.
@@ -59,19 +66,23 @@ func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
 	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
 	command := "tidemark fleet rejoin " + oldID
 	testnode.WaitUntil(t, "the old replica names the command", func() bool {
-		return strings.Contains(c.runScript(exitSuccess, "tidemark status --endpoint "+address+" || true"), command)
+		return strings.Contains(c.runScript(exitSuccess, "tidemark get a --timeout 1s --endpoint "+address+" || true"), command)
 	})
-	select {
-	case <-embedded.GetStopChannel():
-	case <-testnode.NewContext(t).Done():
-		t.Fatal("the embedded replica still serves the data of the replaced cluster")
-	}
-	require.ErrorContains(t, embedded.Close(), command)
+	testnode.WaitUntil(t, "the embedded replica refuses reads", func() bool {
+		_, err := embedded.Get(t.Context(), "a", nil)
+		return err != nil && strings.Contains(err.Error(), command)
+	})
 
 	c.runScript(exitFailure, "tidemark fleet rejoin "+c.voters[0].node.GetService().GetHeader().ClusterID)
 	c.runScript(exitSuccess, "tidemark fleet rejoin "+strings.Repeat("ab", len(oldID)/2))
 	c.runScript(exitFailure, "tidemark get a --timeout 2s --endpoint "+address)
 	c.runScript(exitSuccess, command)
+	select {
+	case <-embedded.GetStopChannel():
+	case <-testnode.NewContext(t).Done():
+		t.Fatal("the embedded replica has not stopped after fleet rejoin")
+	}
+	require.ErrorContains(t, embedded.Close(), "has run tidemark fleet rejoin")
 	require.Contains(t, c.runScript(exitSuccess, "tidemark get a --timeout 1m --endpoint "+address), "restored")
 	embedded, err = embed.Start(testnode.NewContext(t), options)
 	require.NoError(t, err)
@@ -99,10 +110,10 @@ func TestOldReplicasRejoinThroughAMinorityOfTheirVoterAddresses(t *testing.T) {
 	}
 	c.restoreVoters()
 	c.startHosts(c.voters...)
-	c.runScript(exitSuccess, "tidemark fleet rejoin "+oldID)
-	testnode.WaitUntil(t, "the old replica refuses reads before the approval", func() bool {
+	testnode.WaitUntil(t, "the old replica refuses reads before fleet rejoin and the approval", func() bool {
 		return !strings.Contains(c.runScript(exitSuccess, "tidemark get a -o json --timeout 1s --endpoint "+address+" || true"), `"lost"`)
 	})
+	c.runScript(exitSuccess, "tidemark fleet rejoin "+oldID)
 	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
 	require.Contains(t, c.runScript(exitSuccess, "tidemark get a --linearizable --timeout 1m --endpoint "+address), "restored")
 	embedded, err = embed.Start(testnode.NewContext(t), options)

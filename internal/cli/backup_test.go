@@ -43,7 +43,7 @@ func startRestoredShell(t *testing.T, backupPath string, flags ...string) testSh
 	cluster, err := testcluster.NewCluster(t.TempDir())
 	require.NoError(t, err)
 	_, stderr := runRestore(t, backupPath, cluster.Voters[0], "--start-cursor", "1")
-	require.Contains(t, stderr, "expected more than the backup's cursor")
+	require.Contains(t, stderr, "omit the flag")
 	for _, settings := range cluster.Voters {
 		status, stderr := runRestore(t, backupPath, settings, flags...)
 		require.Equal(t, exitSuccess, status, stderr)

@@ -14,9 +14,13 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/requests"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
+
+// startCursorDelay is twice the permitted error of a clock. A restore that begins after this one has ended therefore chooses a greater cursor.
+var startCursorDelay = 10 * time.Second
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -24,13 +28,16 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Format a voter of a new cluster that starts from a backup",
 		Long: `Format a voter of a new cluster that starts with the records of BACKUP. Run it instead of init, with the
 same BACKUP and reviewer on every voter. The cluster gets a new identity, so old replicas, clients and cursors are refused.
+It replaces the cluster of BACKUP, whose replicas refuse reads once they find it. Pass --drill if it must replace nothing.
+The command takes at least 10 s, so that a later restore starts at a greater cursor.
 
 BACKUP lacks later withdrawals and revocations. With TLS, the cluster therefore admits
 only the reviewer, until that administrator runs "tidemark admin permissions approve".`,
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
-	startCursor := command.Flags().Uint64("start-cursor", 0, "a `cursor` above every one that the old cluster or an earlier restore assigned, for every voter (default: the microseconds since 1970)")
+	startCursor := command.Flags().Uint64("start-cursor", 0, "only if the clock is behind the backup: a `cursor` above every one that the old cluster assigned (default: the microseconds since 1970)")
+	isDrill := command.Flags().Bool("drill", false, "start an unrelated cluster, which the replicas of the backup's cluster ignore; pass it on every voter or on none")
 	reviewerPath := command.Flags().String("reviewer", os.Getenv("TIDEMARK_TLS_CERT"), "with TLS, the certificate `file` of the administrator who will review access ($TIDEMARK_TLS_CERT)")
 	forgetsRequestIDs := command.Flags().Bool("forget-request-ids", false, "attest that no client will repeat a request ID from before the restore")
 	omitsLeasedKeys := command.Flags().Bool("omit-leased-keys", false, "accept a backup that the CLI of 0.1.0 took of a later cluster, without its keys that have a TTL or a lease")
@@ -64,6 +71,11 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 		if err != nil {
 			return err
 		}
+		delayEnded := time.After(startCursorDelay)
+		cluster, err := source.NewRestoredCluster(reviewer, *isDrill)
+		if err != nil {
+			return err
+		}
 		if *forgetsRequestIDs {
 			source.RetainedRequests = nil
 		} else if !source.HasRequestIDs {
@@ -73,9 +85,11 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 			fmt.Fprintln(command.ErrOrStderr(), "the backup lacks the request IDs from before an upgrade or an earlier restore, "+
 				"so for up to 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
 		}
-		if err := node.RestoreVoter(settings, source, cursor, reviewer); err != nil {
+		content := store.Content{Cursor: cursor, Cluster: cluster, Records: source.ReadRecords, RetainedRequests: source.RetainedRequests}
+		if err := node.RestoreVoter(settings, content); err != nil {
 			return err
 		}
+		<-delayEnded
 		_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s from cursor %d of cluster %s into %s; "+
 			"this voter proposes start cursor %d, and the new cluster takes the voters' median\n%s",
 			formatRecordCount(source.RecordCount), source.Header.GetCursor(), source.Header.GetClusterId(), settings.DataDirectory, cursor, describeNextSteps(source, reviewer))

@@ -1,13 +1,16 @@
 package cli
 
 import (
-	"fmt"
+	"bytes"
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/cli/backup"
+	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
 
@@ -20,11 +23,12 @@ func TestOneFastClockDoesNotAdvanceARestoredCluster(t *testing.T) {
 	const fastCursor = 3_600_000_000
 	cluster, err := testcluster.NewCluster(t.TempDir())
 	require.NoError(t, err)
+	data, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
 	for index, cursor := range []uint64{fastCursor, 1000, 2000} {
-		var output strings.Builder
-		arguments := []string{"restore", backupPath, "--config", writeVoterConfig(t, cluster.Voters[index]), "--start-cursor", fmt.Sprint(cursor)}
-		require.Equal(t, exitSuccess, Run(arguments, nil, &output, &output), output.String())
-		require.Contains(t, output.String(), fmt.Sprintf("this voter proposes start cursor %d,", cursor))
+		source, err := backup.Open(bytes.NewReader(data))
+		require.NoError(t, err)
+		require.NoError(t, node.RestoreVoter(cluster.Voters[index], store.Content{Cursor: cursor, Cluster: source.Cluster, Records: source.ReadRecords}))
 	}
 	require.NoError(t, cluster.Start())
 	require.Less(t, newTestShell(t, cluster).runWrite("put b 1"), uint64(fastCursor))

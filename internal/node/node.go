@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -103,6 +102,11 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 		return err
 	}
 	n.closers = append(n.closers, lock)
+	if environment.Successor != nil {
+		if err := n.discardStore(); err != nil {
+			return err
+		}
+	}
 	entry, err := n.newRosterEntry()
 	if err != nil {
 		return err
@@ -141,6 +145,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) (e
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
 	replication.MemberID = entry.MemberId
 	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
+	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }
 	n.replica = replica.New(replication)
 
 	n.forwarder = forward.New(forward.Options{
@@ -203,7 +208,7 @@ func (n *Node) GetService() *service.Service { return n.service }
 
 // Run serves until ctx ends or the node finds that its data contradicts the
 // cluster's. It then hands over its duties, and releases the node's resources.
-// A replica whose cluster was replaced stops serving, and waits for ErrRejoining.
+// After "tidemark fleet rejoin", a replica of the replaced cluster returns a *RejoiningError.
 func (n *Node) Run(ctx context.Context) error {
 	servers, err := n.newServers()
 	if err != nil {
@@ -245,10 +250,9 @@ func (n *Node) Run(ctx context.Context) error {
 		if store.IsMismatch(err) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrRetired) {
 			n.forbidStaleStart()
 		}
-	case replaced := <-n.replica.GetReplacementChannel():
-		n.forbidStaleStart()
-		stopService(replaced)
-		err = n.waitForRejoin(ctx, replaced)
+	case successor := <-n.replica.GetRejoinChannel():
+		err = &RejoiningError{Successor: successor}
+		n.logger.Warn("node stops serving", "error", err)
 	case <-ctx.Done():
 		isRequested = true
 	}
@@ -265,11 +269,7 @@ func (n *Node) Run(ctx context.Context) error {
 		draining.Wait()
 		stopParts(errShutdown)
 		tasks.Wait()
-		releaseErr := n.releaseResources()
-		if errors.Is(err, ErrRejoining) {
-			return cmp.Or(releaseErr, n.discardStore(), err)
-		}
-		return errors.Join(err, releaseErr)
+		return errors.Join(err, n.releaseResources())
 	})
 }
 

@@ -7,22 +7,21 @@ import (
 	"path/filepath"
 
 	"github.com/dosmark/tidemark/internal/config"
-	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// ErrRejoining is the result of Run on a replica that has discarded the data of a
-// replaced cluster. The caller opens the replica again, which then joins the new cluster.
-var ErrRejoining = errors.New("the replica has discarded the data of its former cluster, as an administrator allowed")
+// RejoiningError is the result of Run on a replica that must join another cluster.
+// The caller opens the replica again with Environment.Successor, which discards its data.
+type RejoiningError struct {
+	// Successor is the status of the voter that allowed the rejoin.
+	Successor *peerpb.NodeStatus
+}
 
-// RejoiningError wraps ErrRejoining with the status of the voter that allowed the rejoin.
-type RejoiningError struct{ Successor *peerpb.NodeStatus }
+func (e *RejoiningError) Error() string {
+	return "an administrator has run tidemark fleet rejoin, so the replica discards its data and joins the new cluster when it starts again"
+}
 
-func (e *RejoiningError) Error() string { return ErrRejoining.Error() }
-
-func (e *RejoiningError) Unwrap() error { return ErrRejoining }
-
-// RunReplica opens and runs a replica, and does so again after ErrRejoining.
+// RunReplica opens and runs a replica, and does so again after a *RejoiningError.
 func RunReplica(ctx context.Context, settings *config.Replica, environment Environment) error {
 	for {
 		opened, err := OpenReplica(settings, environment)
@@ -38,24 +37,9 @@ func RunReplica(ctx context.Context, settings *config.Replica, environment Envir
 	}
 }
 
-// waitForRejoin returns a *RejoiningError, or replaced if ctx ends first. The node must have stopped serving.
-func (n *Node) waitForRejoin(ctx context.Context, replaced *replica.ReplacedError) error {
-	n.logger.Error("node stops serving", "error", replaced)
-	successor := n.replica.WaitForRejoin(ctx, replaced)
-	if successor == nil {
-		return replaced
-	}
-	n.logger.Warn("node discards its data and joins the new cluster")
-	return &RejoiningError{Successor: successor}
-}
-
-// discardStore renames the store first, so that a crash cannot leave a part of it. The node must have released its resources.
+// discardStore renames the store first, so that a crash cannot leave a part of it. The store must not be open.
 func (n *Node) discardStore() error {
-	lock, err := LockDataDirectory(n.settings.DataDirectory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
+	n.logger.Warn("node discards its data and joins the new cluster")
 	directory := filepath.Join(n.settings.DataDirectory, StoreDirectoryName)
 	discarded := directory + ".discarded"
 	if err := os.RemoveAll(discarded); err != nil {

@@ -4,30 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/replica/roster"
-	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-const (
-	// clusterFault names the choice of a cluster to the liveness tracker.
-	clusterFault = "cluster"
-	// replacementCheckInterval is how often a replica whose upstream is missing or leaving checks that its cluster still exists.
-	replacementCheckInterval = 500 * time.Millisecond
-	// staleCheckInterval is the same for a replica with a stale upstream, which may be a voter of a replaced cluster. It outlasts a failover.
-	staleCheckInterval = 5 * time.Second
-)
+// clusterFault names the choice of a cluster to the liveness tracker.
+const clusterFault = "cluster"
 
 // errForeignNode reports a node of another cluster. Addresses are reused, so one such node proves nothing about this one.
-var errForeignNode = errors.New("node of another cluster")
+var errForeignNode = errors.New("cluster ID mismatch")
 
 // getClusterID returns the ID of the store's cluster, or of the one that an empty replica has selected, or nil.
 func (n *Replicator) getClusterID() []byte {
@@ -93,7 +82,7 @@ func (n *Replicator) selectCluster(ctx context.Context) {
 	var loggedMessage string
 	for ; n.getClusterID() == nil && ctx.Err() == nil; clock.Sleep(ctx, clock.AddJitter(retryInterval)) {
 		var probeErr error
-		for result := range n.probeAddresses(ctx, n.options.Seeds) {
+		for result := range n.probeAddresses(ctx, n.pool, n.options.Seeds) {
 			if answers[result.index] = cmp.Or(result.status, answers[result.index]); result.index == 0 {
 				probeErr = result.err
 			}
@@ -179,122 +168,4 @@ func checkSeedMajority(seeds []string, answers []*peerpb.NodeStatus, selected *p
 	}
 	return fmt.Errorf("%s, but only %d of %d seeds are known to belong to it; correct --join, or name the cluster with --cluster",
 		describeCluster(selected), memberCount, len(seeds))
-}
-
-// monitorCluster stops a replica whose data belongs to a cluster that it must not serve,
-// and an empty replica whose selected cluster has a successor that allows the rejoin.
-func (n *Replicator) monitorCluster(ctx context.Context) {
-	var staleCheckTime time.Duration
-	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
-		upstream, now := n.view.Load().Upstream, n.options.Clock.GetElapsed()
-		isLive, isEmpty := n.options.Liveness.GetState().Live, n.options.Store.GetHead().ClusterID.IsZero()
-		isDue := !isEmpty && (upstream == nil || upstream.IsLeaving) || !isLive && now >= staleCheckTime
-		if isLive || isDue {
-			staleCheckTime = now + clock.AddJitter(staleCheckInterval)
-		}
-		if !isDue || n.getClusterID() == nil {
-			continue
-		}
-		err := n.checkClusterExists(ctx)
-		if replaced, isReplaced := errors.AsType[*ReplacedError](err); isReplaced {
-			n.options.Liveness.SetFault(clusterFault, replaced.Error())
-			if isEmpty && n.findRejoinVoter(ctx, replaced) == nil {
-				continue // An empty replica serves nothing, and can still join the selected cluster if that returns.
-			}
-			n.replacement <- replaced
-			n.Leave(ctx) // The node keeps running until it may rejoin, so its children would not lose their upstream.
-			return
-		}
-		n.options.Liveness.ClearFault(clusterFault)
-		n.stopOnMismatch(err)
-	}
-}
-
-// getOwnCluster returns the ID, the voters and the rejoining cluster IDs of the store's cluster, or of the one that an empty replica has selected.
-func (n *Replicator) getOwnCluster() (id []byte, voters []*peerpb.Peer, predecessorIDs []string) {
-	if head := n.options.Store.GetHead(); !head.ClusterID.IsZero() {
-		return head.ClusterID[:], peerpb.ListVoters(head.Membership), roster.ListRejoiningClusterIDs(head.State)
-	}
-	seed := n.selectedSeed.Load()
-	return seed.GetClusterId(), seed.GetVoters(), seed.GetRejoiningClusterIds()
-}
-
-// checkClusterExists returns a *ReplacedError if another cluster has replaced the store's,
-// and store.ErrClusterMismatch if the store's cluster does not have the configured name.
-func (n *Replicator) checkClusterExists(ctx context.Context) error {
-	ownID, ownVoters, predecessorIDs := n.getOwnCluster()
-	addresses := slices.Clone(n.options.Seeds)
-	for _, voter := range ownVoters {
-		addresses = append(addresses, voter.Address)
-	}
-	var foreignResults []probeResult
-	var seedCount, voterCount, ownVoterCount int
-	for result := range n.probeAddresses(ctx, addresses) {
-		status := result.status // A node that does not answer proves nothing.
-		switch isOwn := bytes.Equal(status.GetClusterId(), ownID); {
-		case isOwn && areDifferentNames(n.options.ClusterName, status.ClusterName):
-			return fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName)
-		case isOwn && status.IsLive():
-			return nil
-		case isOwn && result.index >= len(n.options.Seeds):
-			ownVoterCount++
-		case !n.hasOtherClusterID(status):
-		case !status.IsLive() && slices.Contains(predecessorIDs, hex.EncodeToString(status.ClusterId)):
-			// The node has data from before a restore. A live predecessor counts, because the restore may have been rolled back.
-		case result.index >= len(n.options.Seeds):
-			voterCount++
-			foreignResults = append(foreignResults, result)
-		case !n.hasOtherClusterName(status):
-			seedCount++
-			foreignResults = append(foreignResults, result)
-		}
-	}
-	oldClusterID, slotCount := hex.EncodeToString(ownID), len(addresses)-len(n.options.Seeds)
-	if seedCount == len(n.options.Seeds) || 2*voterCount > slotCount {
-		return &ReplacedError{oldClusterID: oldClusterID, successor: n.selectSuccessor(foreignResults, slotCount)}
-	}
-	// One voter suffices after "fleet rejoin". A restore drill may include that command, so evidence that the store's cluster still runs overrides it.
-	if n.options.Liveness.GetState().Live || 2*ownVoterCount > slotCount {
-		return nil
-	}
-	voters := transport.NewPool(n.options.VoterNetwork)
-	defer voters.Close()
-	for _, result := range foreignResults {
-		// A seed's address may have left the store's cluster, so any voter of that cluster overrides a seed.
-		isOverridden := result.index < len(n.options.Seeds) && ownVoterCount > 0
-		if isOverridden || !allowsRejoin(result.status, oldClusterID) {
-			continue
-		}
-		if successor := probeSuccessor(ctx, voters, addresses[result.index], oldClusterID); successor != nil {
-			return &ReplacedError{oldClusterID: oldClusterID, successor: successor}
-		}
-	}
-	return nil
-}
-
-// selectSuccessor returns the status in results whose cluster most likely replaced the replica's, which has slotCount voters.
-// It prefers a seed, then a cluster at most voter addresses, then one without another name, then the one at more voter addresses.
-func (n *Replicator) selectSuccessor(results []probeResult, slotCount int) (successor *peerpb.NodeStatus) {
-	voterCounts := make(map[string]int)
-	for _, result := range results {
-		if result.index >= len(n.options.Seeds) {
-			voterCounts[string(result.status.ClusterId)]++
-		}
-	}
-	var bestRank []int
-	for _, result := range results {
-		priority, voterCount := 0, voterCounts[string(result.status.ClusterId)]
-		switch {
-		case result.index < len(n.options.Seeds):
-			priority = 3
-		case voterCount > slotCount/2:
-			priority = 2
-		case !n.hasOtherClusterName(result.status):
-			priority = 1
-		}
-		if rank := []int{priority, voterCount, -result.index}; slices.Compare(rank, bestRank) > 0 {
-			successor, bestRank = result.status, rank
-		}
-	}
-	return successor
 }

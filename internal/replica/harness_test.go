@@ -241,6 +241,7 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 		options.Network.Dialer = c
 	}
 	options.VoterNetwork.Dialer = cmp.Or(options.VoterNetwork.Dialer, options.Network.Dialer)
+	options.SetReplaced = func(string) {}
 	node := &testNode{Replicator: New(options), disk: disk, server: transport.NewServer(nil), result: make(chan error, 1)}
 	node.Register(node.server)
 	peerpb.RegisterFleetServer(node.server, emptyRoster{})

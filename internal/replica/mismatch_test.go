@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,35 +14,31 @@ import (
 
 func TestReplicaStopsOnMismatch(t *testing.T) {
 	t.Parallel()
-	cases := map[string]struct {
-		history  batch.Batch
-		expected error
-	}{
-		"cluster ID": {batch.BuildControl(batch.ClusterID{9}, batch.Genesis, 1, nil), store.ErrClusterMismatch},
-		"hash chain": {batchtest.NewJournal().BuildBatch(), batch.ErrChainMismatch},
-	}
-	for name, testCase := range cases {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newTestCluster(t, 1, store.Retention{})
-			disk := faultfs.NewMemory(0)
-			diverged := c.openStore(disk, false)
-			require.NoError(t, diverged.Apply(testCase.history))
-			require.NoError(t, diverged.Close())
+	c := newTestCluster(t, 1, store.Retention{})
+	history := batchtest.NewJournal().BuildBatch()
+	replica := c.startReplicaWithHistory(history)
+	c.waitUntil("the replica has stopped", func() bool { return len(replica.result) > 0 })
+	err := <-replica.result
+	require.ErrorIs(t, err, batch.ErrChainMismatch)
+	require.Equal(t, err.Error(), replica.getLiveness().Reason)
+	require.Equal(t, history.GetPosition(), replica.getHead().Position)
+}
 
-			replica := c.startReplicaOnDisk(disk)
-			var err error
-			select {
-			case err = <-replica.result:
-				require.NotErrorIs(t, err, store.ErrClusterMismatch, "the replica must wait for fleet rejoin")
-			case err = <-replica.GetReplacementChannel():
-				require.ErrorIs(t, err, store.ErrClusterMismatch, "a diverged replica must stop")
-			case <-time.After(testTimeout):
-				require.Fail(t, "the replica is still running")
-			}
-			require.ErrorIs(t, err, testCase.expected)
-			require.Equal(t, err.Error(), replica.getLiveness().Reason)
-			require.Equal(t, testCase.history.GetPosition(), replica.getHead().Position)
-		})
-	}
+func TestReplicaOfAnUnrelatedClusterKeepsItsDataAndNamesTheCause(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, store.Retention{})
+	history := batch.BuildControl(batch.ClusterID{9}, batch.Genesis, 1, nil)
+	replica := c.startReplicaWithHistory(history)
+	c.waitUntil("the reason names the cause", func() bool { return strings.Contains(replica.getLiveness().Reason, errForeignNode.Error()) })
+	require.Empty(t, replica.result)
+	require.Empty(t, replica.GetRejoinChannel())
+	require.Equal(t, history.GetPosition(), replica.getHead().Position)
+}
+
+func (c *testCluster) startReplicaWithHistory(history batch.Batch) *testNode {
+	disk := faultfs.NewMemory(0)
+	diverged := c.openStore(disk, false)
+	require.NoError(c.t, diverged.Apply(history))
+	require.NoError(c.t, diverged.Close())
+	return c.startReplicaOnDisk(disk)
 }

@@ -31,7 +31,7 @@ func ProbeAddress(ctx context.Context, pool *transport.Pool, address string, req
 // probePeer returns the status of peer, of which only Address needs to be set.
 // It returns errForeignNode if the peer belongs to another cluster.
 func (n *Replicator) probePeer(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
-	status, err := n.probeAnyCluster(ctx, peer, request)
+	status, err := n.probeAnyCluster(ctx, n.pool, peer, request)
 	if err == nil {
 		err = n.checkCluster(status)
 	}
@@ -41,10 +41,10 @@ func (n *Replicator) probePeer(ctx context.Context, peer *peerpb.Peer, request *
 	return status, nil
 }
 
-func (n *Replicator) probeAnyCluster(ctx context.Context, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
+func (n *Replicator) probeAnyCluster(ctx context.Context, pool *transport.Pool, peer *peerpb.Peer, request *peerpb.ProbeRequest) (*peerpb.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.getTimeout(peer))
 	defer cancel()
-	status, err := ProbeAddress(ctx, n.pool, peer.Address, request)
+	status, err := ProbeAddress(ctx, pool, peer.Address, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %s", peer.Address, rpc.DescribeError(err))
 	}
@@ -62,12 +62,12 @@ type probeResult struct {
 }
 
 // probeAddresses probes all addresses at once, and yields the results as they arrive. The nodes may be of any cluster.
-func (n *Replicator) probeAddresses(ctx context.Context, addresses []string) iter.Seq[probeResult] {
+func (n *Replicator) probeAddresses(ctx context.Context, pool *transport.Pool, addresses []string) iter.Seq[probeResult] {
 	return func(yield func(probeResult) bool) {
 		results := make(chan probeResult, len(addresses))
 		for index, address := range addresses {
 			go func() {
-				status, err := n.probeAnyCluster(ctx, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
+				status, err := n.probeAnyCluster(ctx, pool, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
 				results <- probeResult{index, status, err}
 			}()
 		}

@@ -49,6 +49,8 @@ type Options struct {
 	// Successor, if set, is the status of the voter that let the replica discard its data.
 	// The replica joins that voter's cluster whatever Seeds report, unless ClusterName excludes it.
 	Successor *peerpb.NodeStatus
+	// SetReplaced, which only a replica calls, receives the reason to refuse reads while another cluster has replaced the store's, and otherwise "".
+	SetReplaced func(reason string)
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
 	CopyRateLimit int64
 
@@ -75,8 +77,8 @@ type Replicator struct {
 	statusChanged syncutil.Signal
 	// mismatch holds the first proof that this node's data differs from the cluster's.
 	mismatch chan error
-	// replacement holds the proof that another cluster has replaced this node's.
-	replacement chan *ReplacedError
+	// rejoin is the result of GetRejoinChannel.
+	rejoin chan *peerpb.NodeStatus
 	// rejections holds a batch that the store has rejected, until the auditor has asked a voter about it.
 	rejections chan *subscription.MismatchError
 	// leaving is closed when isLeaving is set.
@@ -99,14 +101,14 @@ type Replicator struct {
 // New returns a node that does nothing until Register and Run.
 func New(options Options) *Replicator {
 	n := &Replicator{
-		options:     options,
-		self:        &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
-		pool:        transport.NewPool(options.Network),
-		children:    tree.Registry{IsVoter: options.IsVoter},
-		mismatch:    make(chan error, 1),
-		replacement: make(chan *ReplacedError, 1),
-		rejections:  make(chan *subscription.MismatchError, 1),
-		leaving:     make(chan struct{}),
+		options:    options,
+		self:       &peerpb.Peer{Name: options.Name, Region: options.Region, Address: options.Address},
+		pool:       transport.NewPool(options.Network),
+		children:   tree.Registry{IsVoter: options.IsVoter},
+		mismatch:   make(chan error, 1),
+		rejoin:     make(chan *peerpb.NodeStatus, 1),
+		rejections: make(chan *subscription.MismatchError, 1),
+		leaving:    make(chan struct{}),
 	}
 	n.view.Store(&tree.View{})
 	if !areDifferentNames(options.ClusterName, options.Successor.GetClusterName()) {

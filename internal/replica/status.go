@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/lineage"
 	"github.com/dosmark/tidemark/internal/platform/version"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
@@ -94,13 +95,15 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 	now := n.options.Clock.GetElapsed()
 	n.children.FillStatus(status)
 	if n.options.IsVoter {
-		status.RejoiningClusterIds = roster.ListRejoiningClusterIDs(head.State)
 		tree.FillVoterStatus(status, voterProofTime, n.options.Liveness, now)
 	} else {
 		view.FillStatus(status, now)
 	}
+	if n.options.IsVoter && !lineage.IsDrill(head.State) {
+		status.RejoiningClusterIds = roster.ListRejoiningClusterIDs(head.State)
+	}
 	if !head.ClusterID.IsZero() {
-		status.ClusterId = head.ClusterID[:]
+		status.ClusterId, status.LineageId = head.ClusterID[:], lineage.GetID("", head.State)
 	}
 	if head.Membership != nil {
 		status.WriterName = head.Membership.GetWriter().Name

@@ -23,7 +23,7 @@ var allowedImports = map[string][]string{
 	"replica":   {"platform", "model", "store", "transport"},
 	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "config", "api"},
 	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "serving/admission", "serving/auth", "serving/forward", "config"},
-	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "cli/backup", "api"},
+	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "api"},
 	"dev":       {"platform", "config", "transport", "serving/auth", "voter", "node", "api", "client"},
 	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "dev", "api", "client"},
 	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "api", "client", "embed"},

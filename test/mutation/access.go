@@ -146,7 +146,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: open a restored cluster without a review",
-		[]edit{{"node/restore.go", "access.NewReview(reviewer), ", ""}},
+		[]edit{{"cli/backup/restore.go", "access.NewReview(reviewer), ", ""}},
 		"cli.TestRestoredClusterAdmitsOnlyItsReviewerUntilTheApproval",
 	},
 	{
@@ -156,7 +156,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: confirm in a restored cluster while old replicas may serve",
-		[]edit{{"node/restore.go", ", peerpb.NewPlaceholderRow(peerpb.RestorePlaceholderName))", "); _ = peerpb.RestorePlaceholderName"}},
+		[]edit{{"cli/backup/restore.go", ", peerpb.NewPlaceholderRow(peerpb.RestorePlaceholderName))", "); _ = peerpb.RestorePlaceholderName"}},
 		"cli.TestRestoredClusterConfirmsNothingWhileOldReplicasMayServe",
 	},
 	{

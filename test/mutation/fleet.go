@@ -359,36 +359,6 @@ var fleetMutations = []mutation{
 		"store.TestSyncThatKeepsTheLogSurvivesAPowerLoss",
 	},
 	{
-		"fleet: trust a stale upstream that the cluster still exists",
-		[]edit{{"replica/cluster.go", "!isLive && now >= staleCheckTime", "staleCheckTime < 0"}},
-		"replica.TestReplicaOfASurvivingOldVoterFindsTheReplacement",
-	},
-	{
-		"fleet: ignore fleet rejoin at a minority of the addresses",
-		[]edit{{"replica/cluster.go", "isOverridden || !allowsRejoin(result.status, oldClusterID)", "isOverridden || result.status != nil"}},
-		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
-	},
-	{
-		"fleet: obey the fleet rejoin of a drill during a failover",
-		[]edit{{"replica/cluster.go", " || 2*ownVoterCount > slotCount", ""}},
-		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
-	},
-	{
-		"fleet: obey the fleet rejoin of a drill while live",
-		[]edit{{"replica/cluster.go", "n.options.Liveness.GetState().Live || ", ""}},
-		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
-	},
-	{
-		"fleet: obey the fleet rejoin of a seed although an old voter answers",
-		[]edit{{"replica/cluster.go", "ownVoterCount > 0", "ownVoterCount < 0"}},
-		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
-	},
-	{
-		"fleet: accept a replacement from a node that is no voter",
-		[]edit{{"replica/cluster.go", "NewPool(n.options.VoterNetwork)", "NewPool(n.options.Network)"}},
-		"replica.TestOneVoterProvesAReplacementOnlyAfterFleetRejoin",
-	},
-	{
 		"fleet: select a cluster from the seeds after fleet rejoin",
 		[]edit{{"replica/replicator.go", "n.selectedSeed.Store(options.Successor)", "n.selectedSeed.Store(nil)"}},
 		"replica.TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport",
@@ -397,40 +367,5 @@ var fleetMutations = []mutation{
 		"fleet: select a successor with another cluster name",
 		[]edit{{"replica/replicator.go", "options.Successor.GetClusterName()", "options.ClusterName"}},
 		"replica.TestRejoiningReplicaIgnoresASuccessorWithAnotherClusterName",
-	},
-	{
-		"fleet: take a stale seed of a predecessor for a successor",
-		[]edit{{"replica/cluster.go", "!status.IsLive() && slices.Contains(predecessorIDs", "false && slices.Contains(predecessorIDs"}},
-		"replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement",
-	},
-	{
-		"fleet: ignore a live seed of a predecessor",
-		[]edit{{"replica/cluster.go", "!status.IsLive() && slices.Contains(predecessorIDs", "slices.Contains(predecessorIDs"}},
-		"replica.TestStaleSeedOfTheDiscardedClusterProvesNoReplacement",
-	},
-	{
-		"fleet: take the last answer for the successor",
-		[]edit{{"replica/cluster.go", "slices.Compare(rank, bestRank) > 0", "slices.Compare(rank, bestRank) != 0"}},
-		"replica.TestSuccessorDoesNotDependOnProbeOrder",
-	},
-	{
-		"fleet: prefer a drill at most voter addresses to a seed",
-		[]edit{{"replica/cluster.go", "priority = 3", "priority = 1"}},
-		"replica.TestSuccessorDoesNotDependOnProbeOrder",
-	},
-	{
-		"fleet: obey the fleet rejoin of a stale voter",
-		[]edit{{"replica/rejoin.go", " && successor.IsLive()", ""}},
-		"replica.TestWaitForRejoinSkipsAStaleVoter",
-	},
-	{
-		"fleet: ignore a second restore on an empty replica",
-		[]edit{{"replica/cluster.go", "!isDue || n.getClusterID() == nil", "!isDue || isEmpty"}},
-		"replica.TestEmptyRejoiningReplicaAcceptsASecondRestore",
-	},
-	{
-		"fleet: stop an empty replica before fleet rejoin",
-		[]edit{{"replica/cluster.go", "isEmpty && n.findRejoinVoter(ctx, replaced) == nil", "false"}},
-		"replica.TestEmptyReplicaKeepsItsClusterWithoutFleetRejoin",
 	},
 }

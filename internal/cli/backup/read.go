@@ -18,12 +18,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
-// earliestRestoreTime precedes every restore that takes its cursor from the clock. It detects a clock that was never set.
-var earliestRestoreTime = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// maxStartCursor leaves room for cursors that JSON numbers represent exactly.
-const maxStartCursor = 1 << 52
-
 // Backup is a backup file whose checksums are verified.
 type Backup struct {
 	Summary
@@ -118,25 +112,6 @@ func (b *Backup) readClusterState(frames *frameReader, version uint32) (batch.Cl
 	changes, err := clusterstate.ParseChanges(response.State)
 	state := new(clusterstate.State).ApplyChanges(changes...)
 	return batch.Cluster{FormatVersion: version, Uptime: time.Duration(response.UptimeNs), State: state}, err
-}
-
-// ChooseStartCursor returns the cursor at which a cluster restored from b starts:
-// requestedCursor or, if that is 0, now in microseconds.
-//
-// It must exceed every cursor of every earlier history, so that no version is
-// assigned twice, and an old cursor reads as trimmed even through an API that
-// carries no cluster ID. A backup cannot know how often it has been restored,
-// but no history assigns a million cursors a second, so the time is ahead of them all.
-func (b *Backup) ChooseStartCursor(requestedCursor uint64, now time.Time) (uint64, error) {
-	cursor := cmp.Or(requestedCursor, uint64(now.UnixMicro()))
-	switch isValid := b.Header.GetCursor() < cursor && cursor <= maxStartCursor; {
-	case requestedCursor != 0 && !isValid:
-		return 0, fmt.Errorf("--start-cursor is %d, expected more than the backup's cursor %d and at most %d", cursor, b.Header.GetCursor(), maxStartCursor)
-	case requestedCursor == 0 && (!isValid || now.Before(earliestRestoreTime)):
-		return 0, fmt.Errorf("this machine's clock reads %s, which gives no usable cursor above the backup's %d: set the clock, or pass --start-cursor",
-			now.UTC().Format(time.RFC3339), b.Header.GetCursor())
-	}
-	return cursor, nil
 }
 
 func hasLease(record *api.Record) bool { return record.GetLease() != 0 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/lineage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -213,6 +214,8 @@ func (s adminServer) AllowRejoin(ctx context.Context, request *peerpb.AllowRejoi
 	switch {
 	case err != nil || len(id) != len(own):
 		return nil, status.Errorf(codes.InvalidArgument, "the cluster ID is %.64q, expected %d hexadecimal digits", request.ClusterId, 2*len(own))
+	case lineage.IsDrill(s.agent.options.Store.GetHead().State):
+		return nil, status.Error(codes.InvalidArgument, "this cluster was restored with --drill, so it takes over no replicas")
 	case batch.ClusterID(id) == own:
 		return nil, status.Errorf(codes.InvalidArgument, "%v is the ID of this cluster, expected that of the former one, which each old replica logs", own)
 	}

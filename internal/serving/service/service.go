@@ -75,9 +75,10 @@ type Service struct {
 	// clusterID caches the text of the store's cluster ID, which never changes once it is set.
 	clusterID atomic.Pointer[string]
 	// stopError is set before lifetime ends.
-	stopError   atomic.Pointer[error]
-	lifetime    context.Context
-	endLifetime context.CancelFunc
+	stopError      atomic.Pointer[error]
+	replacedReason atomic.Pointer[string]
+	lifetime       context.Context
+	endLifetime    context.CancelFunc
 	// wasListed is true once the roster has allowed the node to serve.
 	wasListed atomic.Bool
 
@@ -136,10 +137,16 @@ const startingReason = "this node has not passed a read barrier since it started
 
 var errStarting = fmt.Errorf("%w: %s", ErrUnavailable, startingReason)
 
+// SetReplaced makes the node refuse calls for reason, until that is "" again.
+func (s *Service) SetReplaced(reason string) { s.replacedReason.Store(&reason) }
+
 // CheckServing returns an error that wraps ErrUnavailable unless the node answers reads.
 func (s *Service) CheckServing() error {
 	if err := s.stopError.Load(); err != nil {
 		return *err
+	}
+	if reason := s.replacedReason.Load(); reason != nil && *reason != "" {
+		return fmt.Errorf("%w: %s", ErrUnavailable, *reason)
 	}
 	if err := s.options.Permissions.CheckOwnCertificate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

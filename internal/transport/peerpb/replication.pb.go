@@ -187,6 +187,8 @@ type NodeStatus struct {
 	MemberId uint64 `protobuf:"fixed64,70,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// On a voter, the ID in hexadecimal of each former cluster whose replicas may discard their data and join this one. Usually empty.
 	RejoiningClusterIds []string `protobuf:"bytes,71,rep,name=rejoining_cluster_ids,json=rejoiningClusterIds,proto3" json:"rejoining_cluster_ids,omitempty"`
+	// The cluster's lineage ID, in hexadecimal. Empty if that is cluster_id.
+	LineageId string `protobuf:"bytes,72,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	// The setting "cluster" of the voters. Empty on a replica that has not learned it yet.
 	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// The latest format version that the node reads. 0 identifies release 0.1.0.
@@ -430,6 +432,13 @@ func (x *NodeStatus) GetRejoiningClusterIds() []string {
 		return x.RejoiningClusterIds
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetClusterName() string {
@@ -1420,7 +1429,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf9\v\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x98\f\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1457,7 +1466,9 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"held_nanos\x18\x19 \x01(\x03R\theldNanos\x12&\n" +
 	"\x0fproof_age_nanos\x18\x1a \x01(\x03R\rproofAgeNanos\x12\x1b\n" +
 	"\tmember_id\x18F \x01(\x06R\bmemberId\x122\n" +
-	"\x15rejoining_cluster_ids\x18G \x03(\tR\x13rejoiningClusterIds\x12!\n" +
+	"\x15rejoining_cluster_ids\x18G \x03(\tR\x13rejoiningClusterIds\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18H \x01(\tR\tlineageId\x12!\n" +
 	"\fcluster_name\x18( \x01(\tR\vclusterName\x12,\n" +
 	"\x12max_format_version\x18' \x01(\rR\x10maxFormatVersion\x12\x1e\n" +
 	"\n" +
