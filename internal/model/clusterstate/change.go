@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -38,7 +39,12 @@ type Change struct {
 	Table Table
 	Key   string
 	Value string
+	// Version is set by State.AssignVersion. It is 0 for a change from before format version 4.
+	Version uint64
 }
+
+// versionFlag is set in the table's byte of an encoded change that has a version.
+const versionFlag = 0x80
 
 // Validate returns an error if this release does not know the table.
 func (t Table) Validate() error {
@@ -48,23 +54,32 @@ func (t Table) Validate() error {
 	return nil
 }
 
-// computeHash returns the row's term in the digest, which is 0 for an absent row.
+// computeHash returns the row's term in the digest, or that of a table's latest removal. It is 0 for an absent row.
 func (c Change) computeHash() uint64 {
-	if c.Value == "" {
+	if c.Value == "" && c.Version == 0 {
 		return 0
 	}
-	return xxh3.HashStringSeed(c.Value, xxh3.HashStringSeed(c.Key, uint64(c.Table)))
+	return xxh3.HashStringSeed(c.Value, xxh3.HashStringSeed(c.Key, c.Version<<8|uint64(c.Table)))
 }
 
-// AppendChange appends the table in one byte, then the key and the value, each after its size.
+// AppendChange appends the table in one byte, the version unless it is 0, then the key and the value, each after its size.
 func AppendChange(buffer []byte, change Change) []byte {
-	buffer = append(buffer, byte(change.Table))
+	if change.Version == 0 {
+		buffer = append(buffer, byte(change.Table))
+	} else {
+		buffer = binary.AppendUvarint(append(buffer, byte(change.Table)|versionFlag), change.Version)
+	}
 	return wire.AppendSized(wire.AppendSized(buffer, change.Key), change.Value)
 }
 
 // ReadChange decodes what AppendChange appended.
 func ReadChange(decoder *wire.Decoder) (Change, error) {
-	change := Change{Table: Table(decoder.ReadUint8()), Key: string(decoder.ReadSized()), Value: string(decoder.ReadSized())}
+	tag := decoder.ReadUint8()
+	change := Change{Table: Table(tag &^ versionFlag)}
+	if tag&versionFlag != 0 {
+		change.Version = decoder.ReadUvarint()
+	}
+	change.Key, change.Value = string(decoder.ReadSized()), string(decoder.ReadSized())
 	if err := decoder.GetError(); err != nil {
 		return Change{}, err
 	}

@@ -1,9 +1,10 @@
 // Package clusterstate holds what must be the same on every node but is not user
-// data (I14). It is versioned by batch index, so a change does not advance the cursor.
+// data (I14). A change does not advance the cursor. It advances the state's own version, which its rows record.
 package clusterstate
 
 import (
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -13,6 +14,8 @@ import (
 type State struct {
 	tables [tableCount]*Rows
 	digest uint64
+	// version is the highest version of any change so far.
+	version uint64
 }
 
 // Rows is one immutable table. The nil Rows is empty. States share the tables that
@@ -20,7 +23,14 @@ type State struct {
 type Rows struct {
 	// copyMutex serializes values.Copy, which changes nothing that a read uses.
 	copyMutex sync.Mutex
-	values    *btree.Map[string, string]
+	values    *btree.Map[string, versionedValue]
+	// removalVersion is that of the latest removal. It is the version of every absent row, so a removal needs no tombstone.
+	removalVersion uint64
+}
+
+type versionedValue struct {
+	value   string
+	version uint64
 }
 
 // GetRows returns one table.
@@ -31,9 +41,28 @@ func (s *State) GetRows(table Table) *Rows {
 	return s.tables[table]
 }
 
-// GetRow returns one row, whose value is "" if it is absent.
+// GetRow returns one row without its version. Its value is "" if it is absent.
 func (s *State) GetRow(table Table, key string) Change {
 	return Change{Table: table, Key: key, Value: s.GetRows(table).GetValue(key)}
+}
+
+// GetVersion returns a version that no row exceeds, and that every later change exceeds.
+func (s *State) GetVersion() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.version
+}
+
+// AssignVersion returns a copy of changes with the version that follows that of s.
+func (s *State) AssignVersion(changes ...Change) []Change {
+	versioned := slices.Clone(changes)
+	for i := range versioned {
+		if versioned[i].Table != ReportRequests {
+			versioned[i].Version = s.GetVersion() + 1
+		}
+	}
+	return versioned
 }
 
 // GetDigest returns the state's part of batch.Position.Digest.
@@ -45,11 +74,16 @@ func (s *State) GetDigest() uint64 {
 }
 
 // ListChanges iterates over the changes that build the state from an empty one, ordered by table and key.
+// A table from which a row was removed begins with a removal, which holds the version of its absent rows.
 func (s *State) ListChanges() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for table := range tableCount {
-			for key, value := range s.GetRows(table).ListFrom("") {
-				if !yield(Change{Table: table, Key: key, Value: value}) {
+			rows := s.GetRows(table)
+			if rows != nil && rows.removalVersion != 0 && !yield(rows.getLatestRemoval(table)) {
+				return
+			}
+			for key, value := range rows.ListFrom("") {
+				if !yield(Change{Table: table, Key: key, Value: value, Version: rows.GetVersion(key)}) {
 					return
 				}
 			}
@@ -70,32 +104,60 @@ func (s *State) ApplyChanges(changes ...Change) *State {
 		if shared := s.GetRows(change.Table); next.tables[change.Table] == shared {
 			next.tables[change.Table] = shared.clone()
 		}
-		values, previous := next.tables[change.Table].values, change
-		if change.Value == "" {
-			previous.Value, _ = values.Delete(change.Key)
-		} else {
-			previous.Value, _ = values.Set(change.Key, change.Value)
-		}
-		next.digest += change.computeHash() - previous.computeHash()
+		next.digest += next.tables[change.Table].applyChange(change)
+		next.version = max(next.version, change.Version)
 	}
 	return &next
 }
 
+// applyChange modifies r, which no published State may hold yet, and returns the difference of the digest.
+func (r *Rows) applyChange(change Change) (digestDelta uint64) {
+	var previous versionedValue
+	if change.Value == "" {
+		previous, _ = r.values.Delete(change.Key)
+		digestDelta -= r.getLatestRemoval(change.Table).computeHash()
+		r.removalVersion = max(r.removalVersion, change.Version)
+		digestDelta += r.getLatestRemoval(change.Table).computeHash()
+	} else {
+		previous, _ = r.values.Set(change.Key, versionedValue{change.Value, change.Version})
+		digestDelta += change.computeHash()
+	}
+	change.Value, change.Version = previous.value, previous.version
+	return digestDelta - change.computeHash()
+}
+
+func (r *Rows) getLatestRemoval(table Table) Change {
+	return Change{Table: table, Version: r.removalVersion}
+}
+
 func (r *Rows) clone() *Rows {
 	if r == nil {
-		return &Rows{values: new(btree.Map[string, string])}
+		return &Rows{values: new(btree.Map[string, versionedValue])}
 	}
 	r.copyMutex.Lock()
 	defer r.copyMutex.Unlock()
-	return &Rows{values: r.values.Copy()}
+	return &Rows{values: r.values.Copy(), removalVersion: r.removalVersion}
 }
 
 // GetValue returns the value of key, or "" if it is absent.
-func (r *Rows) GetValue(key string) (value string) {
-	if r != nil {
-		value, _ = r.values.Get(key)
+func (r *Rows) GetValue(key string) string {
+	if r == nil {
+		return ""
 	}
-	return value
+	row, _ := r.values.Get(key)
+	return row.value
+}
+
+// GetVersion returns the version of the latest change of key. For an absent key, that is an upper bound.
+func (r *Rows) GetVersion(key string) uint64 {
+	if r == nil {
+		return 0
+	}
+	row, isFound := r.values.Get(key)
+	if !isFound {
+		return r.removalVersion
+	}
+	return row.version
 }
 
 // GetCount returns the number of rows.
@@ -110,7 +172,7 @@ func (r *Rows) GetCount() int {
 func (r *Rows) ListFrom(firstKey string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		if r != nil {
-			r.values.Ascend(firstKey, yield)
+			r.values.Ascend(firstKey, func(key string, row versionedValue) bool { return yield(key, row.value) })
 		}
 	}
 }

@@ -48,14 +48,43 @@ func TestEveryVersionKeepsItsRowsAndDigest(t *testing.T) {
 }
 
 func TestUnchangedTableIsShared(t *testing.T) {
-	first := new(State).ApplyChanges(Change{Settings, "a", "1"}, Change{Roster, "a", "1"})
-	second := first.ApplyChanges(Change{Roster, "b", "2"})
+	first := new(State).ApplyChanges(Change{Table: Settings, Key: "a", Value: "1"}, Change{Table: Roster, Key: "a", Value: "1"})
+	second := first.ApplyChanges(Change{Table: Roster, Key: "b", Value: "2"})
 	require.Same(t, first.GetRows(Settings), second.GetRows(Settings))
 	require.NotSame(t, first.GetRows(Roster), second.GetRows(Roster))
 }
 
 func TestUnknownTableIsRefusedByNumber(t *testing.T) {
-	_, err := ParseChanges(AppendChange(nil, Change{Table: 200, Key: "a"}))
+	_, err := ParseChanges(AppendChange(nil, Change{Table: 100, Key: "a"}))
 	require.ErrorIs(t, err, wire.ErrUnsupported)
-	require.ErrorContains(t, err, "table 200")
+	require.ErrorContains(t, err, "table 100")
+}
+
+func TestRowVersionsSurviveAnExportAndNeverRecur(t *testing.T) {
+	state := new(State).ApplyChanges(Change{Table: Settings, Key: "unversioned", Value: "1"}, Change{Table: Settings, Value: "empty key"})
+	for _, value := range []string{"1", "2", "1", "", "1", ""} {
+		baseVersion := state.GetVersion()
+		state = state.ApplyChanges(state.AssignVersion(Change{Table: Settings, Key: "key", Value: value})...)
+		var encoded []byte
+		for change := range state.ListChanges() {
+			encoded = AppendChange(encoded, change)
+		}
+		changes, err := ParseChanges(encoded)
+		require.NoError(t, err)
+		for _, copied := range []*State{state, new(State).ApplyChanges(changes...)} {
+			require.Equal(t, baseVersion+1, copied.GetRows(Settings).GetVersion("key"))
+			require.Equal(t, baseVersion+1, copied.GetVersion())
+			require.Zero(t, copied.GetRows(Settings).GetVersion("unversioned"))
+			require.Equal(t, "empty key", copied.GetRows(Settings).GetValue(""))
+			require.Equal(t, state.GetDigest(), copied.GetDigest())
+		}
+	}
+}
+
+func TestDigestCoversVersions(t *testing.T) {
+	for _, value := range []string{"1", ""} {
+		first := new(State).ApplyChanges(Change{Key: "key", Value: value, Version: 1})
+		second := new(State).ApplyChanges(Change{Key: "key", Value: value, Version: 2})
+		require.NotEqual(t, first.GetDigest(), second.GetDigest())
+	}
 }

@@ -958,7 +958,7 @@ var File_internal_transport_peerpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/admin.proto\x12\x10tidemark.peer.v1\x1a(internal/transport/peerpb/security.proto\"-\n" +
+	"%internal/transport/peerpb/admin.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a(internal/transport/peerpb/security.proto\"-\n" +
 	"\rAdminRedirect\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x13\n" +
 	"\x11ListVotersRequest\"\xad\x01\n" +
@@ -1007,8 +1007,10 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\vmax_version\x18\x01 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\n" +
 	"maxVersion\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xf8\t\n" +
-	"\x05Admin\x12W\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xd8\n" +
+	"\n" +
+	"\x05Admin\x12^\n" +
+	"\x10GetCommandHeader\x12).tidemark.peer.v1.GetCommandHeaderRequest\x1a\x1f.tidemark.peer.v1.CommandHeader\x12W\n" +
 	"\n" +
 	"ListVoters\x12#.tidemark.peer.v1.ListVotersRequest\x1a$.tidemark.peer.v1.ListVotersResponse\x12I\n" +
 	"\tGetPolicy\x12\".tidemark.peer.v1.GetPolicyRequest\x1a\x18.tidemark.peer.v1.Policy\x12W\n" +
@@ -1059,14 +1061,16 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ResumeTTLsResponse)(nil),          // 16: tidemark.peer.v1.ResumeTTLsResponse
 	(*PurgeHistoryRequest)(nil),         // 17: tidemark.peer.v1.PurgeHistoryRequest
 	(*PurgeHistoryResponse)(nil),        // 18: tidemark.peer.v1.PurgeHistoryResponse
-	(*GetPolicyRequest)(nil),            // 19: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),        // 20: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil),   // 21: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),        // 22: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil),   // 23: tidemark.peer.v1.GetPermissionsFileRequest
-	(*Policy)(nil),                      // 24: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 25: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),             // 26: tidemark.peer.v1.PermissionsFile
+	(*GetCommandHeaderRequest)(nil),     // 19: tidemark.peer.v1.GetCommandHeaderRequest
+	(*GetPolicyRequest)(nil),            // 20: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 21: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 22: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 23: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil),   // 24: tidemark.peer.v1.GetPermissionsFileRequest
+	(*CommandHeader)(nil),               // 25: tidemark.peer.v1.CommandHeader
+	(*Policy)(nil),                      // 26: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 27: tidemark.peer.v1.PolicyChange
+	(*PermissionsFile)(nil),             // 28: tidemark.peer.v1.PermissionsFile
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
@@ -1075,36 +1079,38 @@ var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	7,  // 3: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
 	14, // 4: tidemark.peer.v1.ResumeTTLsRequest.expected_version:type_name -> tidemark.peer.v1.StateVersion
 	14, // 5: tidemark.peer.v1.PurgeHistoryRequest.max_version:type_name -> tidemark.peer.v1.StateVersion
-	1,  // 6: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	19, // 7: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	20, // 8: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	21, // 9: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	22, // 10: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	23, // 11: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
-	4,  // 12: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 13: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 14: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 15: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	11, // 16: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	13, // 17: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
-	15, // 18: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	17, // 19: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	2,  // 20: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	24, // 21: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	25, // 22: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	25, // 23: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	25, // 24: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	26, // 25: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 26: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 27: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 28: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5,  // 29: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	12, // 30: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	14, // 31: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
-	16, // 32: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	18, // 33: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
+	19, // 6: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
+	1,  // 7: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	20, // 8: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	21, // 9: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	22, // 10: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	23, // 11: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	24, // 12: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
+	4,  // 13: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 14: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 15: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 16: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	11, // 17: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	13, // 18: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
+	15, // 19: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 20: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	25, // 21: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 22: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	26, // 23: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	27, // 24: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	27, // 25: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	27, // 26: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 27: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
+	5,  // 28: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 29: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 30: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	5,  // 31: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	12, // 32: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	14, // 33: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
+	16, // 34: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 35: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	21, // [21:36] is the sub-list for method output_type
+	6,  // [6:21] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1115,6 +1121,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 	if File_internal_transport_peerpb_admin_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_command_proto_init()
 	file_internal_transport_peerpb_security_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

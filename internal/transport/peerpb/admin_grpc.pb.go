@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Admin_GetCommandHeader_FullMethodName     = "/tidemark.peer.v1.Admin/GetCommandHeader"
 	Admin_ListVoters_FullMethodName           = "/tidemark.peer.v1.Admin/ListVoters"
 	Admin_GetPolicy_FullMethodName            = "/tidemark.peer.v1.Admin/GetPolicy"
 	Admin_ReplaceGrants_FullMethodName        = "/tidemark.peer.v1.Admin/ReplaceGrants"
@@ -43,6 +44,8 @@ const (
 // a request answers once its journal shows the effect; any other node answers
 // UNAVAILABLE with an AdminRedirect.
 type AdminClient interface {
+	// GetCommandHeader is linearizable. A voter that implements it also enforces the header of a request.
+	GetCommandHeader(ctx context.Context, in *GetCommandHeaderRequest, opts ...grpc.CallOption) (*CommandHeader, error)
 	ListVoters(ctx context.Context, in *ListVotersRequest, opts ...grpc.CallOption) (*ListVotersResponse, error)
 	// GetPolicy is linearizable.
 	GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*Policy, error)
@@ -69,6 +72,16 @@ type adminClient struct {
 
 func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
+}
+
+func (c *adminClient) GetCommandHeader(ctx context.Context, in *GetCommandHeaderRequest, opts ...grpc.CallOption) (*CommandHeader, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CommandHeader)
+	err := c.cc.Invoke(ctx, Admin_GetCommandHeader_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *adminClient) ListVoters(ctx context.Context, in *ListVotersRequest, opts ...grpc.CallOption) (*ListVotersResponse, error) {
@@ -219,6 +232,8 @@ func (c *adminClient) PurgeHistory(ctx context.Context, in *PurgeHistoryRequest,
 // a request answers once its journal shows the effect; any other node answers
 // UNAVAILABLE with an AdminRedirect.
 type AdminServer interface {
+	// GetCommandHeader is linearizable. A voter that implements it also enforces the header of a request.
+	GetCommandHeader(context.Context, *GetCommandHeaderRequest) (*CommandHeader, error)
 	ListVoters(context.Context, *ListVotersRequest) (*ListVotersResponse, error)
 	// GetPolicy is linearizable.
 	GetPolicy(context.Context, *GetPolicyRequest) (*Policy, error)
@@ -247,6 +262,9 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
+func (UnimplementedAdminServer) GetCommandHeader(context.Context, *GetCommandHeaderRequest) (*CommandHeader, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCommandHeader not implemented")
+}
 func (UnimplementedAdminServer) ListVoters(context.Context, *ListVotersRequest) (*ListVotersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListVoters not implemented")
 }
@@ -308,6 +326,24 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Admin_ServiceDesc, srv)
+}
+
+func _Admin_GetCommandHeader_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCommandHeaderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetCommandHeader(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetCommandHeader_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetCommandHeader(ctx, req.(*GetCommandHeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_ListVoters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -569,6 +605,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.peer.v1.Admin",
 	HandlerType: (*AdminServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetCommandHeader",
+			Handler:    _Admin_GetCommandHeader_Handler,
+		},
 		{
 			MethodName: "ListVoters",
 			Handler:    _Admin_ListVoters_Handler,

@@ -577,9 +577,11 @@ func (x *LeaseRequest) GetCheckedGrantsHash() uint64 {
 
 // StateUpdate changes the cluster state atomically, if every expected row has its value.
 type StateUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Expected      []*StateRow            `protobuf:"bytes,1,rep,name=expected,proto3" json:"expected,omitempty"`
-	Changes       []*StateRow            `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Expected []*StateRow            `protobuf:"bytes,1,rep,name=expected,proto3" json:"expected,omitempty"`
+	Changes  []*StateRow            `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, no row of expected or changes may have a higher version. It needs format version 4.
+	MaxRowVersion *uint64 `protobuf:"varint,3,opt,name=max_row_version,json=maxRowVersion,proto3,oneof" json:"max_row_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *StateUpdate) GetChanges() []*StateRow {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *StateUpdate) GetMaxRowVersion() uint64 {
+	if x != nil && x.MaxRowVersion != nil {
+		return *x.MaxRowVersion
+	}
+	return 0
 }
 
 // StateRow is a clusterstate.Change. An empty value means that the row is absent.
@@ -808,10 +817,12 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tidemark.peer.v1.LeaseActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x10R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12.\n" +
-	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"{\n" +
+	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"\xbc\x01\n" +
 	"\vStateUpdate\x126\n" +
 	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
-	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\"H\n" +
+	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\x12+\n" +
+	"\x0fmax_row_version\x18\x03 \x01(\x04H\x00R\rmaxRowVersion\x88\x01\x01B\x12\n" +
+	"\x10_max_row_version\"H\n" +
 	"\bStateRow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -887,6 +898,7 @@ func file_internal_transport_peerpb_forward_proto_init() {
 		(*ForwardedWrite_UpgradeVersion)(nil),
 		(*ForwardedWrite_Lease)(nil),
 	}
+	file_internal_transport_peerpb_forward_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -16,10 +19,16 @@ import (
 // ErrUnknownOutcome replaces the failure of a repeated call. The earlier attempt's effect can be the very cause of a refusal.
 var ErrUnknownOutcome = errors.New("an attempt ended without a result, and no repeat succeeded")
 
-// Attempts tracks whether any attempt of one command may have taken effect.
-type Attempts struct{ hasUnknownOutcome bool }
+var errPreviousRelease = errors.New("the node runs an earlier release; upgrade one voter, or use the CLI of the voters' release")
 
-// TrackCalls returns connection, with its unary calls recorded in a.
+// Attempts is the state that the attempts of one command share.
+type Attempts struct {
+	// header is nil until a voter has issued one, and after a conflict.
+	header            *peerpb.CommandHeader
+	hasUnknownOutcome bool
+}
+
+// TrackCalls returns connection, with its unary calls recorded in a. It fills in the field "header" of each request that has one.
 func (a *Attempts) TrackCalls(connection grpc.ClientConnInterface) grpc.ClientConnInterface {
 	return trackedConnection{connection, a}
 }
@@ -38,6 +47,52 @@ type trackedConnection struct {
 }
 
 func (c trackedConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	command, isCommand := request.(commandRequest)
+	if !isCommand {
+		return c.sendAttempt(ctx, method, request, response, options)
+	}
+	for {
+		// Every attempt asks for a header, because a voter that cannot issue one would also ignore it.
+		header, err := fetchCommandHeader(ctx, peerpb.NewAdminClient(c.ClientConnInterface))
+		if err != nil {
+			return err
+		}
+		c.attempts.header = cmp.Or(c.attempts.header, header)
+		err = c.sendAttempt(ctx, method, copyWithHeader(command, c.attempts.header), response, options)
+		if !errors.Is(err, errCommandConflict) {
+			return err
+		}
+		*c.attempts = Attempts{} // The journal has refused the request ID, and with it every earlier attempt.
+	}
+}
+
+// commandRequest is the request of a command that ends in Server.SaveCommand.
+type commandRequest interface {
+	proto.Message
+	GetHeader() *peerpb.CommandHeader
+}
+
+func copyWithHeader(request commandRequest, header *peerpb.CommandHeader) proto.Message {
+	message := proto.Clone(request).ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByName("header"), protoreflect.ValueOfMessage(header.ProtoReflect()))
+	return message.Interface()
+}
+
+// fetchCommandHeader redirects the caller to the other voters if node runs the previous release.
+func fetchCommandHeader(ctx context.Context, node peerpb.AdminClient) (*peerpb.CommandHeader, error) {
+	header, err := node.GetCommandHeader(ctx, &peerpb.GetCommandHeaderRequest{})
+	if status.Code(err) != codes.Unimplemented {
+		return header, err
+	}
+	response, err := node.ListVoters(ctx, &peerpb.ListVotersRequest{})
+	addresses := findRedirect(err).GetAddresses()
+	for _, slot := range response.GetVoters() {
+		addresses = append(addresses, slot.Address)
+	}
+	return nil, newRedirectError(errPreviousRelease, addresses)
+}
+
+func (c trackedConnection) sendAttempt(ctx context.Context, method string, request, response any, options []grpc.CallOption) error {
 	var server peer.Peer
 	err := c.ClientConnInterface.Invoke(ctx, method, request, response, append(options, grpc.Peer(&server))...)
 	if HasUnknownOutcome(err, server) {

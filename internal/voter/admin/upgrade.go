@@ -28,7 +28,11 @@ func (s *Server) saveRequest(ctx context.Context, request forward.Request) error
 		return s.convertError(errNotVoter)
 	}
 	request.Client = auth.GetClient(ctx) // The writer authorizes it in order.
-	switch result := s.Forwarder.Write(ctx, request); {
+	return s.convertResult(s.Forwarder.Write(ctx, request))
+}
+
+func (s *Server) convertResult(result forward.Result) error {
+	switch {
 	case result.Outcome == forward.Saved:
 		return nil
 	case result.Outcome == forward.Unknown:
