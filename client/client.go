@@ -24,7 +24,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // Options configures a Client. Only Endpoints is required.
@@ -70,12 +70,12 @@ type Client struct {
 	clusterError error
 
 	writes *writeQueue
-	// getRetries runs the gets that a stream could not answer.
-	getRetries errgroup.Group
-	// getRetrySlots is a semaphore for the first attempts of getRetries.
+	// getRetryCount is the number of gets of GetAsync that a stream could not answer, and that have no result yet.
+	getRetryCount atomic.Int64
+	// getRetriesShrank is broadcast when getRetryCount falls below maxPendingGetRetries.
+	getRetriesShrank syncutil.Signal
+	// getRetrySlots is a semaphore for the first attempts of retryGet.
 	getRetrySlots chan struct{}
-	readRetries   retryLimiter
-	repeatedWaits repeatLimiter
 }
 
 // New returns a Client, which connects in the background. Calls wait for a
@@ -93,14 +93,13 @@ func New(options Options) (*Client, error) {
 	if options.GetConnections <= 0 {
 		options.GetConnections = min(max(runtime.GOMAXPROCS(0)/4, 1), 8)
 	}
-	c := &Client{options: options, sessionOpened: make(chan struct{}), repeatedWaits: newRepeatLimiter()}
+	c := &Client{options: options, sessionOpened: make(chan struct{})}
 	if options.ClusterID != "" {
 		c.clusterID.Store(&options.ClusterID)
 	}
 	c.lifetime, c.terminate = context.WithCancelCause(context.Background())
 	dialer.StartLookups(c.lifetime, options.Endpoints) // Otherwise a slow name server would delay each endpoint in turn.
 	c.writes = newWriteQueue(c)
-	c.getRetries.SetLimit(maxPendingGetRetries)
 	c.getRetrySlots = make(chan struct{}, maxConcurrentGetRetries)
 	c.workers.Go(func() {
 		c.maintainSession()
@@ -116,7 +115,7 @@ func (c *Client) Close() error {
 	c.terminate(ErrClosed)
 	c.mutex.Unlock()
 	c.workers.Wait()
-	return c.getRetries.Wait()
+	return nil
 }
 
 // addWorker is workers.Add for a goroutine that is no worker itself. It returns false once the Client's lifetime has ended.

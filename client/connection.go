@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,38 +35,6 @@ type connection struct {
 	// progressTime is when receivedSize last passed a multiple of progressSize.
 	receivedSize atomic.Int64
 	progressTime atomic.Pointer[time.Time]
-	transfers    rpc.TransferMeter
-}
-
-// measureSilence returns a function that reports the time since this call, without the time in which c was receiving
-// a message. That message is the awaited response, or can delay it. Other traffic does not hide a silent
-// stream, which an HTTP/2 load balancer may have routed to a paused node, unless it saturates the link.
-func (c *connection) measureSilence() (getSilence func() time.Duration) {
-	startTime, startDuration := time.Now(), c.transfers.GetDuration()
-	return func() time.Duration { return time.Since(startTime) - (c.transfers.GetDuration() - startDuration) }
-}
-
-// callAfterSilence calls onSilence in its own goroutine once measureSilence reaches timeout, unless stop is called first.
-func (c *connection) callAfterSilence(timeout time.Duration, onSilence func()) (stop func()) {
-	getSilence := c.measureSilence()
-	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(timeout, func() {
-		if waitForSilence(ctx, timeout, getSilence) {
-			onSilence()
-		}
-	})
-	return func() {
-		cancel()
-		timer.Stop()
-	}
-}
-
-// waitForSilence returns true once getSilence reaches timeout, and false if ctx ends first.
-func waitForSilence(ctx context.Context, timeout time.Duration, getSilence func() time.Duration) bool {
-	for ctx.Err() == nil && getSilence() < timeout {
-		clock.Sleep(ctx, timeout-getSilence())
-	}
-	return ctx.Err() == nil
 }
 
 func (c *connection) recordRead(size int) {
@@ -79,7 +48,7 @@ func (c *Client) newConnection(ctx context.Context, endpoint string) (*connectio
 	opened := new(connection)
 	opened.progressTime.Store(new(time.Time))
 	security := rpc.ObserveReads(rpc.NewCredentials(c.options.TLS), opened.recordRead)
-	channel, err := c.dialEndpoint(endpoint, opened.transfers.WrapCredentials(security))
+	channel, err := c.dialEndpoint(endpoint, security)
 	if err != nil {
 		return nil, err
 	}
@@ -108,21 +77,30 @@ func (c *connection) openStream(ctx context.Context, isAwaited func(*api.Header)
 	}
 }
 
-// receiveMessages passes each further message of c's stream, which it opens if necessary, to handle,
+// receiveMessages passes each further message of a stream of c, or of a new one if stream is nil, to handle,
 // until the stream fails or c is silent for timeout. Time spent in handle does not count as silence.
-func (s *session) receiveMessages(c *connection, timeout time.Duration, handle func(*api.WriteResultBatch) error) error {
+// It returns nil if the node ends a further write stream, which it does after the last result.
+func (s *session) receiveMessages(c *connection, stream api.Tidemark_StreamWritesClient, timeout time.Duration, handle func(*api.WriteResultBatch) error) error {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	go s.endAfterSilence(c, timer, timeout)
-	if c.stream == nil {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	go s.endAfterSilence(ctx, c, timer, timeout)
+	if stream == nil {
 		if _, err := c.openStream(s.ctx, acceptAnyHeader); err != nil {
 			return err
 		}
+		stream = c.stream
 	}
-	go s.endAfterGoAway(c)
+	if stream == c.stream {
+		go s.endAfterGoAway(c)
+	}
 	for {
-		message, err := c.stream.Recv()
+		message, err := stream.Recv()
 		timer.Stop()
+		if errors.Is(err, io.EOF) && stream != c.stream {
+			return nil
+		}
 		if err != nil {
 			return convertStatus(err)
 		}
@@ -141,11 +119,11 @@ func (s *session) receiveMessages(c *connection, timeout time.Duration, handle f
 }
 
 // endAfterSilence ends the session when timer fires, unless c has made progress within timeout.
-func (s *session) endAfterSilence(c *connection, timer *time.Timer, timeout time.Duration) {
+func (s *session) endAfterSilence(ctx context.Context, c *connection, timer *time.Timer, timeout time.Duration) {
 	for {
 		select {
 		case <-timer.C:
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 		if remaining := timeout - time.Since(*c.progressTime.Load()); remaining > 0 {
@@ -160,6 +138,6 @@ func (s *session) endAfterSilence(c *connection, timer *time.Timer, timeout time
 // a GOAWAY, whereas gRPC dials again for new calls, which could then reach a node that has no probe.
 func (s *session) endAfterGoAway(c *connection) {
 	if c.channel.WaitForStateChange(s.ctx, connectivity.Ready) && clock.Sleep(s.ctx, silenceTimeout) {
-		s.endSession(errors.New("the node asked for a new connection"))
+		s.endSession(errGoAway)
 	}
 }

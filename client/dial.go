@@ -14,5 +14,5 @@ var dialer rpc.Dialer
 
 // dialEndpoint returns a connection that opens on first use. The node limits the size of a response.
 func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
-	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, grpc.WithTransportCredentials(security))
+	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, grpc.WithTransportCredentials(security), rpc.WithSilenceTimeout(readSilenceTimeout))
 }

@@ -4,22 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
 	// retryDelay is the mean pause before a call is repeated.
 	retryDelay = 50 * time.Millisecond
+	// Each further pause of one call grows by retryDelayFactor, up to maxRetryDelay, or to liveRetryDelay on a live node.
+	liveRetryDelay   = 500 * time.Millisecond
+	retryDelayFactor = 4
+	maxRetryDelay    = 10 * time.Second
 	// maxReconnectDelay caps the pause between rounds over all endpoints.
 	maxReconnectDelay = time.Second
 	// staleTimeout is how long a node may be stale before the Client looks for a
@@ -41,7 +36,11 @@ func (c *Client) maintainSession() {
 		c.observeCursor(s.openingCursor)
 		c.publishSession(s, nil)
 		successor := c.runSession(s)
-		if successor == nil && sleepWithJitter(c.lifetime, retryDelay) == nil {
+		switch {
+		case successor != nil:
+		case s.isRenewed():
+			successor = c.connectAny(s.endpointIndex)
+		case sleepWithJitter(c.lifetime, retryDelay) == nil:
 			successor = c.connectAny(s.endpointIndex + 1)
 		}
 		s = successor
@@ -63,13 +62,14 @@ func (c *Client) publishSession(s *session, connectionError error) {
 // the session ended in favour of a live node.
 func (c *Client) runSession(s *session) (successor *session) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { c.writes.sendBatches(s) })
+	tasks.Go(func() { s.carryWrites(c.writes) })
 	tasks.Go(func() {
 		if successor = c.findLiveSuccessor(s); successor != nil {
 			s.endSession(errStale)
 		}
 	})
-	s.endSession(s.receiveMessages(s.writeConnection, silenceTimeout, func(message *api.WriteResultBatch) error { return c.writes.handleResults(s, message) }))
+	<-s.ctx.Done()
+	s.ended.Store(true)
 	c.publishSession(nil, fmt.Errorf("endpoint %s: %w", s.endpoint, context.Cause(s.ctx)))
 	tasks.Wait()
 	c.writes.requeueUnanswered()
@@ -186,169 +186,4 @@ func (c *Client) openSuccessor(current *session, probe probeFunc) *session {
 		candidate.endSession(err)
 	}
 	return nil
-}
-
-// readFunc makes one unary read. A probe may call it concurrently, also after the read has returned.
-type readFunc[Response any] func(context.Context, api.TidemarkClient, *api.ReadOptions) (Response, error)
-
-// readWithRetry is callWithRetry for a unary read. Each node trims its history by itself, and a
-// new replica has none, so a read of a trimmed state is also offered to the other endpoints.
-func readWithRetry[Response any](ctx context.Context, c *Client, options []ReadOption, read readFunc[Response]) (Response, error) {
-	return callWithLimitedRetry(ctx, c, &c.readRetries, func(s *session) (Response, error) {
-		readOptions := c.buildReadOptions(s, options...)
-		response, err := hedgeRead(ctx, s.readConnections[0], func(ctx context.Context) (Response, error) { return read(ctx, s.useReadConnection(0), readOptions) })
-		s.recordIfUnavailable(err, func(ctx context.Context, probed *session) error {
-			_, err := read(ctx, probed.useReadConnection(0), readOptions)
-			return err
-		})
-		err = c.retryIfTrimmed(ctx, s, err, max(readOptions.AtCursor, readOptions.MinCursor), func(other *session) (err error) {
-			response, err = read(ctx, other.useReadConnection(0), readOptions)
-			return err
-		})
-		return response, err
-	})
-}
-
-// hedgeRead calls read again after readSilenceTimeout of silence on c, and then at doubling intervals, until one call returns.
-// An HTTP/2 load balancer can route a single call to a paused node. The earlier calls continue, because they may only be slow.
-func hedgeRead[Response any](ctx context.Context, c *connection, read func(context.Context) (Response, error)) (Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type readResult struct {
-		response Response
-		err      error
-	}
-	var hedgedResult atomic.Pointer[readResult]
-	repeatRead := func() {
-		response, err := read(ctx)
-		// These codes can be caused by the load of the earlier calls.
-		if code := status.Code(err); ctx.Err() == nil && code != codes.ResourceExhausted && code != codes.Unavailable {
-			hedgedResult.CompareAndSwap(nil, &readResult{response, err})
-			cancel()
-		}
-	}
-	stop := c.callAfterSilence(readSilenceTimeout, func() {
-		for timeout := readSilenceTimeout; ctx.Err() == nil; timeout *= 2 {
-			go repeatRead()
-			waitForSilence(ctx, timeout, c.measureSilence())
-		}
-	})
-	defer stop()
-	response, err := read(ctx)
-	if result := hedgedResult.Load(); err != nil && result != nil {
-		return result.response, result.err
-	}
-	return response, err
-}
-
-// retryIfTrimmed returns nil if err says that the node of s has trimmed the requested history, and
-// retry succeeds on another endpoint whose node has reached minCursor. Otherwise it returns err.
-func (c *Client) retryIfTrimmed(ctx context.Context, s *session, err error, minCursor uint64, retry func(*session) error) error {
-	endpointCount := len(c.options.Endpoints)
-	for offset := 1; offset < endpointCount && status.Code(err) == codes.OutOfRange && c.addWorker(); offset++ {
-		const mustBeLive = false
-		other, openError := c.openSession(ctx, (s.endpointIndex+offset)%endpointCount, minCursor, mustBeLive)
-		c.workers.Done()
-		if openError != nil {
-			continue
-		}
-		if retry(other) == nil {
-			err = nil
-		}
-		other.endSession(context.Canceled)
-	}
-	return err
-}
-
-// getEndpointStatus calls GetStatus on a connection of its own, within connectTimeout.
-// It accepts a node of the Client's cluster, and one that has not joined a cluster yet.
-func (c *Client) getEndpointStatus(ctx context.Context, endpoint string) (*api.NodeStatus, error) {
-	channel, err := c.dialEndpoint(endpoint, rpc.NewCredentials(c.options.TLS))
-	if err != nil {
-		return nil, err
-	}
-	defer channel.Close()
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	nodeStatus, err := api.NewTidemarkClient(channel).GetStatus(ctx, &api.GetStatusRequest{})
-	if err != nil {
-		err = convertStatus(err)
-	} else if nodeStatus.ClusterId != "" {
-		err = c.checkClusterID(nodeStatus.ClusterId)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("endpoint %s: %w", endpoint, err)
-	}
-	return nodeStatus, nil
-}
-
-// callWithRetry repeats a read until it succeeds, fails permanently or ctx ends.
-func callWithRetry[Response any](
-	ctx context.Context, c *Client, call func(*session) (Response, error),
-) (Response, error) {
-	return callWithLimitedRetry(ctx, c, new(retryLimiter), call)
-}
-
-// callWithLimitedRetry is callWithRetry with a limiter that calls share, and that delays each retry but the first.
-func callWithLimitedRetry[Response any](
-	ctx context.Context, c *Client, limiter *retryLimiter, call func(*session) (Response, error),
-) (Response, error) {
-	var none Response
-	var firstRefusalTime, lastRefusalTime time.Time
-	for isRetry := false; ; isRetry = true {
-		s, err := c.awaitSession(ctx)
-		if err != nil {
-			return none, err
-		}
-		response, err := call(s)
-		switch {
-		case err == nil:
-			if isRetry {
-				limiter.recovered.Broadcast()
-			}
-			return response, nil
-		case hasContextEnded(ctx):
-			return none, context.Cause(ctx)
-		case status.Code(err) == codes.FailedPrecondition && s.ctx.Err() == nil:
-			// s has reached the Client's cluster, so a load balancer may have routed only this call to another one.
-			if time.Since(lastRefusalTime) > maxRefusalInterval { // A watch is one call for its whole life.
-				firstRefusalTime = time.Now()
-			} else if time.Since(firstRefusalTime) >= foreignClusterTimeout {
-				return none, convertStatus(err)
-			}
-			lastRefusalTime = time.Now()
-		case !isTransient(s, err):
-			return none, convertStatus(err)
-		}
-		var contextError error
-		if isRetry {
-			contextError = limiter.waitForRetry(ctx, s)
-		} else {
-			contextError = sleepWithJitter(ctx, retryDelay)
-		}
-		if contextError != nil {
-			return none, fmt.Errorf("%w: %w", contextError, convertStatus(err))
-		}
-	}
-}
-
-// hasContextEnded also covers a deadline whose timer has not fired yet. The node has the same deadline, and can end the call first.
-func hasContextEnded(ctx context.Context) bool {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
-		<-ctx.Done()
-	}
-	return ctx.Err() != nil
-}
-
-// isTransient reports whether a call that failed in s may succeed if repeated. Of these codes a node sends only
-// Unavailable. gRPC reports the others if an HTTP/2 load balancer resets a stream, or ends it without a status.
-func isTransient(s *session, err error) bool {
-	return s.ctx.Err() != nil || slices.Contains([]codes.Code{codes.Unavailable, codes.Internal, codes.Canceled, codes.Unknown}, status.Code(err))
-}
-
-// sleepWithJitter waits for a random duration around mean, so that the clients
-// of a failed node do not retry in step. It returns ctx's error if ctx ends.
-func sleepWithJitter(ctx context.Context, mean time.Duration) error {
-	clock.Sleep(ctx, clock.AddJitter(mean))
-	return context.Cause(ctx)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -121,7 +122,7 @@ func (c *fakeCluster) startNode(t *testing.T, faults fakeFaults) *fakeNode {
 	listener, err := net.Listen("tcp", testnode.ReserveAddress(t))
 	require.NoError(t, err)
 	node := &fakeNode{cluster: c, address: listener.Addr().String(), server: transport.NewServer(nil), faults: faults}
-	api.RegisterTidemarkServer(node.server, node)
+	node.server.RegisterService(rpc.AddHeartbeats(api.Tidemark_ServiceDesc), node)
 	go func() { _ = node.server.Serve(listener) }()
 	t.Cleanup(node.server.Stop)
 	return node
@@ -271,6 +272,7 @@ func (n *fakeNode) StreamGets(stream api.Tidemark_StreamGetsServer) error {
 func (n *fakeNode) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
 	ctx, batches := stream.Context(), make(chan *api.WriteBatch)
 	go func() {
+		defer close(batches)
 		for batch, err := stream.Recv(); err == nil; batch, err = stream.Recv() {
 			select {
 			case batches <- batch:
@@ -297,6 +299,9 @@ func (n *fakeNode) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
 		}
 		select {
 		case batch = <-batches:
+			if batch == nil {
+				return nil
+			}
 		case <-time.After(heartbeatInterval):
 			batch = nil
 		}

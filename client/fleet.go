@@ -5,10 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 )
@@ -76,22 +72,9 @@ func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transacti
 
 func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (Confirmation, error) {
 	response, err := callWithRetry(ctx, c, func(s *session) (*api.FleetConfirmation, error) {
-		var hasCalled atomic.Bool
-		response, err := hedgeRead(ctx, s.writeConnection, func(ctx context.Context) (*api.FleetConfirmation, error) {
-			callContext := ctx
-			if hasCalled.Swap(true) {
-				var release context.CancelFunc
-				callContext, release = c.repeatedWaits.acquireSlot(ctx)
-				defer release()
-			}
-			// Behind a TCP load balancer, only writeConnection reaches the node that took the write.
-			response, err := s.writeConnection.stub.WaitFleet(callContext, &api.WaitFleetRequest{
-				Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
-			})
-			if err != nil && callContext.Err() != nil && ctx.Err() == nil {
-				err = status.Error(codes.Unavailable, "the repeated call lost its slot") // hedgeRead keeps the other calls.
-			}
-			return response, err
+		// Behind a TCP load balancer, only writeConnection reaches the node that took the write.
+		response, err := s.writeConnection.stub.WaitFleet(ctx, &api.WaitFleetRequest{
+			Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
 		})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err

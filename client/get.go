@@ -5,15 +5,17 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 const (
-	// maxConcurrentGetRetries bounds the unary calls that replace failed batches, until their first response.
+	// maxConcurrentGetRetries bounds the unary calls that replace failed batches, until their first response or for getRetrySlotTimeout.
 	maxConcurrentGetRetries = 256
-	// maxPendingGetRetries also covers the gets of GetAsync that a node has refused since, and bounds their memory.
+	getRetrySlotTimeout     = 500 * time.Millisecond
+	// maxPendingGetRetries is the number of retries from which GetAsync blocks, which bounds their memory.
 	maxPendingGetRetries = 1 << 16
 )
 
@@ -58,7 +60,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ge
 		waiter.result = GetResult{}
 		getWaiters.Put(waiter)
 		if errors.Is(err, errCallerMustRetry) {
-			return c.retryBlockingGet(ctx, key)
+			return c.retryGet(ctx, key)
 		}
 		return result, err
 	case <-ctx.Done():
@@ -75,7 +77,27 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ge
 // The result's Value is valid only until callback returns. The callback delays
 // other results while it runs, and must not call methods of the Client that wait.
 func (c *Client) GetAsync(ctx context.Context, key string, callback func(GetResult, error)) {
+	if c.getRetryCount.Load() >= maxPendingGetRetries {
+		if err := c.waitForRetryCapacity(ctx); err != nil {
+			callback(GetResult{}, err)
+			return
+		}
+	}
 	c.submitGet(pendingGet{ctx: ctx, key: key, callback: callback})
+}
+
+func (c *Client) waitForRetryCapacity(ctx context.Context) error {
+	for {
+		shrank := c.getRetriesShrank.GetChannel()
+		if c.getRetryCount.Load() < maxPendingGetRetries {
+			return nil
+		}
+		select {
+		case <-shrank:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func (c *Client) submitGet(get pendingGet) {
@@ -115,8 +137,9 @@ func (c *Client) getWithAttemptHook(ctx context.Context, key string, afterAttemp
 	return GetResult{Header: c.acceptHeader(response.Header), Record: decodeRecord(response.Record)}, nil
 }
 
-// retryBlockingGet is retryGets in the goroutine that called Get, where a wait delays no stream and takes no further memory.
-func (c *Client) retryBlockingGet(ctx context.Context, key string) (GetResult, error) {
+// retryGet makes the unary call for one get of a failed batch. A node can refuse
+// or hold one key for a whole outage, so the slot is released early, and delays no other key.
+func (c *Client) retryGet(ctx context.Context, key string) (GetResult, error) {
 	select {
 	case c.getRetrySlots <- struct{}{}:
 	case <-ctx.Done():
@@ -124,23 +147,24 @@ func (c *Client) retryBlockingGet(ctx context.Context, key string) (GetResult, e
 	}
 	releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
 	defer releaseSlot()
+	defer time.AfterFunc(getRetrySlotTimeout, releaseSlot).Stop()
 	return c.getWithAttemptHook(ctx, key, releaseSlot, nil)
 }
 
-// retryGets gives each get its own call, and so its own result or error. A node can refuse one key
-// for a whole outage, so a get releases its slot after the first attempt, and delays no other key.
+// retryGets gives each get its own call, and so its own result or error. It never blocks, since that would delay a stream.
 func (c *Client) retryGets(gets []pendingGet) {
 	for _, get := range gets {
 		if get.isBlocking {
 			get.callback(GetResult{}, errCallerMustRetry)
 			continue
 		}
-		c.getRetrySlots <- struct{}{}
-		releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
-		c.getRetries.Go(func() error {
-			defer releaseSlot()
-			get.callback(c.getWithAttemptHook(get.ctx, get.key, releaseSlot, nil))
-			return nil
+		c.getRetryCount.Add(1)
+		c.workers.Go(func() {
+			result, err := c.retryGet(get.ctx, get.key)
+			if c.getRetryCount.Add(-1) == maxPendingGetRetries-1 {
+				c.getRetriesShrank.Broadcast()
+			}
+			get.callback(result, err)
 		})
 	}
 }

@@ -8,9 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // The numbers behind these constants are in journal/client-batching.md.
@@ -170,14 +174,16 @@ func (g *getStream) serveBatches() {
 		ctx, cancel := context.WithCancelCause(g.session.ctx)
 		var tasks sync.WaitGroup
 		answeredCount := 0
-		stream, err := g.session.useReadConnection(g.connectionIndex).StreamGets(ctx)
+		stream, err := g.session.useReadConnection(g.connectionIndex).StreamGets(rpc.RequestChunks(ctx))
 		if err == nil {
 			tasks.Go(func() { g.sendBatches(ctx, stream) })
 			tasks.Go(func() { g.cancelAfterSilence(ctx, cancel) })
 			answeredCount, err = g.receiveResults(stream)
 		}
 		cancel(err)
-		if mustReopen = errors.Is(context.Cause(ctx), errUnhealthyStream); !mustReopen {
+		// Internal is a reset by a proxy, such as nginx at its limit on the size of a request.
+		mustReopen = errors.Is(context.Cause(ctx), errUnhealthyStream) || status.Code(err) == codes.Internal && clock.Sleep(g.session.ctx, retryDelay)
+		if !mustReopen {
 			g.session.endSession(convertStatus(err))
 			g.closeQueue()
 		}
@@ -196,16 +202,15 @@ func (g *getStream) takeUnanswered() []pendingGet {
 	return gets
 }
 
-// cancelAfterSilence calls cancel once a batch in flight has had no response for readSilenceTimeout of silence.
+// cancelAfterSilence calls cancel once a batch in flight has had no response for readSilenceTimeout.
 func (g *getStream) cancelAfterSilence(ctx context.Context, cancel context.CancelCauseFunc) {
 	const checkInterval = readSilenceTimeout / 8
-	c := g.session.readConnections[g.connectionIndex]
 	var previousSequence uint64
-	for getSilence := c.measureSilence(); clock.Sleep(ctx, checkInterval); {
+	for progressTime := time.Now(); clock.Sleep(ctx, checkInterval); {
 		sequence := g.receiveSequence.Load()
 		if sequence != previousSequence || sequence%2 == 0 || g.getOldestBatch() == nil {
-			previousSequence, getSilence = sequence, c.measureSilence()
-		} else if getSilence() >= readSilenceTimeout {
+			previousSequence, progressTime = sequence, time.Now()
+		} else if time.Since(progressTime) >= readSilenceTimeout {
 			cancel(errUnhealthyStream)
 		}
 	}
@@ -236,7 +241,7 @@ func (g *getStream) receiveResults(stream api.Tidemark_StreamGetsClient) (answer
 	for {
 		message = api.GetResultBatch{Versions: message.Versions[:0], ValueSizes: message.ValueSizes[:0], Values: message.Values[:0]}
 		g.receiveSequence.Add(1)
-		err := stream.RecvMsg(&message)
+		err := rpc.ReceiveChunks(stream, &message, func() { g.receiveSequence.Add(2) })
 		g.receiveSequence.Add(1)
 		if err != nil {
 			return answeredCount, err

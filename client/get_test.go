@@ -13,7 +13,6 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -114,5 +113,5 @@ func TestUnansweredRetriesOfGetAsyncDoNotBlockOtherKeys(t *testing.T) {
 	err := getBehindUnansweredRetries(t, 2*time.Second, func(ctx context.Context, c *client.Client) {
 		c.GetAsync(ctx, unavailableKey, func(client.GetResult, error) {})
 	})
-	knownbug.ExpectFailure(t, "K229", err, "deadline exceeded")
+	require.NoError(t, err)
 }

@@ -80,9 +80,7 @@ func encodeTime(t time.Time) *timestamppb.Timestamp {
 // A key that has changed, and had a TTL or a lease at toCursor, is deleted. The error is ErrTrimmed if no voter has the changes.
 func (c *Client) PlanRevert(ctx context.Context, prefix string, toCursor uint64) (Transaction, error) {
 	response, err := callWithRetry(ctx, c, func(s *session) (*api.PlanRevertResponse, error) {
-		response, err := hedgeRead(ctx, s.readConnections[0], func(ctx context.Context) (*api.PlanRevertResponse, error) {
-			return s.useReadConnection(0).PlanRevert(ctx, &api.PlanRevertRequest{Prefix: []byte(prefix), ToCursor: toCursor, ClusterId: s.clusterID})
-		})
+		response, err := s.useReadConnection(0).PlanRevert(ctx, &api.PlanRevertRequest{Prefix: []byte(prefix), ToCursor: toCursor, ClusterId: s.clusterID})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err
 	})

@@ -98,7 +98,7 @@ func TestUnaryReadLeavesAPausedNodeBehindAnHTTP2Proxy(t *testing.T) {
 	t.Parallel()
 	const readTimeout = 6 * time.Second // A silent stream is reopened after 4 s.
 	cluster := newFakeCluster("a")
-	c := connectClient(t, startHTTP2Proxy(t, cluster.startNode(t, fakeFaults{}), cluster.startNode(t, fakeFaults{silent: true}), "Get"))
+	c := connectClient(t, startHTTP2Proxy(t, cluster.startNode(t, fakeFaults{}), startServerWithoutHeartbeats(t, cluster.startNode(t, fakeFaults{silent: true})), "Get"))
 	cursor := putValue(t, c, "key", "value")
 	// gRPC would send a deadline to the fake node, which answers when that passes, unlike a paused process.
 	ctx, cancel := context.WithCancel(t.Context())
@@ -186,7 +186,7 @@ func TestWaitFleetAndPlanRevertLeaveAPausedNodeBehindAnHTTP2Proxy(t *testing.T) 
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
 			backend := newFakeCluster("a").startNode(t, fakeFaults{})
-			c := connectClient(t, startHTTP2Proxy(t, startServer(t, fleetNode{backend, false}), startServer(t, fleetNode{backend, true}), method))
+			c := connectClient(t, startHTTP2Proxy(t, startServer(t, fleetNode{backend, false}), startServerWithoutHeartbeats(t, fleetNode{backend, true}), method))
 			_, err := c.WaitFleet(newContext(t, testTimeout), 1)
 			require.NoError(t, err)
 			_, err = c.PlanRevert(newContext(t, testTimeout), "", 1)
@@ -213,9 +213,9 @@ func (n *slowFleetNode) WaitFleet(ctx context.Context, _ *api.WaitFleetRequest) 
 	return &api.FleetConfirmation{Confirmed: true}, ctx.Err()
 }
 
-func TestRepeatsOfWaitFleetAreLimited(t *testing.T) {
+func TestLongWaitForTheFleetIsNotRepeated(t *testing.T) {
 	t.Parallel()
-	const waitCount, maxRepeatCount = 600, 500
+	const waitCount, waitDuration = 600, 6 * time.Second // A silent call is repeated after 4 s.
 	node := &slowFleetNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{}), confirmed: make(chan struct{})}
 	c, ctx := connectClient(t, startServer(t, node)), newContext(t, 2*time.Minute)
 	var waits errgroup.Group
@@ -225,10 +225,9 @@ func TestRepeatsOfWaitFleetAreLimited(t *testing.T) {
 			return err
 		})
 	}
-	// A call count above the limit shows that repeats have passed their slots on.
-	require.Eventually(t, func() bool {
-		return node.callCount.Load() >= 2*waitCount && node.waitingCount.Load() == waitCount+maxRepeatCount
-	}, 30*time.Second, heartbeatInterval)
+	require.Eventually(t, func() bool { return node.waitingCount.Load() == waitCount }, testTimeout, heartbeatInterval)
+	time.Sleep(waitDuration)
+	require.EqualValues(t, waitCount, node.callCount.Load())
 	close(node.confirmed)
 	require.NoError(t, waits.Wait())
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 var (
 	errMalformedResponse = errors.New("the node's response does not match the request")
 	errStale             = errors.New("the node is stale")
+	errGoAway            = errors.New("the node asked for a new connection")
 )
 
 // session is the set of connections to one endpoint. When one of them fails, the session and all its calls end.
@@ -51,6 +53,8 @@ type session struct {
 	// getStreamIndex, modulo the number of streams, selects the one for the next get.
 	getStreamIndex atomic.Uint32
 
+	// liveHeartbeat is broadcast at each heartbeat that a live node sends on a read connection.
+	liveHeartbeat syncutil.Signal
 	// unavailableCall repeats the latest call that the node has reported as unavailable, until findLiveSuccessor takes it.
 	unavailableCall atomic.Pointer[probeFunc]
 }
@@ -141,7 +145,12 @@ func (s *session) useReadConnection(index int) api.TidemarkClient {
 func (s *session) probeConnection(c *connection) {
 	c.startProbe.Do(func() {
 		go func() {
-			s.endSession(s.receiveMessages(c, readSilenceTimeout, func(*api.WriteResultBatch) error { return nil }))
+			s.endSession(s.receiveMessages(c, c.stream, readSilenceTimeout, func(*api.WriteResultBatch) error {
+				if !c.isStale.Load() {
+					s.liveHeartbeat.Broadcast()
+				}
+				return nil
+			}))
 		}()
 	})
 }
@@ -150,6 +159,9 @@ func (s *session) probeConnection(c *connection) {
 func (s *session) isStale() bool {
 	return s.writeConnection.isStale.Load() || slices.ContainsFunc(s.readConnections, func(c *connection) bool { return c.isStale.Load() })
 }
+
+// isRenewed reports whether s has ended in a routine GOAWAY, which is no failure of its endpoint.
+func (s *session) isRenewed() bool { return errors.Is(context.Cause(s.ctx), errGoAway) }
 
 func (s *session) endSession(cause error) {
 	s.cancel(cause)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // watchSilenceTimeout marks a watch stale. A healthy node sends a response at
@@ -157,20 +158,16 @@ type watcher struct {
 	extensionEndTime time.Time
 }
 
-// receiveResponse calls cancel, which must end stream, if that is silent on c. It then doubles the
+// receiveResponse calls cancel, which must end stream, if that is silent. It then doubles the
 // timeout, so that a later stream passes a link whose delay or pauses exceed it.
-func (w *watcher) receiveResponse(c *connection, stream api.Tidemark_WatchClient, cancel func()) (*api.WatchResponse, error) {
+func (w *watcher) receiveResponse(stream api.Tidemark_WatchClient, cancel func()) (*api.WatchResponse, error) {
 	timeout := readSilenceTimeout
 	if time.Now().Before(w.extensionEndTime) {
 		timeout = w.extendedTimeout
 	}
-	var isSilent atomic.Bool
-	stop := c.callAfterSilence(timeout, func() {
-		isSilent.Store(true)
-		cancel()
-	})
-	response, err := stream.Recv()
-	if stop(); isSilent.Load() {
+	timer, response := time.AfterFunc(timeout, cancel), new(api.WatchResponse)
+	err := rpc.ReceiveChunks(stream, response, func() { timer.Reset(timeout) })
+	if !timer.Stop() {
 		const extensionFactor = 16
 		w.extendedTimeout, w.extensionEndTime = 2*timeout, time.Now().Add(extensionFactor*timeout)
 		return nil, errUnhealthyStream
@@ -195,6 +192,8 @@ func (w *watcher) followSessions(ctx context.Context) error {
 		}
 		if isTransient(s, err) {
 			w.cursor = max(w.cursor, w.fixStartCursor(0))
+		}
+		if isTransient(s, err) && !s.isRenewed() { // If the renewal is slow, the silence marks the watch stale.
 			w.publishUpdate(ctx, Update{Header: Header{
 				ClusterID: s.clusterID, Cursor: w.cursor,
 				Stale: true, StaleReason: "the connection to " + s.endpoint + " was lost",
@@ -227,7 +226,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 	defer cancel()
 	w.cursor = max(w.cursor, w.startCursor.Load())
 	request := w.newRequest(s)
-	stream, err := s.useReadConnection(0).Watch(ctx, request)
+	stream, err := s.useReadConnection(0).Watch(rpc.RequestChunks(ctx), request)
 	if err != nil {
 		return err
 	}
@@ -236,7 +235,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 	var events []Event
 	var staleness streamStaleness
 	for {
-		response, err := w.receiveResponse(s.readConnections[0], stream, cancel)
+		response, err := w.receiveResponse(stream, cancel)
 		if errors.Is(err, io.EOF) {
 			return status.Error(codes.Unavailable, "the node ended the watch")
 		} else if err != nil {

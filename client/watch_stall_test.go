@@ -19,6 +19,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 var errWatchReopened = errors.New("the client has reopened the watch")
@@ -38,10 +39,19 @@ func (n *singleWatchNode) Watch(request *api.WatchRequest, stream api.Tidemark_W
 }
 
 func startServer(t *testing.T, n api.TidemarkServer) *fakeNode {
+	return startService(t, rpc.AddHeartbeats(api.Tidemark_ServiceDesc), n)
+}
+
+// startServerWithoutHeartbeats is for a node that is paused, or runs the previous release.
+func startServerWithoutHeartbeats(t *testing.T, n api.TidemarkServer) *fakeNode {
+	return startService(t, &api.Tidemark_ServiceDesc, n)
+}
+
+func startService(t *testing.T, description *grpc.ServiceDesc, n api.TidemarkServer) *fakeNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer()
-	api.RegisterTidemarkServer(server, n)
+	server := rpc.NewServer()
+	server.RegisterService(description, n)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return &fakeNode{address: listener.Addr().String()}

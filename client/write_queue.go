@@ -148,34 +148,22 @@ func (q *writeQueue) abandonWrite(write *pendingWrite, cause error) {
 	}
 }
 
-// sendBatches feeds the session's write stream until the session ends.
-func (q *writeQueue) sendBatches(s *session) {
-	for s.ctx.Err() == nil {
-		batch := q.takeBatch(s.writeConnection.epoch.Load())
-		if len(batch.Writes) == 0 {
-			select {
-			case <-q.hasUnsent:
-			case <-s.ctx.Done():
-			}
-		} else if s.writeConnection.stream.Send(batch) != nil {
-			return // Recv reports the cause.
-		}
-	}
-}
-
-func (q *writeQueue) takeBatch(epoch uint64) *api.WriteBatch {
+// takeBatch also returns an upper bound of the encoded size. clusterID, if set, is the only cluster that may save the writes.
+func (q *writeQueue) takeBatch(epoch uint64, clusterID string) (_ *api.WriteBatch, size int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batch := &api.WriteBatch{}
-	for size := 0; q.unsent.Len() > 0; {
+	for q.unsent.Len() > 0 {
 		write := q.unsent.Front().Value.(*pendingWrite)
-		if size += write.size; size > writeBatchBytes && len(batch.Writes) > 0 {
+		if size+write.size > writeBatchBytes && len(batch.Writes) > 0 {
 			break
 		}
+		size += write.size
 		q.unsent.Remove(write.unsentElement)
 		write.unsentElement = nil
 
 		options := write.request.Options
+		options.ClusterId = cmp.Or(options.ClusterId, clusterID)
 		options.FirstAttempt, write.neverSent = write.neverSent, false
 		options.FirstAttemptEpoch, write.firstEpoch = write.firstEpoch, cmp.Or(write.firstEpoch, epoch)
 		// Another process may have used the caller's own ID before this client saw any cursor.
@@ -191,7 +179,7 @@ func (q *writeQueue) takeBatch(epoch uint64) *api.WriteBatch {
 		q.nextSequence++
 		batch.Writes = append(batch.Writes, write.request)
 	}
-	return batch
+	return batch, size
 }
 
 func (q *writeQueue) isStalled() bool {
@@ -200,7 +188,8 @@ func (q *writeQueue) isStalled() bool {
 	return len(q.unanswered) > 0 && time.Since(q.progressTime) > stallTimeout+time.Duration(q.maxBatchSize)*time.Second/minUploadRate
 }
 
-func (q *writeQueue) handleResults(s *session, message *api.WriteResultBatch) error {
+// handleResults takes a message of the stream whose first write has firstSequence.
+func (q *writeQueue) handleResults(s *session, message *api.WriteResultBatch, firstSequence uint64) error {
 	if len(message.Sequences) != len(message.Results) {
 		return errMalformedResponse
 	}
@@ -211,7 +200,7 @@ func (q *writeQueue) handleResults(s *session, message *api.WriteResultBatch) er
 		if result.Code == api.WriteCode_WRITE_CODE_UNAVAILABLE {
 			s.unavailableCall.Store(new(probeFunc(passBarrier)))
 		}
-		write := q.recordResult(message.Sequences[i], result, now)
+		write := q.recordResult(firstSequence+message.Sequences[i], result, now)
 		switch {
 		case write == nil:
 		case result.Outcome == api.Outcome_OUTCOME_SAVED:

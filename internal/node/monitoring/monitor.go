@@ -86,9 +86,23 @@ func (m *Monitor) measureCall(ctx context.Context, request any, info *grpc.Unary
 	return response, err
 }
 
+// isNativeUnaryMethod has the methods that rpc.AddHeartbeats serves as streams.
+var isNativeUnaryMethod = func() map[string]bool {
+	names := map[string]bool{}
+	for _, method := range api.Tidemark_ServiceDesc.Methods {
+		names["/"+api.Tidemark_ServiceDesc.ServiceName+"/"+method.MethodName] = true
+	}
+	return names
+}()
+
 func (m *Monitor) measureStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if info.FullMethod == api.Tidemark_StreamGets_FullMethodName {
 		stream = measuredGetStream{ServerStream: stream, keyCount: m.batchedGets}
+	}
+	if isNativeUnaryMethod[info.FullMethod] {
+		callHandler := func(context.Context, any) (any, error) { return nil, handler(server, stream) }
+		_, err := m.measureCall(stream.Context(), nil, &grpc.UnaryServerInfo{FullMethod: info.FullMethod}, callHandler)
+		return err
 	}
 	return handler(server, stream)
 }

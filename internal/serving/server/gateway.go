@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // GatewayMarshaler is protobuf's standard JSON mapping, with etcd's options.
@@ -168,7 +169,7 @@ func (s *jsonStream) readObject() (text json.RawMessage, err error) {
 var jsonBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, JSONPartSize) }}
 
 func (s *jsonStream) SendMsg(response any) error {
-	encoding := mem.BufferSlice(response.(encodedResponse))
+	encoding := mem.BufferSlice(response.(rpc.EncodedMessage))
 	defer s.call.recordSent(messagePrefixSize + encoding.Len())
 	input := encoding.Reader()
 	encoding.Free() // input frees each segment once it has read it.

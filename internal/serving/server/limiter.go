@@ -19,11 +19,13 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -166,6 +168,9 @@ func (r limitingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 	for _, method := range description.Streams {
 		r.callPools["/"+description.ServiceName+"/"+method.StreamName] = r.controller.StreamingCalls
 	}
+	if description.ServiceName == api.Tidemark_ServiceDesc.ServiceName {
+		limited = *rpc.AddHeartbeats(limited)
+	}
 	r.server.RegisterService(&limited, implementation)
 }
 
@@ -202,7 +207,7 @@ func (l *Limiter) wrapMethod(name string, handler grpc.MethodHandler) grpc.Metho
 }
 
 func (l *Limiter) limitStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if _, isClientMethod := l.callPools[info.FullMethod]; !isClientMethod {
+	if l.callPools[info.FullMethod] != l.controller.StreamingCalls {
 		return handler(server, stream)
 	}
 	call, err := beginHandler(stream.Context())

@@ -45,14 +45,8 @@ func (s *limitedStream) SendMsg(message any) error {
 	if s.call.account.IsClosed() {
 		return errConnectionClosed
 	}
-	return s.ServerStream.SendMsg(encodedResponse(buffers))
+	return s.ServerStream.SendMsg(rpc.EncodedMessage(buffers))
 }
-
-// encodedResponse takes the place of a message in the codec.
-type encodedResponse mem.BufferSlice
-
-// MarshalBuffers implements rpc.BufferMarshaler.
-func (r encodedResponse) MarshalBuffers() mem.BufferSlice { return mem.BufferSlice(r) }
 
 // encodeForCall also returns the memory that the encoding holds apart from its segments.
 func encodeForCall(call *meteredCall, message any) (buffers mem.BufferSlice, privateSize int, err error) {
@@ -68,12 +62,12 @@ func encodeForCall(call *meteredCall, message any) (buffers mem.BufferSlice, pri
 }
 
 // encodeUnaryResponse counts a small response as transit memory. The handler has reserved memory for a large one.
-func encodeUnaryResponse(call *meteredCall, response any) (encodedResponse, error) {
+func encodeUnaryResponse(call *meteredCall, response any) (rpc.EncodedMessage, error) {
 	buffers, privateSize, err := encodeForCall(call, response)
 	if buffers.Len() <= service.ExemptReadSize {
 		call.queueResponse(messagePrefixSize+buffers.Len(), messagePrefixSize+privateSize)
 	} else {
 		call.startStallTimer()
 	}
-	return encodedResponse(buffers), err
+	return rpc.EncodedMessage(buffers), err
 }

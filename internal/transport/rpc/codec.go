@@ -30,6 +30,12 @@ type BufferMarshaler interface {
 	MarshalBuffers() mem.BufferSlice
 }
 
+// EncodedMessage takes the place of a message in the codec.
+type EncodedMessage mem.BufferSlice
+
+// MarshalBuffers implements BufferMarshaler.
+func (m EncodedMessage) MarshalBuffers() mem.BufferSlice { return mem.BufferSlice(m) }
+
 // OwningUnmarshaler is a message that keeps references into its encoding.
 type OwningUnmarshaler interface {
 	// UnmarshalOwned decodes data, which nothing else refers to.
@@ -72,6 +78,9 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if assembler, ok := value.(*chunkAssembler); ok {
+		return assembler.addChunk(data)
+	}
 	if target, ok := value.(bufferedMessage); ok {
 		*target.buffer = slices.Grow((*target.buffer)[:0], data.Len())[:data.Len()]
 		data.CopyTo(*target.buffer)

@@ -75,6 +75,7 @@ func WithConnectTimeout(timeout time.Duration) grpc.DialOption {
 func NewServer(options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(sharedCodec),
+		grpc.ChainStreamInterceptor(splitResponses), // First, so that the others see whole responses.
 		grpc.MaxRecvMsgSize(MaxRequestSize),
 		grpc.MaxHeaderListSize(maxMetadataSize),
 		grpc.StaticStreamWindowSize(windowSize),

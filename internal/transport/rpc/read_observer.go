@@ -10,14 +10,12 @@ import (
 // ObserveReads returns client credentials whose connections call onRead with the size of each read that returns data.
 // A wrapper in the dialer would keep gRPC from setting the options of the socket.
 func ObserveReads(security credentials.TransportCredentials, onRead func(size int)) credentials.TransportCredentials {
-	return observingCredentials{security, func(secured net.Conn) net.Conn {
-		return observedConnection{secured, func(data []byte) { onRead(len(data)) }}
-	}}
+	return observingCredentials{security, onRead}
 }
 
 type observingCredentials struct {
 	credentials.TransportCredentials
-	wrapConnection func(secured net.Conn) net.Conn
+	onRead func(size int)
 }
 
 func (c observingCredentials) Clone() credentials.TransportCredentials { return c }
@@ -27,18 +25,18 @@ func (c observingCredentials) ClientHandshake(ctx context.Context, authority str
 	if err != nil {
 		return nil, nil, err
 	}
-	return c.wrapConnection(secured), info, nil
+	return observedConnection{secured, c.onRead}, info, nil
 }
 
 type observedConnection struct {
 	net.Conn
-	onRead func(data []byte)
+	onRead func(size int)
 }
 
 func (c observedConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
-		c.onRead(buffer[:size])
+		c.onRead(size)
 	}
 	return size, err
 }
