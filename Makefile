@@ -1,35 +1,52 @@
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 INSTALL := GOBIN=$(CURDIR)/.tools/bin go install
 
-# These packages run whole clusters against time bounds, so each needs the machine to itself.
+# These packages run whole clusters against time bounds, so each needs its cores to itself.
 QUIET_PACKAGES := ./internal/replica ./test ./test/audit ./internal/testing/bench/...
 PARALLEL_PACKAGES = $(filter-out $(shell go list $(QUIET_PACKAGES)),$(shell go list ./...))
 # These run on one goroutine, so the race detector has nothing to find in them.
 SEQUENTIAL_PACKAGES := %/testing/sim %/voter/consensus %/voter/wal %/store/index %/datagram/session
 SEQUENTIAL_TESTS := TestSnapshotPlusTailEqualsReplayAtEveryCut|TestStoreMatchesModel
+RACE_PACKAGES = $(filter-out $(SEQUENTIAL_PACKAGES),$(PARALLEL_PACKAGES))
+# These saturate their cores, and so run one at a time.
+OVERLOAD_TESTS := WithinAMemoryCap|TestIdleConnectionsLeaveAVoterItsDescriptors
 GENERATED_FILES = $(shell find api internal -name '*.pb*.go')
 
 .NOTPARALLEL:
-.PHONY: build test test-parallel test-quiet test-race lint generate check-generated
+.PHONY: build build-race build-tests test test-parallel test-quiet test-processes test-overload test-race lint generate check-generated
 
 build:
 	go build -o bin/ ./cmd/...
 
-test: test-parallel test-quiet
+# The numbers are the cores that each group needs to run beside the others.
+test:
+	@scripts/run-side-by-side test-parallel:4 test-quiet:4 test-processes:12 test-overload:6
 
 test-parallel:
-	@go test $(PARALLEL_PACKAGES)
+	@go test -timeout 30m $(PARALLEL_PACKAGES)
 
 test-quiet:
 	go test -p 1 $(filter-out ./test,$(QUIET_PACKAGES))
-	go test -timeout 60m ./test
+
+test-processes:
+	go test -timeout 60m ./test -skip '$(OVERLOAD_TESTS)'
+
+test-overload:
+	go test -timeout 60m ./test -run '$(OVERLOAD_TESTS)'
 
 # With many clusters in one process under the race detector, nodes miss the protocol's timeouts.
-test-race:
-	@go test -race -p 8 -parallel 4 -skip '$(SEQUENTIAL_TESTS)' $(filter-out $(SEQUENTIAL_PACKAGES),$(PARALLEL_PACKAGES))
+test-race: build-race
+	@go test -race -timeout 30m -p 8 -parallel 4 -skip '$(SEQUENTIAL_TESTS)' $(RACE_PACKAGES)
 	go test -race -parallel 4 ./internal/replica
-	go build -race -o .tools/bin/tidemark-race ./cmd/tidemark
 	GORACE=halt_on_error=1 go test ./test -run 'TestRollingRestart' -executable $(CURDIR)/.tools/bin/tidemark-race
+
+build-race:
+	go build -race -o .tools/bin/tidemark-race ./cmd/tidemark
+
+# This fills the build cache, and runs no test.
+build-tests: build-race
+	go list -test -export ./... >/dev/null
+	@go list -race -test -export $(RACE_PACKAGES) ./internal/replica >/dev/null
 
 lint:
 	$(INSTALL) github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.13.2
