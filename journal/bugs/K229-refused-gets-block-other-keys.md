@@ -24,3 +24,8 @@ promised a retry until its context ends. That would also fail gets on a node tha
 A get that follows a failed key in the same batch is retried too, and so needs one of the 256 slots.
 
 There is no mutation, since these rules decide only when a get is answered, and not its result.
+
+## The rest
+
+The wait for a slot moved from the stream into the retry's own goroutine, and a slot is released after 500 ms. At 65,536 retries `GetAsync` itself
+blocks, as it does when its queue is full, while the stream and `Get` continue. `TestUnansweredRetriesOfGetAsyncDoNotBlockOtherKeys` now passes.
