@@ -11,14 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/dev/checker"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/transport"
 )
 
 type checkOptions struct {
@@ -81,10 +78,6 @@ func (o checkOptions) runCheck(command *cobra.Command, c *client.Client) error {
 
 	// The first signal only shortens the workload.
 	ctx := context.WithoutCancel(command.Context())
-	o.workload, err = o.omitInactivePromises(ctx, command.ErrOrStderr())
-	if err != nil {
-		return err
-	}
 	run, err := checker.Start(ctx, o.workload, endpoints)
 	if err != nil {
 		return err
@@ -107,19 +100,6 @@ func (o checkOptions) runCheck(command *cobra.Command, c *client.Client) error {
 	defer cancel()
 	_, err = c.DeletePrefix(ctx, run.GetPrefix())
 	return err
-}
-
-// omitInactivePromises returns the workload without the checks that a node of an earlier release need not pass.
-func (o checkOptions) omitInactivePromises(ctx context.Context, notices io.Writer) (checker.Workload, error) {
-	isUpgraded := func(node *api.NodeStatus) bool { return node.GetFormatVersion() >= batch.FormatVersion3 }
-	err := o.runWithPool(func(pool *transport.Pool, endpoints []string) error {
-		if !slices.ContainsFunc(fetchStatuses(ctx, pool, endpoints), isUpgraded) {
-			o.workload.TTLClientCount = 0
-			fmt.Fprintf(notices, "Not checking %q: no endpoint reports format version %d, so a node of release 0.2.0 may run\n", checker.PromiseTTLs, batch.FormatVersion3)
-		}
-		return nil
-	})
-	return o.workload, err
 }
 
 func (o checkOptions) waitOrInjectFaults(ctx context.Context, progress io.Writer) error {

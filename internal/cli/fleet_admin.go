@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -43,12 +42,11 @@ A name that the cluster does not have is no error, so the command can be repeate
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)
 		}
 		request := &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased}
-		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
 			if request.ExpectedProcesses == nil {
 				request.ExpectedProcesses, err = voter.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: names, SilentForNanos: request.SilentForNanos})
 			}
-			// An older voter lacks the method, and a remover's permission for it.
-			if code := status.Code(err); err != nil && code != codes.Unimplemented && code != codes.PermissionDenied {
+			if err != nil {
 				return err
 			}
 			response, err := voter.RemoveMembers(ctx, request)
@@ -74,7 +72,7 @@ Writes that only those replicas have are lost, so back up the most advanced one 
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.callFleetAdmin(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 			if _, err := voter.AllowRejoin(ctx, &peerpb.AllowRejoinRequest{ClusterId: arguments[0]}); err != nil {
 				return err
 			}
@@ -138,11 +136,7 @@ func (f *clientFlags) setMaxStaleness(command *cobra.Command, prefix string, bou
 	if err := roster.ValidateMaxStaleness(bound); err != nil {
 		return newUsageError("%w", err)
 	}
-	formatVersion := uint32(batch.FormatVersion2)
-	if prefix != "" {
-		formatVersion = batch.FormatVersion3
-	}
-	return f.changeSetting(command.Context(), formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) (err error) {
+	return f.changeSetting(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) (err error) {
 		var response *peerpb.SetMaxStalenessResponse
 		fields := []field{{"max_staleness", bound.String()}}
 		if prefix == "" {
@@ -164,7 +158,7 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	if err := roster.ValidateMemberTimeout(timeout); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.changeSetting(command.Context(), batch.FormatVersion3, func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) error {
+	return f.changeSetting(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) error {
 		request := &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout), ExpectedVersion: versions.GetMemberTimeout()}
 		if _, err := voter.SetMemberTimeout(ctx, request); err != nil {
 			return err
@@ -174,42 +168,33 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 }
 
 // changeSetting is callFleetAdmin with the versions from before the first attempt, so that a delayed or repeated attempt undoes no later change.
-// They are nil if the voter's release has none.
-func (f *clientFlags) changeSetting(ctx context.Context, formatVersion uint32, call func(context.Context, peerpb.FleetAdminClient, *peerpb.SettingVersions) error) error {
+func (f *clientFlags) changeSetting(ctx context.Context, call func(context.Context, peerpb.FleetAdminClient, *peerpb.SettingVersions) error) error {
 	var versions *peerpb.SettingVersions
-	return f.callFleetAdmin(ctx, formatVersion, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+	return f.callFleetAdmin(ctx, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
 		if versions == nil {
 			versions, err = voter.GetSettingVersions(ctx, &peerpb.GetSettingVersionsRequest{})
 		}
-		if err != nil && status.Code(err) != codes.Unimplemented {
+		if err != nil {
 			return err
 		}
 		return call(ctx, voter, versions)
 	})
 }
 
-// callFleetAdmin calls call with one live voter after another, until one is available. It skips
-// voters whose release lacks formatVersion, because they would ignore fields of the request.
-func (f *clientFlags) callFleetAdmin(ctx context.Context, formatVersion uint32, call func(context.Context, peerpb.FleetAdminClient) error) error {
+// callFleetAdmin calls call with one live voter after another, until one is available.
+func (f *clientFlags) callFleetAdmin(ctx context.Context, call func(context.Context, peerpb.FleetAdminClient) error) error {
 	return f.runWithEndpoints(ctx, func(pool *transport.Pool, start *peerpb.NodeStatus, _ []replica.FleetNode) error {
 		ctx, cancel := f.withTimeout(ctx)
 		defer cancel()
 		var attempts admin.Attempts
 		err := admin.RepeatThroughElection(ctx, func() error {
 			err := status.Error(codes.Unavailable, "no live voter answers")
-			var hasAnswer, hasCapableVoter bool
 			for _, voter := range replica.ProbeVoters(ctx, pool, start) {
-				isCapable := voter.Err == nil && voter.Status.MaxFormatVersion >= formatVersion
-				hasAnswer, hasCapableVoter = hasAnswer || voter.Err == nil, hasCapableVoter || isCapable
-				if isCapable && voter.Status.IsLive() && status.Code(err) == codes.Unavailable {
+				if voter.Err == nil && voter.Status.IsLive() && status.Code(err) == codes.Unavailable {
 					err = pool.UseConnection(voter.Peer.Address, func(connection *grpc.ClientConn) error {
 						return call(ctx, peerpb.NewFleetAdminClient(attempts.TrackCalls(connection)))
 					})
 				}
-			}
-			if hasAnswer && !hasCapableVoter {
-				return status.Errorf(codes.FailedPrecondition, "the command needs a voter whose release supports format version %d, "+
-					"and none answers; upgrade a voter, or use the CLI of the voters' release", formatVersion)
 			}
 			return err
 		})

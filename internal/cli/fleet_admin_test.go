@@ -69,11 +69,3 @@ func serveFleetVoters(t *testing.T, maxFormatVersions ...uint32) string {
 	}
 	return peers[0].Address
 }
-
-func TestFleetRemoveSkipsVotersThatIgnoreItsGuards(t *testing.T) {
-	t.Parallel()
-	mixed, old := serveFleetVoters(t, batch.FormatVersion2, batch.FormatVersion3), serveFleetVoters(t, batch.FormatVersion2)
-	require.Contains(t, runWithoutTLS(t, exitSuccess, "fleet", "remove", "replica", "--endpoint", mixed), "voter-1")
-	require.Contains(t, runWithoutTLS(t, exitRefused, "fleet", "remove", "replica", "--endpoint", old), "upgrade a voter")
-	require.Contains(t, runWithoutTLS(t, exitSuccess, "admin", "set", "max-staleness", "30s", "--endpoint", old), "voter-0")
-}

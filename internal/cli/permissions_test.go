@@ -217,21 +217,3 @@ func TestRestoredClusterAdmitsOnlyItsReviewerUntilTheApproval(t *testing.T) {
 		require.NoDirExists(t, cluster.Voters[0].DataDirectory)
 	}
 }
-
-func TestUpgradeNeedsTheSamePermissionsFileEverywhere(t *testing.T) {
-	var fleet []replica.FleetNode
-	for _, name := range []string{"voter-1", "voter-2", "replica"} {
-		fleet = append(fleet, replica.FleetNode{Peer: &peerpb.Peer{Name: name}, Status: &peerpb.NodeStatus{IsVoter: name != "replica"}})
-	}
-	for versions, isAccepted := range map[[3]string]bool{
-		{"a", "a", "a"}: true, {"a", "a", ""}: true, {"", "", ""}: true,
-		{"", "a", "a"}: false, {"", "", "a"}: false, {"a", "b", "a"}: false, {"a", "a", "b"}: false,
-	} {
-		var files []*peerpb.PermissionsFile
-		for _, version := range versions {
-			files = append(files, &peerpb.PermissionsFile{IsInForce: true, GrantsVersion: version})
-		}
-		err := checkFilesAgree(fleet, files)
-		require.Equal(t, isAccepted, err == nil, "%q: %v", versions, err)
-	}
-}

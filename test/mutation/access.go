@@ -160,11 +160,6 @@ var accessMutations = []mutation{
 		"cli.TestRestoredClusterConfirmsNothingWhileOldReplicasMayServe",
 	},
 	{
-		"access: upgrade while a voter lacks the permissions file",
-		[]edit{{"cli/permissions_upgrade.go", "file.IsInForce && node.Status.IsVoter", "false"}},
-		"cli.TestUpgradeNeedsTheSamePermissionsFileEverywhere",
-	},
-	{
 		"access: authorize a subscription only at its start",
 		[]edit{{"node/security.go", "s.node.checkRecipient(s.caller); err != nil", "s.node.checkRecipient(s.caller); false"}},
 		"node.TestOpenStreamsCarryNoWriteAfterTheRevocation",

@@ -93,13 +93,8 @@ var etcdOutcomeMutations = []mutation{
 	},
 	{
 		"etcd outcomes: read a transaction's ranges at a later time than its conditions",
-		[]edit{{"serving/service/write.go", "if request.ReturnsTTLClock {", "if false {"}},
+		[]edit{{"serving/service/write.go", "view.SetTTLClock(lease.DecodeReading(result.Numbers))", "_ = lease.DecodeReading(result.Numbers)"}},
 		"serving/etcd.TestTransactionReadsTheTemporaryKeyThatItsCompareFound",
-	},
-	{
-		"etcd outcomes: omit a key that expired after a transaction in flight across an upgrade",
-		[]edit{{"serving/service/write.go", "isUpperBound = ", "isUpperBound = false && "}},
-		"serving/etcd.TestTransactionInFlightAcrossAnUpgradeOmitsNoKeyThatItsCompareFound",
 	},
 	{
 		"etcd outcomes: report the store's revision to a watch that is behind",

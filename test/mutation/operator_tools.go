@@ -130,11 +130,6 @@ var operatorToolMutations = []mutation{
 		"serving/service.TestBackupCountsTheTimeSinceTheLastBatchForTTLs",
 	},
 	{
-		"fleet: send a removal to a voter that ignores its guards",
-		[]edit{{"cli/fleet_admin.go", ` && voter.Status.MaxFormatVersion >= formatVersion`, ``}},
-		"cli.TestFleetRemoveSkipsVotersThatIgnoreItsGuards",
-	},
-	{
 		"fleet: accept a copy of the confirmed index",
 		[]edit{{"replica/roster/confirmed_index.go", `if len(data) == 24 &&`, `if false &&`}},
 		"replica/roster.TestFileLevelCopyOfADataDirectoryServesNoStaleStart",

@@ -43,7 +43,7 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: keep the unkeyed fingerprint",
-		[]edit{{requestIDFile, "case cluster.FormatVersion < batch.FormatVersion3:", "case true:"}},
+		[]edit{{requestIDFile, "case outcome != batch.OutcomeApplied:", "case true:\nreturn write.Fingerprint\ncase outcome != batch.OutcomeApplied:"}},
 		"voter/sequencer.TestCollisionOfUnkeyedFingerprintsIsNoRetry",
 	},
 	{
@@ -54,7 +54,7 @@ var requestIDMutations = []mutation{
 	{
 		"request IDs: forget those from before the upgrade",
 		[]edit{{requestIDFile, "lookupRequest(ids.shared); isKnown", "lookupRequest(ids.shared); isKnown && false"}},
-		"voter/sequencer.TestRetryAfterTheUpgradeFindsItsFirstAttempt",
+		"voter/sequencer.TestRetryAfterTheConversionFindsItsFirstAttempt",
 	},
 	{
 		"request IDs: take a cursor from before a restore as recent",
@@ -69,7 +69,7 @@ var requestIDMutations = []mutation{
 	{
 		"request IDs: record no expiry for those of format version 1",
 		[]edit{{"store/requests/retained.go", "uint64(uptime+RetentionDuration)", "uint64(uptime)"}},
-		"voter/sequencer.TestOnlyTheUpgradeFromFormatVersion1SetsTheUnretainedExpiry",
+		"voter/sequencer.TestRetryAfterTheConversionFindsItsFirstAttempt",
 	},
 	{
 		"request IDs: restore a backup without those of format version 1 as complete",

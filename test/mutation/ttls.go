@@ -230,19 +230,4 @@ var ttlMutations = []mutation{
 		[]edit{{"voter/consensus/writer.go", "return w != nil && w.peers.hasAdmittedQuorum(func(p *peer) bool {", "return w != nil && w.disk.getOutstandingLatency(w.now) < ElectionTimeout && w.peers.hasAdmittedQuorum(func(p *peer) bool {"}},
 		ttlSimulation,
 	},
-	{
-		"lease: order a conditional write that was sent before the upgrade from format version 1",
-		[]edit{{"voter/sequencer/sequencer.go", " || s.mayOmitKeepLease(write, request.AppliedIndex)", ""}},
-		"serving/forward.TestWriteBuiltForFormatVersion1KeepsTheTTL",
-	},
-	{
-		"lease: order a write that was deferred across the upgrade from format version 1",
-		[]edit{{"voter/sequencer/deferred.go", " || s.mayOmitKeepLease(write.ForwardedWrite, write.appliedIndex)", ""}},
-		"serving/forward.TestWriteBuiltForFormatVersion1KeepsTheTTL",
-	},
-	{
-		"lease: send a write without KeepLease after the upgrade from format version 1",
-		[]edit{{"serving/forward/encode.go", "request.Transaction = request.UpgradedTransaction", ""}},
-		"serving/forward.TestWriteBuiltForFormatVersion1KeepsTheTTL",
-	},
 }

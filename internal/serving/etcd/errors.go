@@ -74,9 +74,6 @@ func convertWriteError(result forward.Result) error {
 
 // convertRepeatableError returns the status of a request that the client may send again, whatever its outcome.
 func convertRepeatableError(err error) error {
-	if errors.Is(err, forward.ErrNotUpgraded) {
-		return newRefusal(err.Error())
-	}
 	return cmp.Or(findEtcdError(err), status.Error(codes.Unavailable, err.Error()))
 }
 

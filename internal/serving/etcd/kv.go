@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -57,7 +56,7 @@ func (a *adapter) handleTxn(ctx context.Context, request *pb.TxnRequest) (*serve
 }
 
 func (a *adapter) runTxn(ctx context.Context, request *pb.TxnRequest, build appendResponse) (*server.Response, error) {
-	plan, err := translateTxn(request, a.service.SupportsLeases())
+	plan, err := translateTxn(request)
 	switch {
 	case err != nil:
 		return nil, err
@@ -100,8 +99,7 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendRespo
 		return nil, err
 	}
 	request := service.WriteRequest{Request: forward.Request{Transaction: plan.transaction}, Reads: plan.reads, RequiresDistinctKeys: true, WaitFleet: waitFleet}
-	request.UpgradedTransaction = plan.upgradedTransaction
-	request.ReturnsTTLClock = a.service.GetFormatVersion() >= batch.FormatVersion3 // The response must omit the same keys as the conditions.
+	request.ReturnsTTLClock = true // The response must omit the same keys as the conditions.
 	response := new(server.Response)
 	replay := build.bindTo(response)
 	// A transaction that reads a compacted or future revision must have no effect,

@@ -18,15 +18,11 @@ type txnPlan struct {
 	request *pb.TxnRequest
 	// transaction is request without its reads.
 	transaction *txn.Transaction
-	// upgradedTransaction is the value of forward.Request.UpgradedTransaction.
-	upgradedTransaction *txn.Transaction
 	// reads holds the keys whose records the response may show.
 	reads []kv.Range
 	// compared holds the keys of the conditions.
 	compared []kv.Range
 
-	supportsLeases       bool
-	omitsKeepLease       bool
 	hasWrites            bool
 	hasLinearizableRange bool
 	readsPastRevision    bool
@@ -34,12 +30,9 @@ type txnPlan struct {
 	conditionCount       int
 }
 
-func translateTxn(request *pb.TxnRequest, supportsLeases bool) (plan *txnPlan, err error) {
-	plan = &txnPlan{request: request, supportsLeases: supportsLeases}
+func translateTxn(request *pb.TxnRequest) (plan *txnPlan, err error) {
+	plan = &txnPlan{request: request}
 	plan.transaction, err = plan.translateLevel(request, 1)
-	if err == nil && plan.omitsKeepLease {
-		plan.upgradedTransaction, err = (&txnPlan{request: request, supportsLeases: true}).translateLevel(request, 1)
-	}
 	return plan, err
 }
 
@@ -119,17 +112,7 @@ func (p *txnPlan) translatePut(request *pb.PutRequest) (*txn.Operation, error) {
 	case request.IgnoreLease && request.Lease != 0:
 		return nil, rpctypes.ErrGRPCLeaseProvided
 	}
-	put := &txn.Operation{Key: request.Key, Value: request.Value, KeepValue: request.IgnoreValue, Lease: request.Lease}
-	if put.KeepLease = request.IgnoreLease && p.supportsLeases; put.KeepLease == request.IgnoreLease {
-		return put, nil
-	}
-	p.omitsKeepLease = true
-	// Format version 1 has no lease to keep, but the key must exist. If it does not, KeepValue fails the whole transaction.
-	return &txn.Operation{Kind: txn.Kind_KIND_NESTED, Nested: &txn.Transaction{
-		Conditions: []*txn.Condition{txn.NewVersionCondition(request.Key, 0)},
-		Then:       []*txn.Operation{{Key: request.Key, KeepValue: true}},
-		Else:       []*txn.Operation{put},
-	}}, nil
+	return &txn.Operation{Key: request.Key, Value: request.Value, KeepValue: request.IgnoreValue, Lease: request.Lease, KeepLease: request.IgnoreLease}, nil
 }
 
 var (

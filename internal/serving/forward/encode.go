@@ -37,15 +37,6 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	return &pendingRequest{Request: request, write: write, callback: callback, size: write.SizeVT()}
 }
 
-// newUpgradedWrite encodes pending.UpgradedTransaction under the same sequence number, so that a writer orders at most one of the two copies.
-func newUpgradedWrite(pending *pendingRequest) *peerpb.ForwardedWrite {
-	request := pending.Request
-	request.Transaction = request.UpgradedTransaction
-	write := newPendingRequest(request, nil).write
-	write.Sequence = pending.write.Sequence
-	return write
-}
-
 // newCloseRequest returns a new message, because a sender may still be encoding write.
 func newCloseRequest(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
 	return &peerpb.ForwardedWrite{

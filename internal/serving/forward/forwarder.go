@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -105,10 +104,6 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 	head := f.options.Store.GetHead()
 	request.FingerprintKey = txn.GetFingerprintKey(head.State)
 	pending := newPendingRequest(request, callback)
-	if pending.write.GetRequiredFormatVersion() > head.FormatVersion {
-		callback(NewUnorderedResult(&request, ErrNotUpgraded))
-		return 0
-	}
 	f.updateSession(func(session *Session) {
 		// An idle forwarder does not read the journal, which saves a wake-up per batch on most replicas.
 		if session.GetPendingCount() == 0 {
@@ -218,7 +213,6 @@ func (f *Forwarder) readJournal() {
 func (f *Forwarder) skipToHead(session *Session) {
 	head := f.options.Store.GetHead()
 	session.SkipTo(head.Position)
-	session.isFormatVersion1 = head.FormatVersion < batch.FormatVersion2
 	if head.Membership != nil && head.Membership.PlannedSinceEpoch != 0 {
 		session.plannedSinceEpoch = head.Membership.PlannedSinceEpoch
 	}

@@ -33,15 +33,12 @@ type Request struct {
 	UpgradeVersion uint32
 	// ReportRecipient, if not empty, makes the fleet report to the member at that roster.Location.
 	ReportRecipient string
-	// ReturnsTTLClock adds the lease.Reading at which Transaction is evaluated to Result.Numbers. It needs format version 3.
+	// ReturnsTTLClock adds the lease.Reading at which Transaction is evaluated to Result.Numbers.
 	ReturnsTTLClock bool
 
 	Client identity.Client
 	// ID, if not empty, makes every attempt of Client return the result of the first.
 	ID string
-	// UpgradedTransaction is set if Transaction was built for format version 1, and so may omit KeepLease.
-	// It is the same write for later versions, and is sent instead once the session has read the upgrade.
-	UpgradedTransaction *txn.Transaction
 	// FingerprintKey is txn.GetFingerprintKey of the node's state. A Forwarder sets it.
 	FingerprintKey string
 	// IsFirstAttempt promises that no node has seen ID before.

@@ -36,8 +36,6 @@ type Session struct {
 	id uint64
 	// applied is the last batch read. No pending request is in it or before it.
 	applied batch.Position
-	// isFormatVersion1 is true if the cluster has format version 1 at applied.
-	isFormatVersion1 bool
 	// failedEpoch is the latest epoch whose writer has reported a failed sync. A write that was
 	// sent to it afterwards would have to be refused, so requests wait for the next epoch.
 	failedEpoch uint64
@@ -173,9 +171,6 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 			if pending.ID != "" && s.mayRepeatFailedWrite(pending) {
 				pending.write = newCloseRequest(pending.write)
 			}
-			if pending.UpgradedTransaction != nil && !s.isFormatVersion1 && pending.write.GetTransaction() == pending.Transaction {
-				pending.write = newUpgradedWrite(pending)
-			}
 			s.bulkWindow.setInFlight(pending, true)
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minElementSize*(1+txn.CountElements(pending.Transaction)))
@@ -241,19 +236,12 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		s.resultTime = now
 		if pending := s.findRequest(entry.Sequence); pending != nil {
 			result := newRecordedResult(&pending.Request, &entry)
-			if entry.Outcome == batch.OutcomeIDReused && pending.UpgradedTransaction != nil && saved.GetFormatVersion() >= batch.FormatVersion3 {
-				result.Outcome, result.Err = Unknown, ErrRequestExpired // A writer of an earlier release orders the copy without KeepLease.
-			}
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
 			}
 			s.bulkWindow.recordSaved(pending, now)
 			s.completeRequest(pending, result)
 		}
-	}
-	if s.isFormatVersion1 && saved.GetFormatVersion() >= batch.FormatVersion2 {
-		s.isFormatVersion1 = false
-		s.ResendAll() // The writer drops the conditional writes of messages that precede this batch.
 	}
 }
 

@@ -107,28 +107,6 @@ func TestLostForwardIsResentAndAppliedOnce(t *testing.T) {
 	require.Equal(t, uint64(2), cluster.getCursor())
 }
 
-func TestRetryThatOmitsKeepLeaseIsNotRefused(t *testing.T) {
-	cluster := newTestCluster(t)
-	sessionID := uint64(0)
-	saveRequest := func(request Request, outcome Outcome, cause error) Result {
-		sessionID++
-		session, message := cluster.startSession(sessionID, request)
-		cluster.saveMessage(message)
-		return cluster.requireResult(session, outcome, cause)
-	}
-	version := saveRequest(Request{Transaction: put}, Saved, nil).Cursor
-	newEdit := func(keepsLease bool) Request {
-		edit := txn.New(&txn.Operation{Key: put.Then[0].Key, KeepLease: keepsLease})
-		edit.Conditions = []*txn.Condition{txn.NewVersionCondition(put.Then[0].Key, version)}
-		return Request{ID: "edit", Transaction: edit}
-	}
-	saveRequest(Request{UpgradeVersion: batch.FormatVersion3}, Saved, nil)
-	saveRequest(newEdit(true), Saved, nil)
-	retry := newEdit(false)
-	retry.UpgradedTransaction = newEdit(false).Transaction // A writer of an earlier release orders the copy without KeepLease.
-	saveRequest(retry, Unknown, ErrRequestExpired)
-}
-
 func TestFailoverRefusesWhatTheOldEpochDidNotSave(t *testing.T) {
 	cluster := newTestCluster(t)
 	session, delayed := cluster.startSession(1, Request{Transaction: put})

@@ -52,7 +52,7 @@ func (s *Server) DeletePrefix(ctx context.Context, request *api.DeletePrefixRequ
 
 // Transact implements api.TidemarkServer.
 func (s *Server) Transact(ctx context.Context, request *api.TransactRequest) (*api.WriteResponse, error) {
-	write, err := convertWrite(request, s.service.SupportsLeases())
+	write, err := convertWrite(request)
 	result := forward.Result{Outcome: forward.Refused, Err: err}
 	if err == nil {
 		result = s.service.Write(ctx, write)
@@ -73,7 +73,7 @@ func newSingleWrite(operation *api.Operation, ifVersion *uint64, options *api.Wr
 	return request
 }
 
-func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.WriteRequest, error) {
+func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
 	transaction := &txn.Transaction{
 		Conditions: make([]*txn.Condition, len(request.Conditions)),
 		Then:       make([]*txn.Operation, len(request.Operations)),
@@ -94,14 +94,8 @@ func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.Wr
 			return service.WriteRequest{}, fmt.Errorf("%w: operation %d: %w", service.ErrInvalid, i+1, err)
 		}
 	}
-	var upgraded service.WriteRequest
-	if len(request.Conditions) > 0 && supportsLeases {
+	if len(request.Conditions) > 0 {
 		keepLeasesOfEditedKeys(request, transaction)
-	} else if len(request.Conditions) > 0 {
-		var err error
-		if upgraded, err = convertWrite(request, true); err != nil {
-			return service.WriteRequest{}, err
-		}
 	}
 	var unsortedPush *txn.Transaction
 	if request.Push {
@@ -115,19 +109,18 @@ func convertWrite(request *api.TransactRequest, supportsLeases bool) (service.Wr
 		ClusterID: request.Options.GetClusterId(),
 		WaitFleet: waitFleet,
 		Request: forward.Request{
-			Transaction:         transaction,
-			UnsortedPush:        unsortedPush,
-			UpgradedTransaction: upgraded.Transaction,
-			ID:                  request.Options.GetRequestId(),
-			IsFirstAttempt:      request.Options.GetFirstAttempt(),
-			FirstAttemptEpoch:   request.Options.GetFirstAttemptEpoch(),
-			RetryAfterCursor:    request.Options.GetRetryAfterCursor(),
+			Transaction:       transaction,
+			UnsortedPush:      unsortedPush,
+			ID:                request.Options.GetRequestId(),
+			IsFirstAttempt:    request.Options.GetFirstAttempt(),
+			FirstAttemptEpoch: request.Options.GetFirstAttemptEpoch(),
+			RetryAfterCursor:  request.Options.GetRetryAfterCursor(),
 		},
 	}, nil
 }
 
 // convertPush returns a copy of transaction in key order. A valid push within the ordinary limits stays an ordinary
-// transaction: a node of release 0.2.0 can save it, so its repeat must not need format version 3.
+// transaction, so that a repeat of its request ID may set or omit the push flag.
 func convertPush(transaction *txn.Transaction) *txn.Transaction {
 	push := &txn.Transaction{IsPush: true, Conditions: transaction.Conditions, Then: slices.Clone(transaction.Then)}
 	slices.SortStableFunc(push.Then, txn.CompareKeys) // Only operations on one key depend on their order.
@@ -211,7 +204,6 @@ var writeCodes = []struct {
 	{service.ErrOverloaded, api.WriteCode_WRITE_CODE_OVERLOADED},
 	{service.ErrInvalid, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrInvalid, api.WriteCode_WRITE_CODE_INVALID},
-	{forward.ErrNotUpgraded, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrFutureCursor, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooManyRequestIDs, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooLarge, api.WriteCode_WRITE_CODE_INVALID},

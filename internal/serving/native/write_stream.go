@@ -86,7 +86,7 @@ func (w *writeStream) submitWrites(requests []*api.TransactRequest) {
 	for _, request := range requests {
 		sequence := w.submittedCount
 		w.submittedCount++
-		write, err := convertWrite(request, w.service.SupportsLeases())
+		write, err := convertWrite(request)
 		if err != nil {
 			w.addResult(sequence, forward.Result{Outcome: forward.Refused, Err: err})
 			continue

@@ -20,9 +20,9 @@ func TestFailedSyncIsReportedAsStorageFailed(t *testing.T) {
 func TestSmallPushEqualsTheOrdinaryTransaction(t *testing.T) {
 	const put = api.OperationType_OPERATION_TYPE_PUT
 	operations := []*api.Operation{{Type: put, Key: []byte("b")}, {Type: put, Key: []byte("a")}}
-	expected, err := convertWrite(&api.TransactRequest{Operations: operations}, true)
+	expected, err := convertWrite(&api.TransactRequest{Operations: operations})
 	require.NoError(t, err)
-	repeated, err := convertWrite(&api.TransactRequest{Operations: operations, Push: true}, true)
+	repeated, err := convertWrite(&api.TransactRequest{Operations: operations, Push: true})
 	require.NoError(t, err)
 	require.False(t, repeated.Transaction.IsPush)
 	repeated.Transaction, repeated.UnsortedPush = repeated.UnsortedPush, nil
@@ -33,17 +33,9 @@ func TestSmallPushIsSortedStablyByKey(t *testing.T) {
 	const put = api.OperationType_OPERATION_TYPE_PUT
 	putA, putB := &api.Operation{Type: put, Key: []byte("a")}, &api.Operation{Type: put, Key: []byte("b")}
 	deleteB := &api.Operation{Type: api.OperationType_OPERATION_TYPE_DELETE, Key: []byte("b")}
-	expected, err := convertWrite(&api.TransactRequest{Operations: []*api.Operation{putA, deleteB, putB}}, true)
+	expected, err := convertWrite(&api.TransactRequest{Operations: []*api.Operation{putA, deleteB, putB}})
 	require.NoError(t, err)
-	push, err := convertWrite(&api.TransactRequest{Operations: []*api.Operation{deleteB, putB, putA}, Push: true}, true)
+	push, err := convertWrite(&api.TransactRequest{Operations: []*api.Operation{deleteB, putB, putA}, Push: true})
 	require.NoError(t, err)
 	require.Equal(t, expected.Transaction, push.Transaction)
-}
-
-func TestConditionalPutOfFormatVersion1HasAnUpgradedTransaction(t *testing.T) {
-	operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: []byte("k")}
-	write, err := convertWrite(newSingleWrite(operation, new(uint64(2)), nil), false)
-	require.NoError(t, err)
-	require.False(t, write.Transaction.Then[0].KeepLease)
-	require.True(t, write.UpgradedTransaction.Then[0].KeepLease)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/admission"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
 )
@@ -18,11 +17,11 @@ import (
 // replayStallTimeout is how long a watch waits for a page of an archive before its heartbeats are stale.
 const replayStallTimeout = time.Second
 
-var errNoArchives = fmt.Errorf("%w: %w", ErrInvalid, forward.ErrNotUpgraded)
+var errNoArchives = fmt.Errorf("%w: this node cannot read the history", ErrInvalid)
 
 // hasArchives reports whether the voters archive their changes.
 func (s *Service) hasArchives() bool {
-	return s.options.ReadArchive != nil && s.options.Store.GetHead().FormatVersion >= batch.FormatVersion3
+	return s.options.ReadArchive != nil
 }
 
 // HistoryPage is a part of the result of an archive.Query.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/access"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
@@ -19,11 +18,6 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
-
-// SupportsLeases reports whether the cluster's format version has leases.
-func (s *Service) SupportsLeases() bool {
-	return s.options.Store.GetHead().FormatVersion >= batch.FormatVersion2
-}
 
 const (
 	// maxSmallLeaseKeyCount is the number of keys that each keep-alive checks.
@@ -50,7 +44,7 @@ func (s *Service) checkLeaseRequest(ctx context.Context, caller auth.Access, req
 		return struct{}{}, 0, caller.CheckLeasedKeys(s.scanLeased(ctx, request.Id))
 	}
 	policy, isRenewal := s.options.Permissions.GetPolicy(), request.Action == peerpb.LeaseAction_LEASE_ACTION_RENEW
-	if isRenewal && s.GetFormatVersion() >= batch.FormatVersion3 { // An earlier writer refuses unknown fields.
+	if isRenewal {
 		request.CheckedGrantsHash = policy.Grants.GetHash()
 	}
 	var err error

@@ -3,8 +3,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -89,25 +87,9 @@ type Status struct {
 	FleetTimeout time.Duration
 }
 
-// addedFeatures names what each format version adds to the one before it.
-var addedFeatures = [batch.LatestFormatVersion + 1][]string{
-	batch.FormatVersion2: {
-		"permissions in the journal", "revocation", "fleet confirmation", "max-staleness", "leases", "increments",
-		"the 24-hour memory of request IDs", "compression between regions",
-	},
-	batch.FormatVersion3: {
-		"request IDs scoped to their client",
-		"TTLs that count the time without a writer",
-		"revocation by name",
-		"history", "pushes", "revert",
-		"the expiry of silent members", "max-staleness for a prefix", "reports that count only for their sender's certificate",
-	},
-	batch.FormatVersion4: {"changes of the voters", "protection from a reverted voter", "grant templates"},
-}
-
 func describeInactiveFeatures(formatVersion uint32) string {
-	features := slices.Concat(addedFeatures[formatVersion+1:]...)
-	return fmt.Sprintf("the cluster has format version %d; inactive until tidemark admin upgrade: %s", formatVersion, strings.Join(features, ", "))
+	return fmt.Sprintf("the cluster has format version %d; inactive until tidemark admin upgrade: "+
+		"changes of the voters, protection from a reverted voter, grant templates", formatVersion)
 }
 
 // GetStatus works before Run has started and after it has ended.

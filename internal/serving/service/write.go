@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -102,19 +101,15 @@ func (s *Service) PreviewWrite(ctx context.Context, request WriteRequest, readVi
 	return s.runWriteView(ctx, &request, View{cursor: s.options.Store.GetHead().Cursor}, readView)
 }
 
-// ReadBeforeWrite calls readView with the state that request was evaluated in. result
-// must be recorded in the journal. The view ignores a compaction that followed the write.
+// ReadBeforeWrite calls readView with the state that request was evaluated in. request must have
+// ReturnsTTLClock, and result must be recorded in the journal. The view ignores a compaction that followed the write.
 func (s *Service) ReadBeforeWrite(ctx context.Context, request *WriteRequest, result forward.Result, readView func(View) error) error {
 	cursor := result.Cursor
 	if result.HasMutations {
 		cursor--
 	}
 	return s.runWriteView(ctx, request, View{cursor: cursor, isBeforeWrite: true}, func(view View) error {
-		if request.ReturnsTTLClock {
-			view.SetTTLClock(lease.DecodeReading(result.Numbers))
-		} else {
-			view.state.time.isUpperBound = view.state.time.head.FormatVersion >= batch.FormatVersion3
-		}
+		view.SetTTLClock(lease.DecodeReading(result.Numbers))
 		return readView(view)
 	})
 }

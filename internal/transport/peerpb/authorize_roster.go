@@ -27,9 +27,7 @@ func AuthorizeRosterUpdate(cluster batch.Cluster, sender identity.Client, update
 		if entry == nil {
 			continue
 		}
-		// A replica of release 0.2.0 names no owner.
-		hasOwner := entry.Owner == owner || entry.Owner == "" && cluster.FormatVersion < batch.FormatVersion3
-		if !hasOwner || change.Table != clusterstate.Roster || entry.GetProcessID() != entry.MemberId || entry.MemberId == 0 {
+		if entry.Owner != owner || change.Table != clusterstate.Roster || entry.GetProcessID() != entry.MemberId || entry.MemberId == 0 {
 			return fmt.Errorf("%w: %v may only register a running member under its own name", access.ErrDenied, sender)
 		}
 	}

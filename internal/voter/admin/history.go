@@ -3,10 +3,6 @@ package admin
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -18,9 +14,6 @@ func (s *Server) PurgeHistory(ctx context.Context, request *peerpb.PurgeHistoryR
 		return nil, err
 	}
 	head := s.Store.GetHead()
-	if head.FormatVersion < batch.FormatVersion3 {
-		return nil, status.Error(codes.FailedPrecondition, forward.ErrNotUpgraded.Error())
-	}
 	cursor := head.Cursor
 	if request.MaxVersion != nil {
 		cursor = min(cursor, request.MaxVersion.Cursor)

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/model/access"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -74,8 +73,6 @@ func (s *Server) newRevocationUpdate(ctx context.Context, certificate *x509.Cert
 	switch {
 	case subject.Role == "":
 		return nil, fmt.Errorf("certificate %q has no role; to stop trusting a CA, remove it from every node's CA file", certificate.Subject.CommonName)
-	case !isKeyOnly && head.FormatVersion < batch.FormatVersion3:
-		return nil, fmt.Errorf("revocation by name: %w, or deny only this certificate's key with --key-only", forward.ErrNotUpgraded)
 	case access.IsRevoked(revocations, caller):
 		// The writer checks the caller too, so of two administrators who revoke each other, one remains.
 		return nil, errors.New("this command runs with that certificate's key, or with an earlier certificate of that name; issue a certificate with a new key, and run it with that")

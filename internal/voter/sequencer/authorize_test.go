@@ -182,13 +182,9 @@ func TestUnsavedChangeOfPolicyRefusesTheNextWrite(t *testing.T) {
 	require.Equal(t, batch.OutcomeForbidden, entries[2].Outcome)
 }
 
-func TestUpgradeSeedsTheGrantsAndEndsWritesOfOldReplicas(t *testing.T) {
-	writer, sharedVoter := newTestWriter(t), identity.Client{Role: identity.RoleVoter, Name: "shared"}
-	require.Equal(t, batch.OutcomeApplied, writer.forwardWrites(edge, identity.Client{}, newPutWrite("billing/a"))[0].Outcome)
-	require.Equal(t, batch.OutcomeForbidden, writer.forwardWrites(sharedVoter, billing, newPutWrite("other"))[0].Outcome)
-	require.Nil(t, writer.builder.GetCluster().State)
-
-	writer.forwardWrites(sharedVoter, administrator, newUpgradeWrite())
+func TestConversionSeedsTheGrants(t *testing.T) {
+	writer := newTestWriter(t)
+	require.Equal(t, batch.OutcomeApplied, writer.forwardWrites(edge, billing, newPutWrite("billing/a"))[0].Outcome)
 	require.Contains(t, slices.Collect(writer.builder.GetCluster().State.ListChanges()), fileGrants.GetRow())
 	require.Equal(t, batch.OutcomeForbidden, writer.forwardWrites(edge, identity.Client{}, newPutWrite("billing/a"))[0].Outcome)
 }

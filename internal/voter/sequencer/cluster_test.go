@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 func newUpgradedWriter(t *testing.T) *testWriter {
 	writer := newTestWriter(t)
 	writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: batch.LatestFormatVersion}})
-	writer.upgradeIndex = 0 // As in a later epoch, because the tests leave AppliedIndex at 0.
 	return writer
 }
 
@@ -57,27 +57,17 @@ func TestRequestOfALaterReleaseIsRefusedByName(t *testing.T) {
 		entry := newUpgradedWriter(t).orderWrite(write)
 		require.Equal(t, batch.OutcomeInvalid, entry.Outcome)
 		require.Contains(t, string(entry.Reason), expected)
-
-		writer := newTestWriter(t)
-		request := Request{ForwardRequest: &peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{write}}}
-		require.ErrorContains(t, writer.Add(request, writer.emitBatch), expected)
-		require.False(t, writer.HasEntries())
 	}
 }
 
-func TestAuthorAndTimeAreRecordedFromTheUpgradeOn(t *testing.T) {
+func TestAuthorAndTimeAreRecorded(t *testing.T) {
 	orderPut := func(writer *testWriter) (batch.Entry, batch.Batch) {
 		request := &peerpb.ForwardRequest{Epoch: 1, Session: 1, Writes: []*peerpb.ForwardedWrite{{Kind: newTransactionKind(put)}}}
 		request.SetClients([]identity.Client{{Name: "publisher"}})
 		writer.AdvanceTime(time.Second, time.Unix(100, 0))
 		return writer.deliverRequest(request)[0], writer.unsaved[len(writer.unsaved)-1]
 	}
-	entry, sealed := orderPut(newTestWriter(t))
-	require.EqualValues(t, batch.FormatVersion1, sealed.GetFormatVersion())
-	require.Empty(t, entry.Author)
-	require.Zero(t, sealed.GetTime())
-
-	entry, sealed = orderPut(newUpgradedWriter(t))
+	entry, sealed := orderPut(newUpgradedWriter(t))
 	require.Equal(t, "publisher", string(entry.Author))
 	require.Equal(t, time.Unix(100, 0), sealed.GetTime())
 	require.Equal(t, time.Second, sealed.GetUptime())
@@ -87,5 +77,5 @@ func TestWriteForAnotherClusterIsNotOrdered(t *testing.T) {
 	writer := newTestWriter(t)
 	request := &peerpb.ForwardRequest{Epoch: 1, ClusterId: (&batch.ClusterID{9})[:], Writes: []*peerpb.ForwardedWrite{{Kind: newTransactionKind(put)}}}
 	require.ErrorContains(t, writer.Add(Request{ForwardRequest: request}, writer.emitBatch), "for cluster 09")
-	require.False(t, writer.HasEntries())
+	require.Empty(t, slices.Collect(writer.Seal(nil).GetEntries()))
 }

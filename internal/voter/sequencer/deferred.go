@@ -43,7 +43,7 @@ func (s *Sequencer) deferWrite(write incomingWrite, scans scanSet) {
 }
 
 func (s *Sequencer) resumeWrite(write *deferredWrite) (isOrdered bool) {
-	if s.dropsWrite(write.ForwardedWrite, write.sender, write.client) || s.mayOmitKeepLease(write.ForwardedWrite, write.appliedIndex) {
+	if s.dropsWrite(write.ForwardedWrite, write.sender, write.client) {
 		write.window.unmarkOrdered(write.Sequence)
 		return true
 	}

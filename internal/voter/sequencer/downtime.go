@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/lease"
 )
 
@@ -39,10 +38,9 @@ func (s *Sequencer) closeUnusedGap() {
 	}
 }
 
-// setDowntime has no effect before format version 3, where the TTL clock is the uptime.
 func (s *Sequencer) setDowntime(next lease.Downtime) {
 	next.Epoch = s.epoch
-	if s.builder.GetCluster().FormatVersion >= batch.FormatVersion3 && next != s.downtime {
+	if next != s.downtime {
 		s.downtime = next
 		s.builder.ChangeState(next.EncodeRow())
 	}

@@ -28,7 +28,7 @@ func startTTLWriter(t *testing.T, ttl time.Duration) *testWriter {
 // runTransaction saves everything until transaction has an entry, which may follow those of expired keys.
 func (w *testWriter) runTransaction(transaction *txn.Transaction) batch.Entry {
 	w.lastSequence++
-	request := &peerpb.ForwardRequest{Epoch: 1, AppliedIndex: w.upgradeIndex, Writes: []*peerpb.ForwardedWrite{{Sequence: w.lastSequence, Kind: newTransactionKind(transaction)}}}
+	request := &peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{{Sequence: w.lastSequence, Kind: newTransactionKind(transaction)}}}
 	for range 100 {
 		entries := w.deliverRequest(request)
 		w.saveBatches(len(w.unsaved))

@@ -4,14 +4,13 @@ import (
 	"math"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/lease"
 )
 
 // RecordStall keeps elapsed, a part of the last AdvanceTime in which no renewal could be saved, from counting
-// for granted leases (I15). It has no effect before format version 3, whose next writer may not know the row.
+// for granted leases (I15).
 func (s *Sequencer) RecordStall(elapsed time.Duration) {
-	if len(s.leases.deadlines) > 0 && s.builder.GetCluster().FormatVersion >= batch.FormatVersion3 {
+	if len(s.leases.deadlines) > 0 {
 		s.leases.stalledTime += elapsed
 	}
 }

@@ -131,13 +131,6 @@ func TestLeasesBelongToTheirOwnerAndObeyGrants(t *testing.T) {
 	}
 }
 
-func TestLeasesAndIncrementsNeedTheUpgrade(t *testing.T) {
-	increment := &peerpb.ForwardedWrite{Kind: newTransactionKind(txn.New(txn.NewIncrement([]byte("a"), 0)))}
-	for _, write := range []*peerpb.ForwardedWrite{newGrantWrite(time.Hour), newLeasedPutWrite("a"), newExpiringPutWrite("a", time.Hour), increment} {
-		require.ErrorContains(t, validateWrite(write, batch.FormatVersion1), "needs format version 2")
-	}
-}
-
 func TestSnapshotHoldsTheResultsOfIncrements(t *testing.T) {
 	writer := newUpgradedWriter(t)
 	var recordedIDs [2]batch.RequestID
@@ -163,7 +156,7 @@ func TestSnapshotHoldsTheResultsOfIncrements(t *testing.T) {
 func (w *testWriter) addClientWrite(client identity.Client, write *peerpb.ForwardedWrite) {
 	w.lastSequence++
 	write.Sequence = w.lastSequence
-	request := &peerpb.ForwardRequest{Epoch: 1, AppliedIndex: w.upgradeIndex, Writes: []*peerpb.ForwardedWrite{write}}
+	request := &peerpb.ForwardRequest{Epoch: 1, Writes: []*peerpb.ForwardedWrite{write}}
 	request.SetClients([]identity.Client{client})
 	require.NoError(w.t, w.Add(Request{ForwardRequest: request, Sender: newSender(member, fileGrants)}, w.emitBatch))
 }

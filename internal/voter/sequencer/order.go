@@ -32,8 +32,6 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
 	case write.GetUpgradeVersion() != 0:
 		s.orderUpgrade(write.GetUpgradeVersion())
-		s.seedGrants(sender)
-		s.seedFingerprintKey(incoming.session)
 	case write.GetTransaction() != nil:
 		conditionsHold, err := s.executeUnexpired(incoming, scans)
 		entry.Cursor = s.builder.GetCursor()
@@ -58,7 +56,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	}
 	if !entry.RequestID.IsZero() {
 		entry.Fingerprint = s.computeFingerprint(write, entry.Outcome)
-		if entry.Outcome != batch.OutcomeApplied && s.builder.GetCluster().FormatVersion >= batch.FormatVersion3 {
+		if entry.Outcome != batch.OutcomeApplied {
 			s.state.refusals.addRefusal(&entry, s.computeFingerprint(write, batch.OutcomeApplied))
 		}
 	}

@@ -5,23 +5,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-func TestWriterRefusesPushesThatAreMalformedOrPrecedeTheUpgrade(t *testing.T) {
-	validate := func(transaction *txn.Transaction, formatVersion uint32) error {
-		return validateWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(transaction)}, formatVersion)
+func TestWriterRefusesMalformedPushes(t *testing.T) {
+	validate := func(transaction *txn.Transaction) error {
+		return validateWrite(&peerpb.ForwardedWrite{Kind: newTransactionKind(transaction)})
 	}
 	first, second := txn.NewPut([]byte("a"), nil), txn.NewDelete(kv.Range{Key: []byte("b")})
 	for _, valid := range []*txn.Transaction{
 		{IsPush: true, Then: []*txn.Operation{first, second}},
 		{Conditions: []*txn.Condition{txn.NewUnchangedCondition(kv.NewPrefixRange(nil), 1, 0)}},
 	} {
-		require.NoError(t, validate(valid, batch.FormatVersion3))
-		require.ErrorContains(t, validate(valid, batch.FormatVersion2), "needs format version 3")
+		require.NoError(t, validate(valid))
 	}
 	for _, invalid := range []*txn.Transaction{
 		{IsPush: true, Then: []*txn.Operation{second, first}},
@@ -31,6 +29,6 @@ func TestWriterRefusesPushesThatAreMalformedOrPrecedeTheUpgrade(t *testing.T) {
 		{IsPush: true, Then: []*txn.Operation{{Kind: txn.Kind_KIND_NESTED, Nested: txn.New(first)}}},
 		{Conditions: []*txn.Condition{txn.NewUnchangedCondition(first.GetRange(), 1, 0)}},
 	} {
-		require.Error(t, validate(invalid, batch.FormatVersion3), "%v", invalid)
+		require.Error(t, validate(invalid), "%v", invalid)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -17,9 +15,9 @@ import (
 
 // requestIDs are the two keys under which the request table may hold one client's ID.
 type requestIDs struct {
-	// scoped includes the client's identity. It is recorded from format version 3 on.
+	// scoped includes the client's identity.
 	scoped batch.RequestID
-	// shared is the same for all clients. It finds a first attempt from before the upgrade to that version.
+	// shared is the same for all clients. It finds a first attempt from before the conversion of format version 1 or 2.
 	shared batch.RequestID
 }
 
@@ -34,11 +32,10 @@ func newRequestIDs(write *peerpb.ForwardedWrite, client *peerpb.Client) (ids req
 	return requestIDs{scoped: batch.RequestID(hash[:]), shared: batch.RequestID(write.RequestId)}
 }
 
-// seedFingerprintKey gives the cluster its key as soon as its format can hold one. No client
+// seedFingerprintKey gives the cluster its key if it has none. No client
 // sees the inputs: a forwarder's random session, and a hash that covers the voters' random incarnations.
 func (s *Sequencer) seedFingerprintKey(session uint64) {
-	cluster := s.builder.GetCluster()
-	if cluster.FormatVersion < batch.FormatVersion3 || txn.GetFingerprintKey(cluster.State) != "" {
+	if txn.GetFingerprintKey(s.builder.GetCluster().State) != "" {
 		return
 	}
 	previousHash := s.builder.GetPrevious().Hash
@@ -70,8 +67,6 @@ func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWr
 	case write.RetryAfterCursor > entry.Cursor: // No client has seen that cursor, so it proves nothing.
 		entry.Outcome = batch.OutcomeFutureCursor
 	case write.RetryAfterCursor == 0 && !s.retainRequestID(entry, []byte(client.GetName())):
-	case s.builder.GetCluster().FormatVersion < batch.FormatVersion3:
-		entry.RequestID = ids.shared
 	default:
 		entry.RequestID = ids.scoped
 	}
@@ -91,7 +86,7 @@ func (s *Sequencer) admitResult(entry *batch.Entry, write *peerpb.ForwardedWrite
 		return true
 	}
 	entry.RequestID = batch.RequestID{}
-	return slices.Contains(dataOutcomes, entry.Outcome) && s.builder.GetCluster().FormatVersion >= batch.FormatVersion3
+	return slices.Contains(dataOutcomes, entry.Outcome)
 }
 
 // dataOutcomes depend only on the transaction and on the keys at its cursor.
@@ -113,18 +108,9 @@ func (s *Sequencer) answerRetry(entry *batch.Entry, id batch.RequestID, first st
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
 	case s.isSameTransaction(id, first, write):
 		repeatResult(entry, first, true)
-	case len(write.GetTransaction().GetConditions()) > 0 && s.isSameTransaction(id, first, clearKeepLease(write)):
-		entry.Outcome = batch.OutcomeExpired // The first was this write through a node of format version 1, or a permanent put.
 	default:
 		entry.Outcome = batch.OutcomeIDReused
 	}
-}
-
-// clearKeepLease returns the transaction of write as a node forwards it before it has applied the upgrade from format version 1.
-func clearKeepLease(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
-	transaction := proto.CloneOf(write.GetTransaction())
-	txn.VisitOperations(transaction, func(operation *txn.Operation) { operation.KeepLease = false })
-	return &peerpb.ForwardedWrite{RequestId: write.RequestId, Kind: &peerpb.ForwardedWrite_Transaction{Transaction: transaction}}
 }
 
 // isSameTransaction can return true for two refused writes of one shape, unless s.state.refusals has the first.
@@ -148,8 +134,6 @@ func repeatResult(entry *batch.Entry, first store.RequestResult, isSameTransacti
 func (s *Sequencer) computeFingerprint(write *peerpb.ForwardedWrite, outcome batch.Outcome) uint32 {
 	cluster := s.builder.GetCluster()
 	switch {
-	case cluster.FormatVersion < batch.FormatVersion3:
-		return write.Fingerprint
 	case outcome != batch.OutcomeApplied:
 		return txn.ComputeShapeFingerprint(write.GetTransaction())
 	case write.KeyedFingerprint != nil:
@@ -163,9 +147,6 @@ func (s *Sequencer) computeFingerprint(write *peerpb.ForwardedWrite, outcome bat
 // An author may hold as many IDs as the table has free, so that one cannot fill it for the others (I12).
 func (s *Sequencer) retainRequestID(entry *batch.Entry, author []byte) bool {
 	cluster := s.builder.GetCluster()
-	if cluster.FormatVersion < batch.FormatVersion2 {
-		return true
-	}
 	usage, capacity := s.state.saved.GetRetainedRequestUsage(author)
 	for _, effects := range [...]*overlay{&s.state.older, &s.state.newer} {
 		usage.TotalCount += effects.retainedCount

@@ -160,29 +160,23 @@ func TestCloseReportsSavedOnlyForTheSameTransaction(t *testing.T) {
 	}
 }
 
-func TestRetryAfterTheUpgradeFindsItsFirstAttempt(t *testing.T) {
-	for _, isSaved := range []bool{false, true} {
-		writer := newTestWriter(t)
-		writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: batch.FormatVersion2}})
-		first := writer.orderAttempt(billing, newTransactionWrite(put))
-		require.Equal(t, batch.RequestID{1}, first.RequestID, "a writer of 0.2.0 must find it")
-		writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: batch.FormatVersion3}})
-		if isSaved {
-			writer.saveBatches(len(writer.unsaved))
-			writer.Sequencer = New(writer.store.Reader, batchtest.ClusterID, 1, writer.store.GetHead().Position)
-		}
+func TestRetryAfterTheConversionFindsItsFirstAttempt(t *testing.T) {
+	for _, version := range []uint32{batch.FormatVersion1, batch.FormatVersion2} {
+		writer, journal := newTestWriter(t), batchtest.NewVersion1Journal()
+		journal.Upgrade(version)
+		first := batch.Entry{RequestID: batch.RequestID{1}, RequestResult: batch.RequestResult{Fingerprint: txn.ComputeFingerprint(put)}}
+		cursor := journal.AppendTransaction(first, batchtest.Write{Key: "k", Value: []byte("v")})
+		writer.emitBatch(journal.Seal(nil))
+		writer.saveBatches(1)
+		writer.replaceSequencer()
+		cluster := writer.builder.GetCluster()
+		require.EqualValues(t, batch.MinRunningFormatVersion, cluster.FormatVersion)
+		expectedExpiry := map[uint32]time.Duration{batch.FormatVersion1: requests.RetentionDuration}[version]
+		require.Equal(t, expectedExpiry, requests.GetUnretainedExpiry(cluster.State))
+
 		retry := writer.orderAttempt(billing, newTransactionWrite(put))
 		require.False(t, retry.HasMutations())
-		require.Equal(t, batch.RequestResult{Cursor: first.Cursor}, retry.RequestResult)
-	}
-}
-
-func TestOnlyTheUpgradeFromFormatVersion1SetsTheUnretainedExpiry(t *testing.T) {
-	writer := newTestWriter(t)
-	for _, version := range []uint32{batch.FormatVersion2, batch.FormatVersion3, batch.FormatVersion3} {
-		writer.AdvanceTime(time.Hour, time.Unix(1, 0))
-		writer.orderWrite(&peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_UpgradeVersion{UpgradeVersion: version}})
-		require.Equal(t, time.Hour+requests.RetentionDuration, requests.GetUnretainedExpiry(writer.builder.GetCluster().State))
+		require.Equal(t, batch.RequestResult{Cursor: cursor}, retry.RequestResult)
 	}
 }
 

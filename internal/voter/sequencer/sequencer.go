@@ -41,7 +41,6 @@ type Request struct {
 type incomingWrite struct {
 	*peerpb.ForwardedWrite
 	session          uint64
-	appliedIndex     uint64
 	sender           *Sender
 	client           *peerpb.Client
 	compressedValues map[*txn.Operation][]byte
@@ -64,15 +63,13 @@ type Sequencer struct {
 	downtime lease.Downtime
 	// noScans collects the scan requests of a new write.
 	noScans scanSet
-	// upgradeIndex is the batch of this epoch that ends format version 1, or 0.
-	upgradeIndex uint64
 }
 
 // New returns a sequencer whose first batch follows last. saved must hold every
 // entry up to last, and from then on must receive only this sequencer's batches.
 func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batch.Position) *Sequencer {
 	state, builder := newPendingState(saved, last.Index), saved.GetHead().NewBuilder(clusterID, last, epoch)
-	return &Sequencer{
+	s := &Sequencer{
 		clusterID:  clusterID,
 		epoch:      epoch,
 		builder:    builder,
@@ -84,12 +81,13 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 		scanQueue:  scanQueue{clientSizes: map[clientKey]int{}},
 		authorizer: authorizer{membership: saved.GetHead().Membership},
 	}
+	s.convertOldFormat()
+	return s
 }
 
 // Add orders the writes of request that are not duplicates, and keeps references
 // to them. It calls emit with each batch that fills up. It ignores a request of
-// another epoch and the writes of a replaced or revoked node, and refuses a write that it does not understand: with an entry, or
-// in a journal of format version 1, which has no such outcome, with an error.
+// another epoch and the writes of a replaced or revoked node, and refuses a write that it does not understand.
 func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	if request.Epoch != s.epoch {
 		return nil
@@ -100,13 +98,8 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	s.seedGrants(request.Sender)
 	s.seedFingerprintKey(request.Session)
 	for i, write := range request.Writes {
-		formatVersion := s.builder.GetCluster().FormatVersion
-		err := validateWrite(write, formatVersion)
-		if err != nil && formatVersion < batch.FormatVersion2 {
-			return fmt.Errorf("forwarded write %d: %w", write.Sequence, err)
-		}
 		client := request.GetWriteClient(i)
-		if s.dropsWrite(write, request.Sender, client) || s.mayOmitKeepLease(write, request.AppliedIndex) {
+		if s.dropsWrite(write, request.Sender, client) {
 			continue
 		}
 		// A barrier may be ordered twice, so even a forwarder that is far behind can pass one.
@@ -114,8 +107,8 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 			continue
 		}
 		incoming := incomingWrite{
-			ForwardedWrite: write, session: request.Session, appliedIndex: request.AppliedIndex, sender: request.Sender, client: client,
-			compressedValues: request.compressedValues, validationErr: err,
+			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: client,
+			compressedValues: request.compressedValues, validationErr: validateWrite(write),
 		}
 		s.state.selectLookup(request.lookups, i)
 		if s.orderWrite(&incoming, &s.noScans, true) != nil {
@@ -144,7 +137,7 @@ func (s *Sequencer) HasEntries() bool { return s.builder.GetEntriesSize() > 0 }
 
 // Seal returns the open batch, which may be empty, with membership if that is not nil.
 func (s *Sequencer) Seal(membership *batch.Membership) batch.Batch {
-	s.setDowntime(s.downtime) // The first batch of format version 3 creates the row.
+	s.setDowntime(s.downtime) // The first batch of a cluster creates the row.
 	s.updateStalledTimeRow()
 	s.invalidateVoterProbes(membership)
 	s.leases.sealedClock = lease.RoundDown(s.readLeaseClock())

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -214,6 +215,7 @@ func TestRequestIDReturnsTheFirstResult(t *testing.T) {
 		if write.RequestId = (&batch.RequestID{id})[:]; write.Kind == nil {
 			write.Kind = newTransactionKind(put)
 		}
+		write.RetryAfterCursor = cmp.Or(write.RetryAfterCursor, writer.builder.GetCursor())
 		result := writer.orderWrite(write).RequestResult
 		result.Fingerprint = 0
 		return result
@@ -221,11 +223,12 @@ func TestRequestIDReturnsTheFirstResult(t *testing.T) {
 	saved, closed := batch.RequestResult{Cursor: 2}, batch.RequestResult{Cursor: 2, Outcome: batch.OutcomeClosed}
 	require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{}))
 	require.Equal(t, closed, orderAttempt(2, &peerpb.ForwardedWrite{Kind: closeKind}))
+	fingerprint := txn.ComputeKeyedFingerprint(txn.GetFingerprintKey(writer.builder.GetCluster().State), (&batch.RequestID{1})[:], put)
 	for range 2 { // First from the pending state, then from the store.
 		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{RetryAfterCursor: 1}))
-		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{Kind: closeKind}))
+		require.Equal(t, saved, orderAttempt(1, &peerpb.ForwardedWrite{Kind: closeKind, KeyedFingerprint: &fingerprint}))
 		require.Equal(t, closed, orderAttempt(2, &peerpb.ForwardedWrite{}))
-		require.Equal(t, batch.OutcomeIDReused, orderAttempt(1, &peerpb.ForwardedWrite{Fingerprint: 5}).Outcome)
+		require.Equal(t, batch.OutcomeIDReused, orderAttempt(1, &peerpb.ForwardedWrite{Kind: newTransactionKind(txn.New(txn.NewPut([]byte("other"), nil)))}).Outcome)
 		writer.saveBatches(len(writer.unsaved))
 		writer.emitBatch(writer.Seal(nil))
 	}

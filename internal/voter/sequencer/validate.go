@@ -10,16 +10,13 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// validateWrite returns an error unless this release understands all of write, and can record it in formatVersion.
-func validateWrite(write *peerpb.ForwardedWrite, formatVersion uint32) error {
+// validateWrite returns an error unless this release understands all of write.
+func validateWrite(write *peerpb.ForwardedWrite) error {
 	if err := write.CheckKnownFields(); err != nil {
 		return err
 	}
 	if size := len(write.RequestId); size != 0 && size != len(batch.RequestID{}) {
 		return fmt.Errorf("request ID has %d bytes, expected %d", size, len(batch.RequestID{}))
-	}
-	if required := write.GetRequiredFormatVersion(); required > formatVersion {
-		return fmt.Errorf("the request needs format version %d, but the cluster has version %d", required, formatVersion)
 	}
 	switch kind := write.Kind.(type) {
 	case nil:

@@ -21,7 +21,7 @@ func (s *Sequencer) HasUnappliedVoterChange() bool {
 // invalidateVoterProbes changes VoterChangeSetting if next, which may be nil, replaces a voter.
 func (s *Sequencer) invalidateVoterProbes(next *batch.Membership) {
 	isNew := func(voter batch.Voter) bool { return !s.authorizer.membership.HasVoter(voter.Name) }
-	if next != nil && s.builder.GetCluster().FormatVersion >= batch.FormatVersion2 && slices.ContainsFunc(next.Voters, isNew) {
+	if next != nil && slices.ContainsFunc(next.Voters, isNew) {
 		s.builder.ChangeState(clusterstate.Change{Table: clusterstate.Settings, Key: VoterChangeSetting, Value: fmt.Sprint("replacement ", s.getOpenIndex())})
 	}
 }
