@@ -79,6 +79,8 @@ type Node struct {
 	voter   *voter.Voter
 	archive *archive.Archive
 
+	archiveBacklog history.BacklogMonitor
+
 	// closers are closed in reverse order.
 	closers []io.Closer
 }
@@ -227,8 +229,7 @@ func (n *Node) Run(ctx context.Context) error {
 	critical := append(servers.listTasks(), n.replica.Run)
 	if n.voter != nil {
 		critical = append(critical, n.voter.Run)
-		tasks.Go(func() { n.archive.Run(running) })
-		tasks.Go(func() { n.archive.RunCopies(running, n.history.ReadPage) })
+		tasks.Go(func() { n.runArchive(running) })
 	}
 	for _, run := range critical {
 		tasks.Go(func() {

@@ -36,6 +36,7 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	"/tidemark.peer.v1.Forwarding/":                 nodeRoles,
 	replicationPrefix:                               nodeRoles,
 	"/tidemark.peer.v1.History/":                    nodeRoles,
+	"/tidemark.peer.v1.HistoryFiles/":               {auth.RoleVoter},
 	"/tidemark.peer.v1.Inspection/":                 {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	"/tidemark.peer.v1.Admin/":                      {auth.RoleAdministrator},
 	"/tidemark.peer.v1.FleetAdmin/":                 {auth.RoleAdministrator},
@@ -110,7 +111,7 @@ func (n *Node) newRoleInterceptors() []grpc.ServerOption {
 				return nil, err
 			}
 			response, err := handler(ctx, request)
-			if err == nil && info.FullMethod == peerpb.History_ReadArchive_FullMethodName {
+			if err == nil && (info.FullMethod == peerpb.History_ReadArchive_FullMethodName || info.FullMethod == peerpb.HistoryFiles_ReadFile_FullMethodName) {
 				err = n.checkRecipient(auth.GetClient(ctx))
 			}
 			return response, err

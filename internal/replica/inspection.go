@@ -39,6 +39,9 @@ func (s inspectionServer) Verify(ctx context.Context, request *peerpb.VerifyRequ
 	})
 	if err == nil && request.WithValues {
 		response.MissingValueCount, err = s.node.options.Store.VerifyFiles(ctx)
+		if s.node.options.VerifyArchive != nil {
+			response.DamagedHistoryFileCount = uint64(s.node.options.VerifyArchive(ctx))
+		}
 	} else {
 		response.MissingValueCount = uint64(head.MissingCount)
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	MemberID uint64
 	// GetVoterProofTime, which only a voter sets, returns an elapsed time such that the store has every batch that was saved before it.
 	GetVoterProofTime func() time.Duration
+	// VerifyArchive, which only a voter sets, reads its history files.
+	VerifyArchive func(context.Context) (damagedFileCount int)
 	// ClusterName is required on a voter. A replica that sets it joins no cluster of another name.
 	ClusterName string
 	// Seeds are the addresses of any nodes of the cluster. A voter has none.

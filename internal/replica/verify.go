@@ -116,6 +116,8 @@ func verifyNode(ctx context.Context, pool *transport.Pool, node FleetNode, voter
 		finding.Verdict, finding.Detail = VerdictLags, fmt.Sprintf("no other voter holds batch %d", position.Index)
 	case response.MissingValueCount > 0:
 		finding.Verdict, finding.Detail = VerdictIncomplete, fmt.Sprintf("%d values are corrupt or not copied yet", response.MissingValueCount)
+	case response.DamagedHistoryFileCount > 0:
+		finding.Verdict, finding.Detail = VerdictIncomplete, fmt.Sprintf("%d history files are corrupt or unreadable", response.DamagedHistoryFileCount)
 	default:
 		finding.Verdict = VerdictAgrees
 	}

@@ -56,7 +56,7 @@ var storeMutations = []mutation{
 	},
 	{
 		"store: remove a history file after a read error",
-		[]edit{{"store/archive/archive.go", "case vfs.IsUnreadable(err) && ", "case false && "}},
+		[]edit{{archiveLoadFile, "if span.LastCursor > recoveredHead.Cursor {", "if true {"}},
 		"store/archive.TestHistoryFileOutlivesAPassingReadError",
 	},
 	{
@@ -96,7 +96,7 @@ var storeMutations = []mutation{
 	},
 	{
 		"store: keep history that refers to purged files",
-		[]edit{{archiveRetentionFile, "if len(a.files) > 0 && a.files[0]", "if false && a.files[0]"}},
+		[]edit{{archiveRetentionFile, " || file.AfterCursor >= head.TrimCursor", ""}},
 		"store/archive.TestChangesAfterAPurgeCanBeUndoneIfFilesEndedWhileItWasSaved",
 	},
 	{

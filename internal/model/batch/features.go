@@ -11,8 +11,10 @@ type Features struct {
 	HasVersionedRows bool
 	// HasLineage: the cluster state has a lineage ID, which a restore keeps.
 	HasLineage bool
-	// HasChangeTimeBound: the cluster state has the highest change time so far.
+	// HasChangeTimeBound: Cluster.MaxChangeTime is recorded.
 	HasChangeTimeBound bool
+	// HasHistorySpanNames: new history files are named by their spans. The previous release would never remove those.
+	HasHistorySpanNames bool
 	// HasGrantRows: grants change one at a time, and can be templates.
 	HasGrantRows bool
 }
@@ -21,11 +23,12 @@ type Features struct {
 func (c Cluster) GetFeatures() Features {
 	isVersion4 := c.FormatVersion >= FormatVersion4
 	return Features{
-		HasHashedReports:   isVersion4,
-		HasJointMembership: isVersion4,
-		HasVersionedRows:   isVersion4,
-		HasLineage:         isVersion4,
-		HasChangeTimeBound: isVersion4,
-		HasGrantRows:       isVersion4,
+		HasHashedReports:    isVersion4,
+		HasJointMembership:  isVersion4,
+		HasVersionedRows:    isVersion4,
+		HasLineage:          isVersion4,
+		HasHistorySpanNames: isVersion4,
+		HasChangeTimeBound:  isVersion4,
+		HasGrantRows:        isVersion4,
 	}
 }

@@ -47,6 +47,10 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 		stats := s.GetArchive()
 		output.addGauge("archive_disk_bytes", "Size of the finished files of this voter's archive.", float64(stats.DiskBytes))
 		output.addGauge("archive_oldest_cursor", "Cursor before the oldest change in this voter's archive.", float64(stats.OldestCursor))
+		output.addGauge("archive_backlog_ratio", "Changes that this voter has not archived yet, as a fraction of their limit. The writer throttles above 0.125.", stats.Backlog)
+		output.addGauge("archive_gap_cursors", "Cursors within the retention that no reachable voter has archived.", float64(stats.CountGapCursors()))
+		output.addGauge("archive_damaged_files", "History files of this voter that wait for a repair.", float64(stats.DamagedFileCount))
+		output.addCounter("archive_failures_total", "Errors of this voter's archive, after each of which it pauses for 10 s.", int64(stats.FailureCount))
 	}
 	if status.IsVoter {
 		isWriter := status.IsAdmitted && !status.IsStale() && status.Membership != nil && status.Membership.GetWriter().Name == status.Name

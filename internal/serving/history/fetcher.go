@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/admission"
@@ -53,26 +52,26 @@ func (f *Fetcher) Close() error {
 }
 
 type answer struct {
-	voter *peerpb.Peer
-	page  *peerpb.ArchivePage
-	err   error
+	page *peerpb.ArchivePage
+	err  error
 }
 
-// ReadPage is archive.Archive.ReadPage for the call in ctx. It fails with archive.ErrNotArchived if some voters answered, and none has the page.
+// ReadPage is archive.Archive.ReadPage for the call in ctx. It fails with archive.ErrNotArchived
+// if every voter lacks the page, or if it precedes the retention of every voter that answers.
 func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Page, error) {
 	head := f.saved.GetHead()
 	// A voter that lags behind this node still has the purged changes.
 	purgeCursor := head.GetPurgeCursor()
+	if query.Start.Cursor <= purgeCursor && query.IsDescending && !query.Since.IsZero() { // Only the whole query can show that Since ends it after the purge.
+		page, err := f.fetchPage(ctx, head, query)
+		if !slices.ContainsFunc(page.Changes, func(change archive.Change) bool { return change.Cursor <= purgeCursor }) {
+			return page, err
+		}
+	}
 	if query.GetNextCursor() <= purgeCursor {
 		return archive.Page{}, archive.ErrExpired
 	}
 	if query.Start.Cursor <= purgeCursor {
-		if query.IsDescending && !query.Since.IsZero() { // Only the whole query can show that Since ends it after the purge.
-			page, err := f.fetchPage(ctx, head, query)
-			if !slices.ContainsFunc(page.Changes, func(change archive.Change) bool { return change.Cursor <= purgeCursor }) {
-				return page, err
-			}
-		}
 		query.Start = archive.NewPositionAfter(purgeCursor)
 	}
 	return f.fetchPage(ctx, head, query)
@@ -95,50 +94,37 @@ func (f *Fetcher) fetchPage(ctx context.Context, head *store.Head, query archive
 		unasked = unasked[count:]
 	}
 	askVoters(min(voterCount, 1))
-	var votersWithoutPage []*peerpb.Peer
+	var isBeyondRetention, isInGap bool
 	var failures []string
-	var withoutDetails *peerpb.ArchivePage
 	for hedge := time.After(hedgeDelay); voterCount > 0; askVoters(len(unasked)) {
 		select {
 		case <-hedge:
 		case received := <-answers:
 			voterCount--
 			switch code := status.Code(received.err); {
-			case received.err == nil && query.WithDetails && len(received.page.Details) < len(received.page.Changes):
-				withoutDetails = received.page // The voter runs an earlier release.
 			case received.err == nil:
 				return decodePage(received.page), nil
 			case code == codes.OutOfRange && query.IsDescending: // Every voter removes changes of that age, so a history need not wait for distant voters.
 				return archive.Page{}, archive.ErrExpired
 			case code == codes.OutOfRange, code == codes.NotFound:
-				votersWithoutPage = append(votersWithoutPage, received.voter)
+				isBeyondRetention = true
+			case code == codes.DataLoss:
+				isInGap = true
 			default:
 				failures = append(failures, rpc.DescribeError(received.err))
 			}
 		}
 	}
-	if withoutDetails != nil {
-		return decodePage(withoutDetails), nil
+	switch {
+	case ctx.Err() != nil:
+		return archive.Page{}, ctx.Err()
+	case isInGap && len(failures) > 0:
+		return archive.Page{}, fmt.Errorf("only a voter that has not answered can have cursor %d: %s", query.GetNextCursor(), strings.Join(failures, "; "))
+	case isInGap, isBeyondRetention:
+		return archive.Page{}, archive.ErrNotArchived
+	default:
+		return archive.Page{}, fmt.Errorf("no voter has answered from its archive: %s", strings.Join(failures, "; "))
 	}
-	var absence error
-	if len(votersWithoutPage) > 0 && len(failures) == 0 {
-		absence = archive.ErrNotArchivedByAnyVoter
-	} else if len(votersWithoutPage) > 0 && (!query.WithDetails || f.confirmAbsence(ctx, votersWithoutPage, request)) {
-		absence = archive.ErrNotArchived
-	}
-	return archive.Page{}, cmp.Or(ctx.Err(), absence, fmt.Errorf("no voter has answered from its archive: %s", strings.Join(failures, "; ")))
-}
-
-// confirmAbsence reports whether a copy may omit the page of request, which voters lack, although the remaining voters failed.
-// The omission is permanent, so the copier's own archive does not count. Neither does, for a replaced record, one that lacks the change too.
-func (f *Fetcher) confirmAbsence(ctx context.Context, voters []*peerpb.Peer, request *peerpb.ArchiveQuery) bool {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	changeRequest := proto.CloneOf(request)
-	changeRequest.UndoCursor, changeRequest.Limit = 0, 1
-	return slices.ContainsFunc(voters, func(voter *peerpb.Peer) bool {
-		return voter.Address != f.address && (request.UndoCursor == 0 || f.askVoter(ctx, voter, changeRequest).err == nil)
-	})
 }
 
 // listVoters starts with this node, then its region, and spares the writer where it can.
@@ -159,15 +145,17 @@ func (f *Fetcher) listVoters(membership *batch.Membership) []*peerpb.Peer {
 }
 
 func (f *Fetcher) askVoter(ctx context.Context, voter *peerpb.Peer, request *peerpb.ArchiveQuery) (received answer) {
-	received.voter = voter
 	if f.Local != nil && voter.Address == f.address {
 		received.page, received.err = f.Local.ReadArchive(ctx, request)
 		return received
 	}
-	target := transport.Target{Address: voter.Address, Region: voter.Region, Class: transport.ClassBulk}
-	received.err = f.pool.UseTarget(target, func(connection *grpc.ClientConn) (err error) {
+	received.err = f.pool.UseTarget(newBulkTarget(voter), func(connection *grpc.ClientConn) (err error) {
 		received.page, err = peerpb.NewHistoryClient(connection).ReadArchive(ctx, request)
 		return err
 	})
 	return received
+}
+
+func newBulkTarget(voter *peerpb.Peer) transport.Target {
+	return transport.Target{Address: voter.Address, Region: voter.Region, Class: transport.ClassBulk}
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"testing"
@@ -25,9 +24,6 @@ import (
 // silentCode makes a fakeVoter never answer.
 const silentCode = codes.DeadlineExceeded
 
-// missingRecordCode makes a fakeVoter have the changes, but not the records that they replaced.
-const missingRecordCode = codes.DataLoss
-
 // afterLastChange is a Since for which a fakeVoter finishes a descending query without a change.
 var afterLastChange = time.Unix(1000, 0)
 
@@ -46,15 +42,6 @@ func (v *fakeVoter) ReadArchive(ctx context.Context, query *peerpb.ArchiveQuery)
 	page := &peerpb.ArchivePage{Changes: changes, Next: &peerpb.ChangePosition{Cursor: v.number}}
 	if decodeQuery(query).Since.Equal(afterLastChange) {
 		return &peerpb.ArchivePage{Next: query.Start}, nil
-	}
-	if query.WithDetails && v.number == 1 { // The other voters run a release without details.
-		page.Details = []*peerpb.ArchivedChangeDetail{{}}
-	}
-	if v.code == missingRecordCode {
-		if query.UndoCursor != 0 {
-			return nil, status.Error(codes.NotFound, "injected")
-		}
-		return page, nil
 	}
 	return page, status.Error(v.code, "injected")
 }
@@ -84,13 +71,15 @@ func TestFetcherFindsTheVoterThatHasThePage(t *testing.T) {
 		expectedNumber uint64
 		expectedError  string
 	}{
-		"the nearest has it":            {codes: [3]codes.Code{silentCode, silentCode, codes.OK}, expectedNumber: 2},
-		"the nearest has a gap":         {codes: [3]codes.Code{codes.NotFound, codes.OK, codes.NotFound}, expectedNumber: 1},
-		"the nearest is silent":         {codes: [3]codes.Code{silentCode, codes.OK, silentCode}, expectedNumber: 1},
-		"the nearest keeps less":        {codes: [3]codes.Code{codes.Unavailable, codes.OK, codes.OutOfRange}, expectedNumber: 1},
-		"a history reaches the end":     {codes: [3]codes.Code{silentCode, silentCode, codes.OutOfRange}, isDescending: true, expectedError: archive.ErrExpired.Error()},
-		"none of those that answer has": {codes: [3]codes.Code{codes.Unavailable, codes.NotFound, codes.Unavailable}, expectedError: archive.ErrNotArchived.Error()},
-		"none answers":                  {codes: [3]codes.Code{codes.Unavailable, codes.FailedPrecondition, codes.Unavailable}, expectedError: "no voter has answered"},
+		"the nearest has it":             {codes: [3]codes.Code{silentCode, silentCode, codes.OK}, expectedNumber: 2},
+		"the nearest has a gap":          {codes: [3]codes.Code{codes.NotFound, codes.OK, codes.NotFound}, expectedNumber: 1},
+		"the nearest is silent":          {codes: [3]codes.Code{silentCode, codes.OK, silentCode}, expectedNumber: 1},
+		"the nearest keeps less":         {codes: [3]codes.Code{codes.Unavailable, codes.OK, codes.OutOfRange}, expectedNumber: 1},
+		"a history reaches the end":      {codes: [3]codes.Code{silentCode, silentCode, codes.OutOfRange}, isDescending: true, expectedError: archive.ErrExpired.Error()},
+		"the retention has passed it":    {codes: [3]codes.Code{codes.Unavailable, codes.NotFound, codes.Unavailable}, expectedError: archive.ErrNotArchived.Error()},
+		"every voter has a gap":          {codes: [3]codes.Code{codes.DataLoss, codes.DataLoss, codes.DataLoss}, expectedError: archive.ErrNotArchived.Error()},
+		"an unreachable one may have it": {codes: [3]codes.Code{codes.Unavailable, codes.NotFound, codes.DataLoss}, expectedError: "only a voter that has not answered"},
+		"none answers":                   {codes: [3]codes.Code{codes.Unavailable, codes.FailedPrecondition, codes.Unavailable}, expectedError: "no voter has answered"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,41 +92,6 @@ func TestFetcherFindsTheVoterThatHasThePage(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Equal(t, test.expectedNumber, page.Next.Cursor)
-		})
-	}
-}
-
-func TestFetcherPrefersAVoterThatSuppliesDetails(t *testing.T) {
-	for code, expectedCount := range map[codes.Code]int{codes.OK: 1, codes.NotFound: 0} {
-		fetcher := NewFetcher(openStore(t, [3]codes.Code{codes.OK, code, codes.OK}).Reader, transport.Network{Dialer: &net.Dialer{}, Region: "near"}, "")
-		page, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), WithDetails: true})
-		require.NoError(t, errors.Join(err, fetcher.Close()))
-		require.Len(t, page.Details, expectedCount)
-	}
-}
-
-// The first voter is the copier.
-func TestCopyDoesNotTakeAFailedSourceForAbsence(t *testing.T) {
-	for name, test := range map[string]struct {
-		codes      [3]codes.Code
-		undoCursor uint64
-		isAbsent   bool
-	}{
-		"change, only the copier answers":        {codes: [3]codes.Code{codes.NotFound, codes.Unavailable, codes.Unavailable}},
-		"change, another voter lacks it":         {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.Unavailable}, isAbsent: true},
-		"record, only the copier answers":        {codes: [3]codes.Code{codes.NotFound, codes.Unavailable, codes.Unavailable}, undoCursor: 1},
-		"record, another voter lacks the change": {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.Unavailable}, undoCursor: 1},
-		"record, another voter has the change":   {codes: [3]codes.Code{codes.NotFound, missingRecordCode, codes.Unavailable}, undoCursor: 1, isAbsent: true},
-		"record, all voters answer":              {codes: [3]codes.Code{codes.NotFound, codes.NotFound, codes.NotFound}, undoCursor: 1, isAbsent: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			saved := openStore(t, test.codes)
-			fetcher := NewFetcher(saved.Reader, transport.Network{Dialer: &net.Dialer{}, Region: "near"}, saved.GetHead().Membership.Voters[0].Address)
-			defer fetcher.Close()
-			_, err := fetcher.ReadPage(t.Context(), archive.Query{Start: archive.NewPositionAfter(1), End: archive.NewPositionAfter(2), UndoCursor: test.undoCursor, WithDetails: true})
-			require.Error(t, err)
-			require.Equal(t, test.isAbsent, errors.Is(err, archive.ErrNotArchived), err)
-			require.Equal(t, test.codes[2] == codes.NotFound, errors.Is(err, archive.ErrNotArchivedByAnyVoter), err)
 		})
 	}
 }
@@ -179,18 +133,6 @@ func TestVotersAreAskedFromTheNearest(t *testing.T) {
 			names += voter.Name + " "
 		}
 		require.Equal(t, expected, names)
-	}
-}
-
-func TestDetailsAreEncoded(t *testing.T) {
-	require.True(t, decodeQuery(encodeQuery(archive.Query{WithDetails: true})).WithDetails)
-	details := []archive.ChangeDetail{{Index: 1, PreviousVersion: 2, HasLease: true, Uptime: 3}}
-	require.Equal(t, details, decodePage(encodePage(archive.Page{Details: details})).Details)
-}
-
-func TestSkipsMissingRecordsIsEncoded(t *testing.T) {
-	for _, query := range []archive.Query{{WithDetails: true}, {SkipsMissingRecords: true}} {
-		require.Equal(t, query, decodeQuery(encodeQuery(query)))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,6 +21,7 @@ import (
 // clients take turns, so all of them together occupy one CPU and one request of the disk (I12).
 type Server struct {
 	peerpb.UnimplementedHistoryServer
+	peerpb.UnimplementedHistoryFilesServer
 	saved   *store.Reader
 	archive *archive.Archive
 	turns   *admission.Pool
@@ -32,26 +32,43 @@ func NewServer(saved *store.Reader, changes *archive.Archive) *Server {
 	return &Server{saved: saved, archive: changes, turns: admission.NewPool("reads of the archive", 1)}
 }
 
-// Register adds the History service to registrar.
+// Register adds the History and HistoryFiles services to registrar.
 func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	peerpb.RegisterHistoryServer(registrar, s)
+	peerpb.RegisterHistoryFilesServer(registrar, s)
 }
 
 // ReadArchive implements peerpb.HistoryServer.
 func (s *Server) ReadArchive(ctx context.Context, request *peerpb.ArchiveQuery) (*peerpb.ArchivePage, error) {
-	if clusterID := s.saved.GetHead().ClusterID; !bytes.Equal(request.ClusterId, clusterID[:]) {
-		return nil, status.Errorf(codes.FailedPrecondition, "the query is for cluster %x, but this is cluster %v", request.ClusterId, clusterID)
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
 	}
 	page, err := s.readPage(ctx, admission.Client(request.Client), decodeQuery(request))
+	if err != nil {
+		return nil, encodeError(err)
+	}
+	return encodePage(page), nil
+}
+
+func (s *Server) checkCluster(requestedID []byte) error {
+	if clusterID := s.saved.GetHead().ClusterID; !bytes.Equal(requestedID, clusterID[:]) {
+		return status.Errorf(codes.FailedPrecondition, "the query is for cluster %x, but this is cluster %v", requestedID, clusterID)
+	}
+	return nil
+}
+
+func encodeError(err error) error {
 	switch {
 	case err == nil:
-		return encodePage(page), nil
+		return nil
 	case errors.Is(err, archive.ErrExpired):
-		return nil, status.Error(codes.OutOfRange, err.Error())
+		return status.Error(codes.OutOfRange, err.Error())
+	case errors.Is(err, archive.ErrGap):
+		return status.Error(codes.DataLoss, err.Error())
 	case errors.Is(err, archive.ErrNotArchived):
-		return nil, status.Error(codes.NotFound, err.Error())
+		return status.Error(codes.NotFound, err.Error())
 	default:
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return status.Error(codes.Unavailable, err.Error())
 	}
 }
 
@@ -79,7 +96,6 @@ func encodeQuery(query archive.Query) *peerpb.ArchiveQuery {
 	return &peerpb.ArchiveQuery{
 		Key: query.Keys.Key, KeyEnd: query.Keys.End, Start: encodePosition(query.Start), End: encodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.EncodeTime(query.Since), Until: archive.EncodeTime(query.Until), Limit: uint32(query.Limit), UndoCursor: query.UndoCursor,
-		WithDetails: query.WithDetails, SkipsMissingRecords: query.SkipsMissingRecords,
 	}
 }
 
@@ -87,7 +103,6 @@ func decodeQuery(query *peerpb.ArchiveQuery) archive.Query {
 	return archive.Query{
 		Keys: kv.Range{Key: query.Key, End: query.KeyEnd}, Start: decodePosition(query.Start), End: decodePosition(query.End), IsDescending: query.IsDescending,
 		Since: archive.DecodeTime(query.Since), Until: archive.DecodeTime(query.Until), Limit: int(query.Limit), UndoCursor: query.UndoCursor,
-		WithDetails: query.WithDetails, SkipsMissingRecords: query.SkipsMissingRecords,
 	}
 }
 
@@ -98,11 +113,6 @@ func encodePage(page archive.Page) *peerpb.ArchivePage {
 			Key: change.Key, Value: change.Value, IsDelete: change.IsDelete, Cursor: change.Cursor, Author: change.Author, Time: archive.EncodeTime(change.Time),
 		}
 	}
-	for _, detail := range page.Details {
-		encoded.Details = append(encoded.Details, &peerpb.ArchivedChangeDetail{
-			Index: detail.Index, PreviousVersion: detail.PreviousVersion, HasLease: detail.HasLease, UptimeNanoseconds: int64(detail.Uptime),
-		})
-	}
 	return encoded
 }
 
@@ -112,11 +122,6 @@ func decodePage(page *peerpb.ArchivePage) archive.Page {
 		decoded.Changes[i] = archive.Change{
 			Key: change.Key, Value: change.Value, IsDelete: change.IsDelete, Cursor: change.Cursor, Author: change.Author, Time: archive.DecodeTime(change.Time),
 		}
-	}
-	for _, detail := range page.Details {
-		decoded.Details = append(decoded.Details, archive.ChangeDetail{
-			Index: detail.Index, PreviousVersion: detail.PreviousVersion, HasLease: detail.HasLease, Uptime: time.Duration(detail.UptimeNanoseconds),
-		})
 	}
 	return decoded
 }

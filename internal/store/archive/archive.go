@@ -1,9 +1,9 @@
 // Package archive keeps a voter's saved changes on disk for days, with their authors and
 // times, and finds them by key. It follows the store like a watch, so it sees nothing
-// unsaved (I2), and neither a write nor a read of the store ever waits for it.
+// unsaved (I2). No read of the store waits for it, and the writer throttles writes by its backlog.
 //
-// Each file holds a span of cursors and its own index, and memory holds one summary for
-// each file. A snapshot or a damaged log file leaves a gap, which is copied from other voters' archives.
+// Each file holds a span of cursors and its own index, and memory holds one summary for each file.
+// Spans may overlap. Missing and damaged changes are repaired by copying other voters' files.
 // No goroutine of the package outlives a call.
 package archive
 
@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,18 +52,36 @@ type Options struct {
 	MinFreeBytes int64
 }
 
-// contents is what queries may read. It is immutable.
-type contents struct {
-	// files is in cursor order. The last one may be unfinished, and then has unfinishedEntries.
-	files             []*summary
-	unfinishedEntries []byte
-	// unread is Archive.unread.
-	unread []summary
+// state is the part of an Archive that it publishes. No element of its slices is ever overwritten.
+type state struct {
+	// files is sorted by LastCursor.
+	files []*summary
+	// unread has the files that a read error hid at the start, with only a name and bounds for Span and lastUptime.
+	unread []*summary
 	// The archive has passed every change through cursor. Those through expiredCursor are older than MaxAge, or purged.
 	cursor, expiredCursor uint64
-	lacksSpace            bool
-	// startCursor is Archive.startCursor.
+	// startCursor is where the retention starts. A later change that the archive lacks is in a gap.
 	startCursor uint64
+	// purgeCursor is that of the latest purge that is carried out.
+	purgeCursor uint64
+	// maxSize is the size that the archive may have now.
+	maxSize    int64
+	lacksSpace bool
+	// These are as in Stats.
+	failure      error
+	failureCount int
+	gaps         spanSet
+	// CopyFiles has copied all that it could of uncopiable.
+	uncopiable spanSet
+}
+
+// contents is what queries may read. It is immutable.
+type contents struct {
+	state
+	// unfinished is nil, or the file that has unfinishedEntries.
+	unfinished        *summary
+	unfinishedEntries []byte
+	durableCursor     uint64
 }
 
 // Archive is safe for concurrent use, except that one goroutine calls Run, or Maintain and Close.
@@ -73,26 +90,21 @@ type Archive struct {
 	directory *segment.Directory
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
+	// nextMergeUptime is when CopyFiles, which owns it, may next repair a file from a damaged one.
+	nextMergeUptime time.Duration
 
-	// mutex guards the fields below against CopyGaps, and against flushFile, which the store calls.
+	// mutex guards the fields below against CopyFiles, and against flushFile, which the store calls.
 	mutex sync.Mutex
+	state
 	// unloaded is the files whose summaries are not read yet.
 	unloaded []segment.Name
-	lastID   uint32
-	// files has the finished files. Its elements are never overwritten.
-	files []*summary
-	// unread has the files that a read error hid at the start, with bounds for afterCursor and lastUptime. A later start may read them.
-	unread []summary
+	// lastID is the highest number in the name of a file.
+	lastID uint32
 	// builder is nil, or continues through cursor.
-	builder               *fileBuilder
-	cursor, expiredCursor uint64
-	// startCursor is where a gap before the oldest file begins. Earlier changes were removed, preceded the files found by Open, or are in no other archive.
-	startCursor uint64
-	// maxSize is the latest result of enforceRetention.
-	maxSize int64
-	// reservedSize is the space that is left free between two batches. One batch may take half of it.
+	builder          *fileBuilder
+	savedStartCursor uint64
+	// reservedSize is the space that is left free between two transactions. One transaction may take half of it.
 	reservedSize int64
-	lacksSpace   bool
 }
 
 // Open opens or creates an archive. Call it before the store trims anything.
@@ -103,13 +115,8 @@ func Open(options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{
-		options: options, directory: directory,
-		unloaded: names, expiredCursor: batch.Genesis.Cursor, startCursor: options.Store.GetHead().TrimCursor,
-	}
-	if len(names) == 0 {
-		a.startCursor = batch.Genesis.Cursor // The store may be a clone, whose trimmed changes other voters have archived.
-	}
+	a := &Archive{options: options, directory: directory, unloaded: names}
+	a.expiredCursor, a.startCursor = batch.Genesis.Cursor, options.Store.GetHead().TrimCursor
 	a.published.Store(&contents{})
 	options.Store.PinUnarchived(batch.Genesis.Cursor)
 	return a, nil
@@ -148,16 +155,23 @@ func (a *Archive) Maintain() (more bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	more, err = a.advanceArchive()
-	pinnedCursor := a.cursor
-	if a.builder != nil {
-		pinnedCursor = a.builder.afterCursor
-	}
+	pinnedCursor := a.getDurableCursor()
+	a.failure = err
 	if err != nil {
+		a.failureCount++
 		pinnedCursor = 0 // The store may need the space that trimming frees.
 	}
 	a.publishContents()
 	a.options.Store.PinUnarchived(pinnedCursor)
 	return more, err
+}
+
+// getDurableCursor returns the cursor at which a restart would continue.
+func (a *Archive) getDurableCursor() uint64 {
+	if a.builder != nil {
+		return a.builder.AfterCursor
+	}
+	return a.cursor
 }
 
 func (a *Archive) advanceArchive() (more bool, err error) {
@@ -171,82 +185,32 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if head.TrimIndex == 0 { // No change precedes the start of a restored journal.
 		a.startCursor = max(a.startCursor, head.TrimCursor)
 	}
-	maxSize, err := a.enforceRetention(head)
-	if err != nil {
+	if err := a.enforceRetention(head); err != nil {
 		return false, err
 	}
-	a.maxSize = maxSize
-	// An earlier release, to which the cluster can still return, would never remove the files.
-	if maxSize <= 0 || head.FormatVersion < batch.FormatVersion3 {
+	if a.maxSize <= 0 {
 		a.discardFile()
-		a.cursor, a.startCursor = head.Cursor, head.Cursor
-		return false, nil
+		a.cursor, a.startCursor, a.gaps = head.Cursor, head.Cursor, nil
+		return false, a.removeStartMarker()
 	}
-	if a.cursor < head.TrimCursor || a.isFileDue(head, maxSize) {
+	if err := a.saveStartCursor(); err != nil {
+		return false, err
+	}
+	if a.cursor < head.TrimCursor || a.isFileDue(head) {
 		if err := a.finishFile(); err != nil {
 			return false, err
 		}
-		a.skipTrimmedChanges(head.TrimCursor)
+		a.cursor = max(a.cursor, head.TrimCursor)
 	}
-	err = a.followStore(head, maxSize)
+	err = a.followStore(head)
 	if errors.Is(err, store.ErrTrimmed) {
 		return false, nil // The next call leaves a gap.
 	}
 	return err == nil && a.cursor < head.Cursor, err
 }
 
-// loadFiles is not part of Open, because it would delay a voter's start.
-func (a *Archive) loadFiles() error {
-	if len(a.unloaded) == 0 {
-		return nil
-	}
-	recoveredHead, err := a.options.Store.GetRecoveredHead()
-	if err != nil {
-		return err
-	}
-	for ; len(a.unloaded) > 0; a.unloaded = a.unloaded[1:] {
-		name := a.unloaded[0]
-		file, err := readSummary(a.directory, name)
-		isNewest := len(a.unloaded) == 1
-		switch {
-		// The newest file is archived again if the store has all of its changes.
-		case vfs.IsUnreadable(err) && (!isNewest || max(a.cursor, batch.Genesis.Cursor) < recoveredHead.TrimCursor):
-			a.options.Logger.Warn("skipping a history file that cannot be read", "file", name.String(), "error", err)
-			a.unread, err = append(a.unread, summary{id: name.ID, afterCursor: a.cursor, lastUptime: recoveredHead.Uptime}), nil
-			if isNewest {
-				a.cursor = recoveredHead.Cursor // No new file may overlap it.
-			}
-		case errors.Is(err, segment.ErrCorrupt) || vfs.IsUnreadable(err):
-			a.options.Logger.Warn("removing a history file that is corrupt", "file", name.String(), "error", err)
-			if len(a.files) == 0 {
-				a.startCursor = batch.Genesis.Cursor // The file's afterCursor is unknown.
-			}
-			err = a.directory.Remove(name)
-		case err != nil:
-		// A forced quorum can replace changes that the store has lost. Otherwise they are archived again.
-		case file.clusterID != recoveredHead.ClusterID, file.lastCursor > recoveredHead.Cursor, file.afterCursor < a.cursor:
-			a.options.Logger.Warn("removing a history file that does not match the store", "file", name.String(),
-				"after_cursor", file.afterCursor, "last_cursor", file.lastCursor, "store_cursor", recoveredHead.Cursor)
-			err = a.directory.Remove(name)
-		default:
-			if len(a.files) == 0 && file.id == 1+minSplitIDCount {
-				a.startCursor = batch.Genesis.Cursor // splitGap may have left a gap before this file.
-			}
-			a.files, a.cursor = append(a.files, file), file.lastCursor
-		}
-		if err != nil {
-			return err
-		}
-		a.lastID = name.ID
-	}
-	if len(a.unread) > 0 { // A later start may find a gap after an unread file, whose lastCursor is unknown.
-		a.lastID = max(a.lastID, a.unread[len(a.unread)-1].id+reservedIDCount)
-	}
-	return nil
-}
-
-// followStore appends the next batches to the newest file.
-func (a *Archive) followStore(head *store.Head, maxSize int64) error {
+// followStore appends the next changes to the newest file, until that is full.
+func (a *Archive) followStore(head *store.Head) error {
 	if a.cursor == head.Cursor {
 		return nil
 	}
@@ -259,52 +223,54 @@ func (a *Archive) followStore(head *store.Head, maxSize int64) error {
 		if b.GetPosition().Cursor <= a.cursor {
 			continue
 		}
-		if err := a.beginFile(head, maxSize); err != nil {
+		if err := a.beginFile(head); err != nil {
 			return err
 		}
 		if err := a.builder.appendBatch(b); err != nil {
 			return err
 		}
-		a.cursor = a.builder.lastCursor
-	}
-	return err
-}
-
-// beginFile does nothing if a file is unfinished.
-func (a *Archive) beginFile(head *store.Head, maxSize int64) error {
-	if a.builder != nil {
-		return nil
-	}
-	// Not in Open: loadFiles waits for the store's maintenance while it holds the mutex.
-	a.options.Store.SetArchiveFlusher(a.flushFile)
-	a.lastID++
-	file := summary{id: a.lastID, clusterID: head.ClusterID, afterCursor: a.cursor, lastCursor: a.cursor}
-	writer, err := a.directory.Create(file.getName())
-	if err == nil {
-		a.builder = &fileBuilder{
-			summary: file, saved: a.options.Store.Reader, writer: writer,
-			referenceCursor: a.getReferenceCursor(head, maxSize), copyLimit: a.getCopyLimit(maxSize),
+		a.cursor = a.builder.LastCursor
+		if a.builder.isFull() {
+			break
 		}
 	}
 	return err
 }
 
-func (a *Archive) getCopyLimit(maxSize int64) int64 {
-	return min(maxSize/referenceDivisor, a.reservedSize/2)
+// beginFile does nothing if a file is unfinished.
+func (a *Archive) beginFile(head *store.Head) error {
+	if a.builder != nil {
+		return nil
+	}
+	// Not in Open: loadFiles waits for the store's maintenance while it holds the mutex.
+	a.options.Store.SetArchiveFlusher(a.flushFile)
+	writer, err := a.directory.Create(builtName)
+	if err != nil {
+		return err
+	}
+	a.builder = &fileBuilder{
+		summary: summary{
+			name: builtName, isDamaged: new(atomic.Bool), clusterID: head.ClusterID,
+			Span: Span{a.cursor, a.cursor}, priorMaxTime: a.options.Store.GetMaxChangeTime(a.cursor),
+		},
+		saved: a.options.Store.Reader, writer: writer, referenceCursor: a.getReferenceCursor(head),
+		fullSize: a.getFullFileSize(), copyLimit: min(a.maxSize/referenceDivisor, a.reservedSize/2),
+	}
+	return nil
 }
 
 func (a *Archive) getMaxFileDuration() time.Duration {
 	return min(maxFileDuration, a.options.MaxAge/minFilesRetained)
 }
 
-func (a *Archive) isFileDue(head *store.Head, maxSize int64) bool {
+func (a *Archive) isFileDue(head *store.Head) bool {
 	if a.builder == nil {
 		return false
 	}
-	if a.builder.afterCursor < head.TrimCursor {
+	if a.builder.AfterCursor < head.TrimCursor {
 		return true // The store has trimmed past the pin, as after damage, so a restart could not archive these changes again.
 	}
-	return a.builder.getCurrentSize() >= min(maxFileSize, maxSize/minFilesRetained) || len(a.builder.entries) >= maxIndexSize ||
+	return a.builder.isFull() || a.builder.getCurrentSize() >= a.maxSize/minFilesRetained ||
 		head.Uptime-a.builder.firstUptime >= a.getMaxFileDuration() || a.options.Store.IsWaitingForArchive()
 }
 
@@ -316,11 +282,14 @@ func (a *Archive) finishFile() error {
 		return nil
 	}
 	a.builder = nil
-	if err := builder.finishFile(); err != nil {
-		a.cursor = builder.afterCursor
+	err := builder.finishFile()
+	if err == nil {
+		err = a.installFile(new(builder.summary))
+	}
+	if err != nil {
+		a.cursor = builder.AfterCursor
 		return err
 	}
-	a.files = append(a.files, new(builder.summary))
 	return a.directory.Sync()
 }
 
@@ -328,42 +297,18 @@ func (a *Archive) finishFile() error {
 func (a *Archive) discardFile() {
 	if a.builder != nil {
 		a.builder.writer.Abort()
-		a.cursor, a.builder = a.builder.afterCursor, nil
+		a.cursor, a.builder = a.builder.AfterCursor, nil
 	}
 }
 
 func (a *Archive) publishContents() {
-	next := &contents{files: a.files, unread: a.unread, cursor: a.cursor, expiredCursor: a.expiredCursor, lacksSpace: a.lacksSpace, startCursor: a.startCursor}
+	next := &contents{state: a.state, durableCursor: a.getDurableCursor()}
+	if a.maxSize <= 0 {
+		next.startCursor = 0 // This voter says nothing about the others' retention.
+	}
 	if a.builder != nil && len(a.builder.entries) > 0 {
-		next.files, next.unfinishedEntries = append(slices.Clip(a.files), new(a.builder.summary)), a.builder.entries
+		next.unfinished, next.unfinishedEntries = new(a.builder.summary), a.builder.entries
 	}
 	a.published.Store(next)
 	a.changed.Broadcast()
-}
-
-// Stats describes what an archive holds.
-type Stats struct {
-	// OldestCursor is the cursor before the oldest change. The archive may have gaps after it.
-	OldestCursor uint64
-	// DiskBytes is the size of the finished files.
-	DiskBytes int64
-	// LacksSpace is true if the free space, and not a limit of the options, decides what is kept.
-	LacksSpace bool
-}
-
-// GetStats takes time in proportion to the number of files.
-func (a *Archive) GetStats() Stats {
-	current := a.published.Load()
-	stats := Stats{OldestCursor: current.cursor, LacksSpace: current.lacksSpace}
-	for _, file := range current.files {
-		stats.OldestCursor = min(stats.OldestCursor, file.afterCursor)
-		if !current.isUnfinished(file) {
-			stats.DiskBytes += file.getSize()
-		}
-	}
-	return stats
-}
-
-func (c *contents) isUnfinished(file *summary) bool {
-	return c.unfinishedEntries != nil && file == c.files[len(c.files)-1]
 }

@@ -240,6 +240,9 @@ func (f *fixture) readFiles() (content []byte) {
 	names, err := f.fs.ListDirectory(archiveDirectory)
 	require.NoError(f.t, err)
 	for _, name := range names {
+		if name == startMarkerName.String() {
+			continue
+		}
 		data, err := vfs.ReadFile(f.fs, archiveDirectory+"/"+name)
 		require.NoError(f.t, err)
 		content = append(content, data...)
@@ -516,7 +519,7 @@ func TestCorruptionIsNeverReturned(t *testing.T) {
 	require.NoError(t, f.runArchive())
 	require.NoError(t, f.archive.Close())
 	file := f.archive.files[0]
-	path := archiveDirectory + "/" + file.getName().String()
+	path := archiveDirectory + "/" + file.name.String()
 	for bitIndex := uint64(0); bitIndex < 8*(file.blockList.offset+file.blockList.size); bitIndex += 61 {
 		require.NoError(t, f.fs.FlipBit(path, bitIndex))
 		_, err := f.readAll(f.newQuery(allKeys, 1))
@@ -545,20 +548,4 @@ func TestChangesThatTheStoreHasLostAreNotKept(t *testing.T) {
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)
-}
-
-func TestNothingIsArchivedBeforeFormatVersion3(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.journal = batchtest.NewVersion1Journal()
-	f.journal.Upgrade(batch.FormatVersion2)
-	cursor := f.put("key", "before")
-	require.NoError(t, f.archive.Close())
-	require.Empty(t, f.readFiles())
-
-	f.journal.Upgrade(batch.FormatVersion3)
-	f.put("key", "after")
-	require.NoError(t, f.archive.Close())
-	state, err := f.undoChanges(cursor)
-	require.NoError(t, err)
-	require.Equal(t, map[string]string{"key": "before"}, state)
 }

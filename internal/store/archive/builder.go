@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,8 +16,12 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// minEntriesRoom holds an entry with the largest key.
-const minEntriesRoom = 2 * kv.MaxKeySize
+const (
+	// minEntriesRoom holds an entry with the largest key.
+	minEntriesRoom = 2 * kv.MaxKeySize
+	// readConcurrency is the number of replaced values that are read and verified at once.
+	readConcurrency = 8
+)
 
 // fileBuilder writes the newest file. Values go to the disk at once, and the index when the file is finished.
 type fileBuilder struct {
@@ -25,97 +30,127 @@ type fileBuilder struct {
 	writer *segment.Writer
 	// A replaced record is copied into the file unless its version is after referenceCursor.
 	referenceCursor uint64
-	// copyLimit is the file size at which copies stop. One delete can replace gigabytes.
-	copyLimit int64
+	// fullSize is the size at which the file takes no further transaction.
+	fullSize int64
+	// copyLimit bounds the copies of the transaction that began at the file size transactionOffset. One delete can replace gigabytes.
+	copyLimit, transactionOffset int64
 	// entries is in the order of the changes. Queries share it, so it is only appended to.
 	entries      []byte
 	entryOffsets []uint32
-	valueBuffer  []byte
+	replaced     [store.PrefetchLength]replacedRecord
 }
 
-// appendBatch adds the changes of b after lastCursor. After an error it has added none.
+// replacedRecord is the state of a key before a change.
+type replacedRecord struct {
+	kv.Metadata
+	// If needsCopy is true, value or err is the result of its read.
+	needsCopy bool
+	value     compression.StoredValue
+	err       error
+}
+
+// appendBatch adds the transactions of b after LastCursor: one, and more until the file is full. After an error it has added none.
 func (f *fileBuilder) appendBatch(b batch.Batch) error {
-	f.prefetchKeys(b)
 	entriesSize, entryCount, unixNanoseconds := len(f.entries), len(f.entryOffsets), EncodeTime(b.GetTime())
-	for transaction := range b.GetEntries() {
-		if !transaction.HasMutations() || transaction.Cursor <= f.lastCursor {
-			continue
-		}
-		e := entry{Position: Position{Cursor: transaction.Cursor}, unixNanoseconds: unixNanoseconds, author: transaction.Author}
-		for mutation := range transaction.GetMutations() {
-			if err := f.appendChange(e, &mutation); err != nil {
-				f.entries, f.entryOffsets = f.entries[:entriesSize], f.entryOffsets[:entryCount]
-				return err
-			}
-			e.Index++
-		}
+	changes := b.GetChangeSet().Changes
+	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):], unixNanoseconds)
+	if err != nil {
+		f.entries, f.entryOffsets = f.entries[:entriesSize], f.entryOffsets[:entryCount]
+		return err
 	}
 	if entryCount == 0 {
 		f.firstUptime, f.minTime = b.GetUptime(), unixNanoseconds
 	}
-	f.lastCursor, f.lastUptime = b.GetPosition().Cursor, b.GetUptime()
+	f.LastCursor, f.lastUptime = lastCursor, b.GetUptime()
 	f.minTime, f.maxTime = min(f.minTime, unixNanoseconds), max(f.maxTime, unixNanoseconds)
 	return nil
 }
 
-// prefetchKeys takes the cache misses of keepPrevious in parallel.
-func (f *fileBuilder) prefetchKeys(b batch.Batch) {
-	keys := make([][]byte, 0, store.PrefetchLength)
-	for transaction := range b.GetEntries() {
-		for mutation := range transaction.GetMutations() {
-			keys = append(keys, mutation.Key)
-			if len(keys) == cap(keys) {
-				f.saved.PrefetchLookups(keys, nil)
-				keys = keys[:0]
+func (f *fileBuilder) appendChanges(changes []batch.SavedChange, unixNanoseconds int64) (lastCursor uint64, err error) {
+	e := entry{unixNanoseconds: unixNanoseconds}
+	for group := range slices.Chunk(changes, len(f.replaced)) {
+		if err := f.readReplacedRecords(group, e.Cursor); err != nil {
+			return 0, err
+		}
+		for i := range group {
+			if group[i].Cursor != e.Cursor {
+				if e.Cursor != 0 && f.isFull() {
+					return e.Cursor, nil
+				}
+				e.Position, f.transactionOffset = Position{Cursor: group[i].Cursor}, f.getCurrentSize()
 			}
+			if err := f.appendChange(e, &group[i], &f.replaced[i]); err != nil {
+				return 0, err
+			}
+			e.Index++
 		}
 	}
-	f.saved.PrefetchLookups(keys, nil)
+	return e.Cursor, nil
 }
 
-// appendChange completes e, which describes the transaction, and adds it.
-func (f *fileBuilder) appendChange(e entry, mutation *batch.Mutation) (err error) {
-	e.key = mutation.Key
-	e.previousVersion, err = f.keepPrevious(mutation.Key, e.Cursor) // Even a first put may follow a delete in its own transaction.
-	if err != nil {
-		return err
+// readReplacedRecords fills f.replaced for group, which may continue the transaction at openCursor. It reads the
+// value of each record that no recent file has, since an undo needs it for as long as the change is kept.
+func (f *fileBuilder) readReplacedRecords(group []batch.SavedChange, openCursor uint64) (err error) {
+	var keys [store.PrefetchLength][]byte
+	for i := range group {
+		keys[i] = group[i].Key
 	}
+	f.saved.PrefetchLookups(keys[:len(group)], nil)
+	var readIndexes []int
+	for i := range group {
+		record := &f.replaced[i]
+		record.Metadata, err = f.saved.GetMetadata(group[i].Key, group[i].Cursor-1) // Even a first put may follow a delete in its own transaction.
+		if err != nil {
+			return err
+		}
+		record.needsCopy = record.Exists() && record.Version <= f.referenceCursor && (group[i].Cursor != openCursor || !f.exceedsCopyLimit())
+		if record.needsCopy {
+			readIndexes = append(readIndexes, i)
+		}
+	}
+	var readers sync.WaitGroup
+	for indexes := range slices.Chunk(readIndexes, 1+len(readIndexes)/readConcurrency) {
+		readers.Go(func() {
+			for _, i := range indexes {
+				record := &f.replaced[i]
+				record.value, record.err = f.saved.GetStoredValue(group[i].Key, group[i].Cursor-1, record.value.Data)
+			}
+		})
+	}
+	readers.Wait()
+	return nil
+}
+
+// appendChange completes e, which has the position and the time, and adds it.
+func (f *fileBuilder) appendChange(e entry, change *batch.SavedChange, replaced *replacedRecord) (err error) {
+	switch {
+	case !replaced.needsCopy || f.exceedsCopyLimit():
+	case errors.Is(replaced.err, store.ErrValueMissing):
+		f.missingRecordCount++ // Another voter's file will replace this one.
+	case replaced.err != nil:
+		return replaced.err
+	default:
+		f.addEntry(&entry{
+			key: change.Key, Position: Position{Cursor: replaced.Version}, kind: getPutKind(replaced.Lease),
+			valueLocation: valueLocation{valueHash: replaced.ValueHash, valueSize: uint64(replaced.value.Size)},
+		}, replaced.value.Data)
+	}
+	e.key, e.author, e.previousVersion = change.Key, change.Author, replaced.Version
 	var stored []byte
-	if mutation.Exists() {
-		e.kind, e.valueHash, e.valueSize = getPutKind(mutation.Lease), mutation.ValueHash, uint64(mutation.Value.Size)
-		stored, err = f.saved.GetHead().Dictionaries.RemoveDictionary(mutation.Value)
+	if change.Exists() {
+		e.kind, e.valueHash, e.valueSize = getPutKind(change.Lease), change.ValueHash, uint64(change.Value.Size)
+		stored, err = f.saved.GetHead().Dictionaries.RemoveDictionary(change.Value)
 	}
 	f.addEntry(&e, stored)
 	return err
 }
 
-// keepPrevious returns the version that the change of key at cursor replaced. It copies
-// that record unless a recent file has it, since an undo needs it for as long as the change is kept.
-func (f *fileBuilder) keepPrevious(key []byte, cursor uint64) (version uint64, err error) {
-	previous, err := f.saved.GetMetadata(key, cursor-1)
-	if err != nil || !previous.Exists() || previous.Version > f.referenceCursor || f.getCurrentSize() >= f.copyLimit {
-		return previous.Version, err
-	}
-	record, err := f.saved.Get(key, cursor-1, f.valueBuffer)
-	if errors.Is(err, store.ErrValueMissing) {
-		return previous.Version, nil // An undo then asks another voter.
-	} else if err != nil {
-		return 0, err
-	}
-	f.valueBuffer = record.Value
-	f.addRecord(record)
-	return previous.Version, nil
+func (f *fileBuilder) exceedsCopyLimit() bool {
+	return f.getCurrentSize()-f.transactionOffset >= f.copyLimit
 }
 
-func (f *fileBuilder) addRecord(record kv.Record) {
-	stored := compression.CompressValue(record.Value)
-	if stored == nil {
-		stored = record.Value
-	}
-	f.addEntry(&entry{
-		key: record.Key, Position: Position{Cursor: record.Version}, kind: getPutKind(record.Lease),
-		valueHash: record.ValueHash, valueSize: uint64(len(record.Value)),
-	}, stored)
+func (f *fileBuilder) isFull() bool {
+	return f.getCurrentSize() >= f.fullSize || len(f.entries) >= maxIndexSize
 }
 
 func (f *fileBuilder) addEntry(e *entry, storedValue []byte) {
@@ -130,7 +165,7 @@ func (f *fileBuilder) addEntry(e *entry, storedValue []byte) {
 
 func (f *fileBuilder) getCurrentSize() int64 { return f.writer.GetSize() + int64(len(f.entries)) }
 
-// finishFile writes the index and gives the file its name. The file must have an entry.
+// finishFile writes the index and syncs the file. The file must have an entry.
 func (f *fileBuilder) finishFile() error {
 	var block, blockList []byte
 	for i, offset := range sortEntries(f.entries, f.entryOffsets) {
@@ -145,7 +180,8 @@ func (f *fileBuilder) finishFile() error {
 		}
 	}
 	f.blockList = f.writeExtent(blockList)
-	return f.writer.Finish(f.encodeFooter())
+	f.footer = f.encodeFooter()
+	return f.writer.Finish(f.footer)
 }
 
 func (f *fileBuilder) writeExtent(data []byte) extent {

@@ -19,7 +19,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newPeer returns another voter that has archived all of f's batches.
@@ -29,11 +28,76 @@ func (f *fixture) newPeer() *fixture {
 		require.NoError(f.t, peer.store.Apply(b))
 		require.NoError(f.t, peer.runArchive())
 	}
+	require.NoError(f.t, peer.archive.flushFile())
 	return peer
 }
 
-func (f *fixture) readPage(_ context.Context, query Query) (Page, error) {
-	return f.archive.ReadPage(query)
+func (f *fixture) copyFiles(sources ...Source) error {
+	return f.archive.CopyFiles(f.t.Context(), sources)
+}
+
+func (f *fixture) restartNode() {
+	require.NoError(f.t, errors.Join(f.archive.Close(), f.store.Close()))
+	f.openNode()
+	require.NoError(f.t, f.runArchive())
+}
+
+// checkChangesAfter compares the changes after cursor, and their undo, with the model.
+func (f *fixture) checkChangesAfter(cursor uint64) {
+	f.t.Helper()
+	query := f.newQuery(allKeys, cursor)
+	changes, err := f.readAll(query)
+	require.NoError(f.t, err)
+	require.Equal(f.t, f.listExpected(query), changes)
+	state, err := f.undoChanges(cursor)
+	require.NoError(f.t, err)
+	require.Equal(f.t, f.getState(cursor), state)
+}
+
+// hookedSource calls beforeRead in ReadFile, and fails with its error.
+type hookedSource struct {
+	Source
+	beforeRead func() error
+}
+
+func (s hookedSource) ReadFile(ctx context.Context, footer []byte, offset uint64) ([]byte, error) {
+	if err := s.beforeRead(); err != nil {
+		return nil, err
+	}
+	return s.Source.ReadFile(ctx, footer, offset)
+}
+
+// forbidReads returns a source that fails each ReadFile.
+func forbidReads(peer *fixture) Source {
+	return hookedSource{peer.archive, func() error { return errors.New("unexpected call of ReadFile") }}
+}
+
+type unreachableSource struct{ Source }
+
+func (unreachableSource) ListFiles(context.Context, []Span) (Listing, error) {
+	return Listing{}, context.DeadlineExceeded
+}
+
+// putOnPeers saves one change, which peers archive and f does not.
+func (f *fixture) putOnPeers(key, value string, peers ...*fixture) uint64 {
+	cursor := f.appendTransaction("publisher", batchtest.Write{Key: key, Value: []byte(value)})
+	f.sealBatch()
+	for _, peer := range peers {
+		require.NoError(f.t, peer.store.Apply(f.batches[len(f.batches)-1]))
+		require.NoError(f.t, peer.runArchive())
+	}
+	return cursor
+}
+
+// writeFilesInGap returns a peer with one file for each of fileCount changes that f lacks.
+func (f *fixture) writeFilesInGap(fileCount int) (peer *fixture, cursors []uint64) {
+	peer = f.newPeer()
+	for index := range fileCount {
+		cursors = append(cursors, f.putOnPeers(fmt.Sprint("key ", index), fmt.Sprint("value ", index), peer))
+		require.NoError(f.t, peer.archive.flushFile())
+	}
+	f.trimUnarchivedChanges()
+	return peer, cursors
 }
 
 // trimUnarchivedChanges leaves a gap from the archive's cursor through the store's.
@@ -64,10 +128,7 @@ func TestCopiedGapsMatchTheModelAcrossCrashes(t *testing.T) {
 				f.runMaintenance()
 			}
 			peer := f.newPeer()
-			require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-				query.Limit = 1 + f.random.IntN(200) // Pages then end within transactions.
-				return peer.readPage(ctx, query)
-			}))
+			require.NoError(t, f.copyFiles(peer.archive))
 			for range 2 {
 				for range 3 {
 					f.checkRandomQuery()
@@ -92,7 +153,7 @@ func TestCopyEndsAtThePeersGapAndContinuesAfterARestart(t *testing.T) {
 	partialPeer, partialCount := f.newPeer(), len(f.changes)
 	f.writeGap(3)
 	f.put("key", "last")
-	require.ErrorIs(t, f.archive.CopyGaps(t.Context(), partialPeer.readPage), ErrNotArchived)
+	require.NoError(t, f.copyFiles(partialPeer.archive))
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.ErrorIs(t, err, ErrNotArchived)
 	require.Equal(t, f.changes[:partialCount], changes)
@@ -101,52 +162,10 @@ func TestCopyEndsAtThePeersGapAndContinuesAfterARestart(t *testing.T) {
 	require.NoError(t, f.store.Close())
 	f.openNode()
 	require.NoError(t, f.runArchive())
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	require.NoError(t, f.copyFiles(f.newPeer().archive))
 	changes, err = f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)
-}
-
-func TestGapThatNoPeerHasDoesNotBlockLaterGaps(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.writeGap(3)
-	cursor := f.put("key", "value")
-	f.writeGap(3)
-	peer := f.newPeer()
-	require.ErrorIs(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		if query.Start.Cursor < cursor {
-			return Page{}, ErrNotArchived
-		}
-		return peer.readPage(ctx, query)
-	}), ErrNotArchived)
-	query := f.newQuery(allKeys, cursor)
-	changes, err := f.readAll(query)
-	require.NoError(t, err)
-	require.Equal(t, f.listExpected(query), changes)
-}
-
-func TestPageWithoutDetailsIsNotCopied(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.writeGap(3)
-	peer := f.newPeer()
-	require.ErrorContains(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		query.WithDetails = false
-		return peer.readPage(ctx, query)
-	}), "0 details")
-	require.Empty(t, f.readFiles())
-}
-
-func TestPurgeDuringACopyRemovesItsFile(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.writeGap(3)
-	peer := f.newPeer()
-	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		f.journal.ChangeState(store.NewPurgeRow(f.journal.GetCursor()))
-		f.sealBatch()
-		require.NoError(t, f.runArchive())
-		return peer.readPage(ctx, query)
-	}))
-	require.Empty(t, f.readFiles())
 }
 
 func TestCopiedChangesExpireByTheirOwnAgeAndAreNotCopiedAgain(t *testing.T) {
@@ -159,68 +178,17 @@ func TestCopiedChangesExpireByTheirOwnAgeAndAreNotCopiedAgain(t *testing.T) {
 	}
 	f.trimUnarchivedChanges()
 	peer := f.newPeer()
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	require.NoError(t, f.copyFiles(peer.archive))
 	require.Contains(t, string(f.readFiles()), "older")
 
 	f.advanceTime(3 * time.Hour)
 	f.sealBatch()
 	require.NoError(t, f.runArchive())
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+	require.NoError(t, f.copyFiles(peer.archive))
 	require.NotContains(t, string(f.readFiles()), "older")
 	require.Contains(t, string(f.readFiles()), "newer")
 }
 
-func TestCopiedFileEndsBetweenTransactionsAtItsSize(t *testing.T) {
-	f := newFixture(t, 1, Options{MaxBytes: 32 << 20})
-	for transactionIndex := range 3 {
-		var writes []batchtest.Write
-		for i := range 1500 {
-			writes = append(writes, batchtest.Write{Key: fmt.Sprintf("%04d", i), Value: bytes.Repeat([]byte{byte(transactionIndex)}, 2<<10)})
-		}
-		f.appendTransaction("publisher", writes...)
-		f.sealBatch()
-	}
-	f.trimUnarchivedChanges()
-	f.archive.maxSize = 16 << 10 * minFilesRetained
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
-	require.Len(t, f.archive.files, 3)
-	changes, err := f.readAll(f.newQuery(allKeys, 1))
-	require.NoError(t, err)
-	require.Equal(t, f.changes, changes)
-}
-
-func TestUndoOfCopiedChangesTakesARecordWithALeaseAsAbsent(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	putLeased := func(key string) uint64 {
-		record, cursor := kv.Record{Key: []byte(key), Value: []byte("temporary")}, f.journal.GetCursor()+1
-		record.Metadata = record.ApplyPut(cursor, record.Value)
-		record.Lease = 7
-		f.journal.AppendEntry(batch.Entry{RequestResult: batch.RequestResult{Cursor: cursor}}, []batch.Change{{Record: record}})
-		f.journal.Records[key] = record
-		f.sealBatch()
-		return cursor
-	}
-	putLeased("before the gap")
-	f.trimUnarchivedChanges()
-	require.NoError(t, f.store.Close())
-	f.openNode()
-	f.archive.startCursor = f.journal.GetCursor() // No local file has the first record.
-	require.NoError(t, f.runArchive())
-	cursor := putLeased("in the gap")
-	f.appendTransaction("publisher", batchtest.Write{Key: "before the gap", Value: []byte("new")}, batchtest.Write{Key: "in the gap", Value: []byte("new")})
-	f.sealBatch()
-	f.trimUnarchivedChanges()
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
-
-	query := f.newQuery(allKeys, cursor)
-	query.UndoCursor = cursor
-	changes, err := f.readAll(query)
-	require.NoError(t, err)
-	require.Len(t, changes, 2)
-	require.False(t, slices.ContainsFunc(changes, func(change Change) bool { return !change.IsDelete }))
-}
-
-// The copy also holds each replaced value, so it is larger than the file whose ID it takes.
 func TestCopyReplacesACorruptFileWhole(t *testing.T) {
 	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
 	value := make([]byte, 8<<10)
@@ -231,29 +199,9 @@ func TestCopyReplacesACorruptFileWhole(t *testing.T) {
 	require.NoError(t, f.checkCorruptFileIsCopiedWhole(1))
 }
 
-// A voter that catches up archives many batches before it checks the duration of the file.
-func TestCopyReplacesACorruptFileOfAnyDuration(t *testing.T) {
-	f := newFixture(t, 1, Options{MaxAge: 1000 * time.Hour})
-	for range 3 {
-		for range 4 * lastFileLimitFactor {
-			f.advanceTime(f.archive.getMaxFileDuration() * 2 / 3)
-			f.appendTransaction("publisher", batchtest.Write{Key: "key", Value: []byte("value")})
-			f.sealBatch()
-		}
-		f.runMaintenance()
-	}
-	require.Len(t, f.archive.files, 3)
-	for range 4 { // The store trims the changes of those files.
-		f.advanceTime(2 * time.Minute)
-		f.put("key", strings.Repeat("v", 32<<10))
-	}
-	require.GreaterOrEqual(t, f.store.GetHead().TrimCursor, f.archive.files[1].lastCursor)
-	require.NoError(t, f.checkCorruptFileIsCopiedWhole(1))
-}
-
 func TestCopyReplacesACorruptOldestFile(t *testing.T) {
 	f := newFixture(t, 1, Options{})
-	for len(f.archive.files) < 2 || f.store.GetHead().TrimCursor < f.archive.files[1].lastCursor {
+	for len(f.archive.files) < 2 || f.store.GetHead().TrimCursor < f.archive.files[1].LastCursor {
 		f.advanceTime(2 * time.Minute)
 		f.put("key", strings.Repeat("v", 32<<10))
 	}
@@ -263,7 +211,7 @@ func TestCopyReplacesACorruptOldestFile(t *testing.T) {
 // checkCorruptFileIsCopiedWhole corrupts the footer of the file at fileIndex, and returns the error of a query of all changes after CopyGaps.
 func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 	t := f.t
-	peer, corrupt := f.newPeer(), f.archive.files[fileIndex].getName().String()
+	peer, corrupt := f.newPeer(), f.archive.files[fileIndex].name.String()
 	require.NoError(t, f.archive.Close())
 	require.NoError(t, f.store.Close())
 	paths := f.fs.ListFiles()
@@ -276,10 +224,7 @@ func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 	_, err = f.readAll(f.newQuery(allKeys, 1))
 	require.ErrorIs(t, err, ErrNotArchived)
 
-	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		query.Limit = 10
-		return peer.readPage(ctx, query)
-	}))
+	require.NoError(t, f.copyFiles(peer.archive))
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	if err == nil {
 		require.Equal(t, f.changes, changes)
@@ -289,26 +234,23 @@ func (f *fixture) checkCorruptFileIsCopiedWhole(fileIndex int) error {
 
 // The peer's archive begins after the first cursor, as after a restore, an upgrade or an expiry.
 func TestNewVoterCopiesFromThePeersOldestChange(t *testing.T) {
-	for _, unusedIDCount := range []uint32{reservedIDCount, minSplitIDCount} {
-		peer, f := newFixture(t, 1, Options{}), newFixture(t, 2, Options{})
-		peer.writeGap(3)
-		startCursor := peer.journal.GetCursor()
-		for index := range 3 {
-			peer.put("key", fmt.Sprint(index))
-			require.NoError(t, peer.archive.flushFile())
-		}
-		f.journal = peer.journal
-		for _, b := range peer.batches {
-			require.NoError(t, f.store.Apply(b))
-		}
-		f.trimUnarchivedChanges()
-		f.archive.lastID = unusedIDCount
-		require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
-		query := peer.newQuery(allKeys, startCursor)
-		changes, err := f.readAll(query)
-		require.NoError(t, err)
-		require.Equal(t, peer.listExpected(query), changes)
+	peer, f := newFixture(t, 1, Options{}), newFixture(t, 2, Options{})
+	peer.writeGap(3)
+	startCursor := peer.journal.GetCursor()
+	for index := range 3 {
+		peer.put("key", fmt.Sprint(index))
+		require.NoError(t, peer.archive.flushFile())
 	}
+	f.journal = peer.journal
+	for _, b := range peer.batches {
+		require.NoError(t, f.store.Apply(b))
+	}
+	f.trimUnarchivedChanges()
+	require.NoError(t, f.copyFiles(peer.archive))
+	query := peer.newQuery(allKeys, startCursor)
+	changes, err := f.readAll(query)
+	require.NoError(t, err)
+	require.Equal(t, peer.listExpected(query), changes)
 }
 
 // corruptValue flips a bit of value in the history file that holds it.
@@ -348,18 +290,6 @@ func TestQueryCombinesArchivesWithDifferentCorruptValues(t *testing.T) {
 		}
 		require.Equal(t, expected, changes)
 	}
-}
-
-func TestCorruptValueIsCopiedAgain(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.put("a", "first value")
-	f.corruptValue("first value")
-	_, err := f.readAll(f.newQuery(allKeys, 1))
-	require.Error(t, err)
-	require.NoError(t, f.runArchive())
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
-	_, err = f.readAll(f.newQuery(allKeys, 1))
-	knownbug.ExpectFailure(t, "K314", err, "does not match its checksum")
 }
 
 // writeDeletesInGap deletes, in one transaction and one file of peer for each element of keyCounts,
@@ -404,90 +334,6 @@ func (f *fixture) checkUndoMatchesPeer(peer *fixture, prefix string, cursor uint
 	require.Equal(f.t, expected, changes)
 }
 
-// A file is full at 32 keys, and the copy limit is 64 keys.
-func TestCopyLimitAppliesToEachTransaction(t *testing.T) {
-	for _, limit := range []int{0, 7} {
-		f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
-		peer, cursor := f.writeDeletesInGap(20, 60, 40, 40, 1)
-		require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-			query.Limit = limit
-			return peer.readPage(ctx, query)
-		}))
-		f.checkUndoMatchesPeer(peer, "", cursor)
-	}
-}
-
-// The second delete exceeds the copy limit, so the peer lacks some of its records.
-func TestMissingRecordDoesNotOmitThoseOfOtherFiles(t *testing.T) {
-	f := newFixture(t, 1, Options{MaxBytes: 4 << 20})
-	peer, cursor := f.writeDeletesInGap(1, 20, 1)
-	require.NoError(t, f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		query.SkipsMissingRecords = false // The peer runs an earlier release.
-		return peer.readPage(ctx, query)
-	}))
-	f.checkUndoMatchesPeer(peer, "0/", cursor)
-	f.checkUndoMatchesPeer(peer, "2/", cursor)
-}
-
-// copyGapIntoTwoFiles copies the only gap with two unused file IDs, as after the removal of two adjacent corrupt files.
-func (f *fixture) copyGapIntoTwoFiles(peer *fixture) {
-	f.archive.lastID = 2
-	require.NoError(f.t, f.archive.CopyGaps(f.t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		query.Limit = 7
-		return peer.readPage(ctx, query)
-	}))
-	require.Len(f.t, f.archive.files, 2)
-}
-
-// getUndoError returns the error of an undo of the keys under prefix to cursor.
-func (f *fixture) getUndoError(prefix string, cursor uint64) error {
-	query := f.newQuery(kv.NewPrefixRange([]byte(prefix)), cursor)
-	query.UndoCursor = cursor
-	_, err := f.readAll(query)
-	return err
-}
-
-// The first delete fills a file. The sum of the others exceeds the copy limit of 64 keys.
-func TestCopyWithTheLastIDHasTheSameCopyLimit(t *testing.T) {
-	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
-	peer, cursor := f.writeDeletesInGap(36, 26, 50)
-	f.copyGapIntoTwoFiles(peer)
-	f.checkUndoMatchesPeer(peer, "", cursor)
-}
-
-// The sum of the last two deletes exceeds the copy limit of 64 keys plus the file size of 32 keys.
-func TestCopyWithTheLastIDAppliesTheLimitToEachTransaction(t *testing.T) {
-	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
-	peer, cursor := f.writeDeletesInGap(36, 60, 60)
-	f.copyGapIntoTwoFiles(peer)
-	require.NoError(t, peer.getUndoError("2/", cursor))
-	knownbug.ExpectFailure(t, "K326", f.getUndoError("2/", cursor), ErrNotArchived.Error())
-}
-
-func TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne(t *testing.T) {
-	firstCopy, secondCopy := newFixture(t, 1, Options{MaxBytes: 16 << 20}), newFixture(t, 2, Options{MaxBytes: 16 << 20})
-	peer, cursor := firstCopy.writeDeletesInGap(1, 1)
-	require.NoError(t, firstCopy.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		page, err := peer.readPage(ctx, query)
-		if query.UndoCursor != 0 && len(page.Changes) > 0 && string(page.Changes[0].Key) == "0/000" {
-			return Page{}, ErrNotArchived // No voter has the record that the first delete replaced.
-		}
-		return page, err
-	}))
-	require.Len(t, firstCopy.archive.files, 1)
-	firstCopy.checkUndoMatchesPeer(peer, "1/", cursor)
-
-	secondCopy.journal = firstCopy.journal
-	for _, b := range firstCopy.batches {
-		require.NoError(t, secondCopy.store.Apply(b))
-	}
-	secondCopy.trimUnarchivedChanges()
-	require.NoError(t, secondCopy.archive.CopyGaps(t.Context(), firstCopy.readPage))
-	require.Len(t, secondCopy.archive.files, 1)
-	secondCopy.checkUndoMatchesPeer(peer, "1/", cursor)
-	require.ErrorIs(t, secondCopy.getUndoError("", cursor), ErrNotArchived)
-}
-
 func TestVoterWithAClonedStoreCopiesTheHistory(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.writeGap(3)
@@ -495,175 +341,164 @@ func TestVoterWithAClonedStoreCopiesTheHistory(t *testing.T) {
 	f.archive, err = Open(f.options) // The store is trimmed, and the directory has no file.
 	require.NoError(t, err)
 	f.put("key", "value")
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	require.NoError(t, f.copyFiles(f.newPeer().archive))
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)
 }
 
-func TestCopyContinuesAfterThePeersRemoveTheStartOfItsGap(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.put("key", "before the gap")
-	f.writeGap(3)
-	removedCursor := f.journal.GetCursor()
-	f.writeGap(3)
-	peer := f.newPeer()
-	f.archive.lastID = minSplitIDCount // The gap has too few IDs for a split, like one of an earlier release.
-	copyGaps := func(absence error) error {
-		return f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-			if query.GetNextCursor() <= removedCursor {
-				return Page{}, absence
-			}
-			query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
-			return peer.readPage(ctx, query)
-		})
+// The copy limit is 64 keys.
+func TestCopyHasEveryReplacedRecordOfItsSource(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 16 << 20})
+	peer, cursor := f.writeDeletesInGap(36, 60, 60, 80, 1)
+	require.NoError(t, f.copyFiles(peer.archive))
+	require.True(t, bytes.Equal(peer.readFiles(), f.readFiles()), "the copies differ from their originals")
+	for _, prefix := range []string{"0/", "1/", "2/", "4/"} {
+		f.checkUndoMatchesPeer(peer, prefix, cursor)
 	}
-	require.ErrorIs(t, copyGaps(ErrNotArchived), ErrNotArchived) // An unreachable voter may have the start.
-	require.Len(t, f.archive.files, 1)
-
-	require.NoError(t, copyGaps(ErrNotArchivedByAnyVoter))
-	require.NoError(t, f.store.Close())
-	f.openNode()
-	require.NoError(t, f.runArchive())
-	query := f.newQuery(allKeys, removedCursor)
-	changes, err := f.readAll(query)
-	require.NoError(t, err)
-	require.Equal(t, f.listExpected(query), changes)
-	_, err = f.readAll(f.newQuery(allKeys, 1))
-	require.ErrorIs(t, err, ErrNotArchived)
 }
 
-// Each absence waits for an unresponsive voter, and meanwhile the other voter's retention removes its oldest change.
-func TestNewVoterCopiesAFullArchiveWhileAVoterIsUnresponsive(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.writeGap(20)
-	peer, removedCursor := f.newPeer(), uint64(2)
-	err := f.archive.CopyGaps(t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		if query.GetNextCursor() <= removedCursor {
-			removedCursor++
-			return Page{}, ErrNotArchived
-		}
-		query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
-		return peer.readPage(ctx, query)
-	})
-	require.NoError(t, err)
-	query := f.newQuery(allKeys, (removedCursor+f.journal.GetCursor())/2)
-	changes, err := f.readAll(query)
-	require.NoError(t, err)
-	require.NotEmpty(t, changes)
-	require.Equal(t, f.listExpected(query), changes)
-
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
-	changes, err = f.readAll(f.newQuery(allKeys, 1))
-	require.NoError(t, err)
-	require.Equal(t, f.changes, changes)
-}
-
-// readPageAfter is readPage of an archive that lacks the changes through removedCursor, while another voter is unresponsive.
-func (f *fixture) readPageAfter(removedCursor uint64, query Query) (Page, error) {
-	if query.GetNextCursor() <= removedCursor {
-		return Page{}, ErrNotArchived
+// The voter archives all deletes in one step. A file is full at 32 keys, and the copy limit is 64 keys.
+func TestCopyLimitAppliesToEachTransaction(t *testing.T) {
+	f, late := newFixture(t, 1, Options{MaxBytes: 16 << 20}), newFixture(t, 2, Options{MaxBytes: 16 << 20})
+	peer, cursor := f.writeDeletesInGap(20, 60, 40, 40, 1)
+	late.journal = f.journal
+	for _, b := range f.batches {
+		require.NoError(t, late.store.Apply(b))
 	}
-	query.Start.Cursor = max(query.Start.Cursor, removedCursor+1)
-	return f.archive.ReadPage(query)
+	require.NoError(t, errors.Join(late.runArchive(), late.archive.flushFile()))
+	late.checkUndoMatchesPeer(peer, "", cursor)
 }
 
-// The source's retention removes its oldest change while the query for the replaced records waits for an unresponsive voter.
-func TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive(t *testing.T) {
+func TestCopyTakesTheNewestFileFirstAndResumesAfterARestart(t *testing.T) {
 	f := newFixture(t, 1, Options{})
-	f.writeGap(20)
-	peer, removedCursor := f.newPeer(), uint64(2)
-	err := f.archive.CopyGaps(t.Context(), func(_ context.Context, query Query) (Page, error) {
-		if query.UndoCursor == removedCursor {
-			removedCursor++
-			return Page{}, errors.New("no voter has answered from its archive")
+	peer, cursors := f.writeFilesInGap(4)
+	require.ErrorIs(t, f.copyFiles(hookedSource{peer.archive, func() error {
+		if len(f.archive.files) == 2 {
+			return context.DeadlineExceeded
 		}
-		return peer.readPageAfter(removedCursor, query)
-	})
-	knownbug.ExpectFailure(t, "K328", err, "no voter has answered")
-}
-
-// The source's retention stops after the newer half is copied. Then the unresponsive voter, which has every change, recovers.
-func TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	f.writeGap(20)
-	peer, removedCursor := f.newPeer(), uint64(2)
-	require.NoError(t, f.archive.CopyGaps(t.Context(), func(_ context.Context, query Query) (Page, error) {
-		page, err := peer.readPageAfter(removedCursor, query)
-		if errors.Is(err, ErrNotArchived) {
-			removedCursor++
-		}
-		return page, err
-	}))
-	_ = f.archive.CopyGaps(t.Context(), func(_ context.Context, query Query) (Page, error) { // It may wait for that voter.
-		return peer.readPageAfter(removedCursor, query)
-	})
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
+		return nil
+	}}), context.DeadlineExceeded)
+	f.restartNode()
+	f.checkChangesAfter(cursors[1])
 	_, err := f.readAll(f.newQuery(allKeys, 1))
-	knownbug.ExpectFailure(t, "K328", err, ErrNotArchived.Error())
+	require.ErrorIs(t, err, ErrGap)
+	require.True(t, f.archive.HasPendingCopy())
+
+	require.NoError(t, f.copyFiles(peer.archive))
+	f.checkChangesAfter(1)
+	require.False(t, f.archive.HasPendingCopy())
 }
 
-// copySecondHalfOfGap writes a gap and copies its second half. A query of the first half fails with ascendingError or descendingError.
-func (f *fixture) copySecondHalfOfGap(ascendingError, descendingError error) (peer *fixture) {
-	f.writeGap(3)
-	skippedCursor := f.journal.GetCursor()
-	f.writeGap(3)
-	peer = f.newPeer()
-	require.NoError(f.t, f.archive.CopyGaps(f.t.Context(), func(ctx context.Context, query Query) (Page, error) {
-		if query.GetNextCursor() > skippedCursor {
-			query.Start.Cursor = max(query.Start.Cursor, skippedCursor+1)
-			return peer.readPage(ctx, query)
-		}
-		if query.IsDescending {
-			return Page{}, descendingError
-		}
-		return Page{}, ascendingError
-	}))
-	query := f.newQuery(allKeys, skippedCursor)
-	changes, err := f.readAll(query)
-	require.NoError(f.t, err)
-	require.Equal(f.t, f.listExpected(query), changes)
-	return peer
+func TestChangesThatOnlyAnUnreachableVoterHasAreCopiedAfterItRecovers(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, cursors := f.writeFilesInGap(6)
+	require.NoError(t, f.copyFiles(unreachableSource{}, hookedSource{peer.archive, func() error {
+		peer.archive.options.MaxBytes = peer.archive.computeSize() - 1 // Each read loses the source's oldest file.
+		return peer.runArchive()
+	}}))
+	f.checkChangesAfter(cursors[2])
+	require.NoError(t, f.copyFiles(unreachableSource{}, peer.archive))
+	require.Empty(t, f.archive.GetStats().Gaps, "the retention leaves no gap")
+
+	f.restartNode()
+	require.NoError(t, f.copyFiles(f.newPeer().archive, peer.archive))
+	f.checkChangesAfter(1)
 }
 
-func TestSkippedChangesAreCopiedAfterTheirSourceRecovers(t *testing.T) {
-	for name, test := range map[string]struct {
-		isOldestGap                     bool
-		ascendingError, descendingError error
-	}{
-		"new voter":                  {true, ErrNotArchived, ErrNotArchived},
-		"no absence is confirmed":    {false, ErrNotArchived, ErrNotArchived},
-		"the first one is confirmed": {false, ErrNotArchivedByAnyVoter, ErrNotArchived},
-		"the last one is confirmed":  {false, ErrNotArchived, ErrNotArchivedByAnyVoter},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1, Options{})
-			if !test.isOldestGap {
-				f.put("key", "before the gap")
-			}
-			peer := f.copySecondHalfOfGap(test.ascendingError, test.descendingError)
-			if !test.isOldestGap {
-				require.NoError(t, f.store.Close())
-				f.openNode()
-				require.NoError(t, f.runArchive())
-			}
-			require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
-			changes, err := f.readAll(f.newQuery(allKeys, 1))
-			require.NoError(t, err)
-			require.Equal(t, f.changes, changes)
-		})
+func TestCopyContinuesWithTheOverlappingFilesOfAnotherSource(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	near, far := f.newPeer(), f.newPeer()
+	for index := range 12 {
+		f.putOnPeers("key", fmt.Sprint(index), near, far)
+		if index%3 == 2 {
+			require.NoError(t, near.archive.flushFile())
+		}
+		if index%4 == 3 {
+			require.NoError(t, far.archive.flushFile())
+		}
+	}
+	f.trimUnarchivedChanges()
+	require.Error(t, f.copyFiles(hookedSource{near.archive, func() error {
+		if len(f.archive.files) == 2 {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}}, far.archive))
+	f.restartNode()
+	require.Len(t, f.archive.files, 4)
+	f.checkChangesAfter(1)
+	for range 20 {
+		f.checkRandomQuery()
 	}
 }
 
-func TestSplitGapBeforeTheOldestFileIsCopiedAfterARestart(t *testing.T) {
+func TestFileThatTheRetentionWouldRemoveIsNotCopied(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxBytes: 30 << 10})
+	peer, cursors := f.writeFilesInGap(6)
+	require.NoError(t, f.copyFiles(peer.archive))
+	f.restartNode()
+	f.checkChangesAfter(cursors[2])
+	require.NoError(t, f.copyFiles(forbidReads(peer)))
+	require.False(t, f.archive.HasPendingCopy())
+}
+
+func TestPurgeDuringACopyRemovesItsFile(t *testing.T) {
 	f := newFixture(t, 1, Options{})
-	peer := f.copySecondHalfOfGap(ErrNotArchived, ErrNotArchived)
-	require.NoError(t, f.store.Close())
-	f.openNode()
-	f.archive.startCursor = f.journal.GetCursor() // Open sets this once a checkpoint has made the trim durable.
+	peer, cursors := f.writeFilesInGap(1)
+	require.NoError(t, f.copyFiles(hookedSource{peer.archive, func() error {
+		f.journal.ChangeState(store.NewPurgeRow(cursors[0]))
+		f.sealBatch()
+		return f.runArchive()
+	}}))
+	require.Empty(t, f.readFiles())
+}
+
+func TestNothingIsCopiedFromAVoterThatHasNotAppliedThePurge(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, cursors := f.writeFilesInGap(2)
+	f.journal.ChangeState(store.NewPurgeRow(cursors[0]))
+	f.sealBatch()
 	require.NoError(t, f.runArchive())
-	require.NoError(t, f.archive.CopyGaps(t.Context(), peer.readPage))
-	changes, err := f.readAll(f.newQuery(allKeys, 1))
-	require.NoError(t, err)
-	require.Equal(t, f.changes, changes)
+	require.NoError(t, f.copyFiles(forbidReads(peer)))
+	require.True(t, f.archive.HasPendingCopy())
+}
+
+func TestPurgeThatPrecededACrashRemovesFilesAtTheStart(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "secret")))
+	f.sealBatch()
+	f.restartNode()
+	require.Empty(t, f.readFiles())
+}
+
+func TestGapOnEveryVoterIsReportedUntilAVoterFillsIt(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer, cursors := f.writeFilesInGap(3)
+	require.NoError(t, peer.archive.removeFile(peer.archive.files[0]))
+	require.NoError(t, peer.runArchive())
+	for range 2 {
+		require.NoError(t, f.copyFiles(peer.archive))
+		f.checkChangesAfter(cursors[0])
+		require.Equal(t, []string{"the history has a gap: no reachable voter has archived 1 of the cursors from 2 through 2"}, f.archive.GetStats().ListWarnings())
+		f.restartNode()
+	}
+	require.NoError(t, f.copyFiles(peer.archive, f.newPeer().archive))
+	require.Empty(t, f.archive.GetStats().ListWarnings())
+}
+
+// The previous release ignores any other name, so it would keep such a file after a purge.
+func TestFilesAreNumberedInFormatVersion3(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.journal.Builder = batch.Cluster{FormatVersion: batch.FormatVersion3}.NewBuilder(batchtest.ClusterID, batch.Genesis, 1)
+	for range 2 {
+		f.put("key", "before")
+		f.restartNode()
+	}
+	f.journal.Upgrade(batch.FormatVersion4)
+	f.put("key", "after")
+	f.restartNode()
+	f.checkChangesAfter(1)
+	require.Equal(t, "0000000002.history", f.archive.files[1].name.String())
+	require.Regexp(t, `^0{19}3-0{19}4-[0-9a-f]{16}\.history$`, f.archive.files[2].name.String())
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
@@ -36,9 +38,23 @@ type entry struct {
 	unixNanoseconds int64
 	author          []byte
 	kind            uint8
+	valueLocation
+}
 
+// valueLocation describes the value of a put.
+type valueLocation struct {
 	valueHash                          uint64
 	valueSize, storedSize, valueOffset uint64
+}
+
+// appendDecoded appends the value whose stored form is data to buffer, and verifies it.
+func (l *valueLocation) appendDecoded(buffer, data []byte) (result []byte, isIntact bool) {
+	stored := compression.StoredValue{Data: data, Size: int(l.valueSize)}
+	if !stored.IsCompressed() {
+		return append(buffer, data...), kv.HashValue(data) == l.valueHash
+	}
+	result, err := compression.Dictionaries(nil).AppendDecoded(buffer, stored)
+	return result, err == nil && kv.HashValue(result[len(buffer):]) == l.valueHash
 }
 
 // getPutKind returns the kind of a put whose key has leaseID afterwards.

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -40,44 +38,13 @@ func readExtent(decoder *wire.Decoder) extent {
 	return extent{offset: decoder.ReadUvarint(), size: decoder.ReadUvarint(), checksum: decoder.ReadUint64()}
 }
 
-// summary is all that the archive keeps in memory about a file.
-type summary struct {
-	id        uint32
-	clusterID batch.ClusterID
-	// The file has every change after afterCursor, through lastCursor.
-	afterCursor, lastCursor uint64
-	// These are the cluster's uptime at the first and last change. Unlike wall times they never step.
-	firstUptime, lastUptime time.Duration
-	// minTime and maxTime bound the times of the changes, in Unix nanoseconds.
-	minTime, maxTime int64
-	blockList        extent
+// intersect returns the common part of e and other, without a checksum.
+func (e extent) intersect(other extent) extent {
+	offset := max(e.offset, other.offset)
+	return extent{offset: offset, size: max(min(e.offset+e.size, other.offset+other.size), offset) - offset}
 }
 
-func (s *summary) getName() segment.Name { return segment.Name{ID: s.id, Kind: segment.KindHistory} }
-
-// getSize returns the size of the file, or up to two blocks of the file system more.
-func (s *summary) getSize() int64 {
-	return int64(s.blockList.offset+s.blockList.size) + 2*vfs.BlockSize
-}
-
-func (s *summary) encodeFooter() []byte {
-	footer := appendUvarints(s.clusterID[:], s.afterCursor, s.lastCursor, uint64(s.firstUptime), uint64(s.lastUptime), uint64(s.minTime), uint64(s.maxTime))
-	return appendExtent(footer, s.blockList)
-}
-
-func readSummary(directory *segment.Directory, name segment.Name) (*summary, error) {
-	footer, err := directory.ReadFooter(name)
-	if err != nil {
-		return nil, err
-	}
-	s, decoder := &summary{id: name.ID}, wire.NewDecoder(footer, 0)
-	copy(s.clusterID[:], decoder.ReadBytes(uint64(len(s.clusterID))))
-	s.afterCursor, s.lastCursor = decoder.ReadUvarint(), decoder.ReadUvarint()
-	s.firstUptime, s.lastUptime = time.Duration(decoder.ReadUvarint()), time.Duration(decoder.ReadUvarint())
-	s.minTime, s.maxTime = int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())
-	s.blockList = readExtent(&decoder)
-	return s, decoder.GetError()
-}
+func (e extent) isWithin(other extent) bool { return e.intersect(other).size == e.size }
 
 // indexBlock locates the entries from first on.
 type indexBlock struct {
@@ -87,9 +54,9 @@ type indexBlock struct {
 
 // fileReader reads one file at a time, and reuses its memory for the next.
 type fileReader struct {
-	directory *segment.Directory
-	summary   *summary
-	file      vfs.File
+	archive *Archive
+	summary *summary
+	file    vfs.File
 	// blocks refers to blockList.
 	blocks    []indexBlock
 	blockList []byte
@@ -106,8 +73,11 @@ func (r *fileReader) openFile(s *summary) error {
 		return nil
 	}
 	r.closeFile()
-	file, err := r.directory.OpenFile(s.getName())
+	file, err := r.archive.directory.OpenFile(s.name)
 	if err != nil {
+		if isDamage(err) || errors.Is(err, fs.ErrNotExist) && r.archive.holdsFile(s) {
+			r.archive.markDamaged(s, err)
+		}
 		return err
 	}
 	r.summary, r.file, r.window, r.blocks = s, file, r.window[:0], r.blocks[:0]
@@ -117,11 +87,17 @@ func (r *fileReader) openFile(s *summary) error {
 		return err
 	}
 	r.blockList = append(r.blockList[:0], data...)
-	decoder := wire.NewDecoder(r.blockList, 0)
+	r.blocks, err = decodeBlockList(r.blocks, r.blockList)
+	return err
+}
+
+// decodeBlockList appends blocks that refer to data.
+func decodeBlockList(blocks []indexBlock, data []byte) ([]indexBlock, error) {
+	decoder := wire.NewDecoder(data, 0)
 	for decoder.HasRemaining() {
-		r.blocks = append(r.blocks, indexBlock{first: readRevision(&decoder), extent: readExtent(&decoder)})
+		blocks = append(blocks, indexBlock{first: readRevision(&decoder), extent: readExtent(&decoder)})
 	}
-	return decoder.GetError()
+	return blocks, decoder.GetError()
 }
 
 func (r *fileReader) closeFile() {
@@ -140,7 +116,9 @@ func (r *fileReader) readRange(offset, size uint64) ([]byte, error) {
 		readSize, err := r.file.ReadAt(r.window, int64(r.windowOffset))
 		r.window, r.readSize = r.window[:readSize], r.readSize+readSize
 		if r.windowOffset+uint64(readSize) < offset+size {
-			return nil, fmt.Errorf("read %d bytes at offset %d of %v: %w", size, offset, r.summary.getName(), errors.Join(err, io.ErrUnexpectedEOF))
+			err = fmt.Errorf("read %d bytes at offset %d of %v: %w", size, offset, r.summary.name, errors.Join(err, io.ErrUnexpectedEOF))
+			r.archive.markDamaged(r.summary, err)
+			return nil, err
 		}
 	}
 	return r.window[offset-r.windowOffset:][:size], nil
@@ -155,7 +133,13 @@ func (r *fileReader) readChecked(e extent) ([]byte, error) {
 }
 
 func (r *fileReader) newCorruptionError(offset uint64) error {
-	return fmt.Errorf("%w: the data at offset %d of %v does not match its checksum", segment.ErrCorrupt, offset, r.summary.getName())
+	err := fmt.Errorf("%w: the data at offset %d of %v does not match its checksum", segment.ErrCorrupt, offset, r.summary.name)
+	r.archive.markDamaged(r.summary, err)
+	return err
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) || vfs.IsUnreadable(err)
 }
 
 // findBlock returns the index of the first block that can hold an entry from start on.
@@ -204,13 +188,9 @@ func (r *fileReader) readValue(e *entry) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := compression.StoredValue{Data: data, Size: int(e.valueSize)}
-	value, err := compression.Dictionaries(nil).DecodeValue(stored)
-	if err != nil || kv.HashValue(value) != e.valueHash {
+	value, isIntact := e.appendDecoded([]byte{}, data)
+	if !isIntact {
 		return nil, r.newCorruptionError(e.valueOffset)
-	}
-	if !stored.IsCompressed() {
-		value = slices.Clone(value)
 	}
 	return value, nil
 }

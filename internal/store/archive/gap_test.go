@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // newFixtureWithDamagedLog returns an archive of three changes, of which the second was durable only in a damaged log file.
@@ -77,7 +76,7 @@ func TestChangesThatTheStoreTrimmedWithoutAPinSurviveACrash(t *testing.T) {
 
 func TestHistoryHasNoGapAfterADamagedLogFile(t *testing.T) {
 	f := newFixtureWithDamagedLog(t, false)
-	require.NoError(t, f.archive.CopyGaps(t.Context(), f.newPeer().readPage))
+	require.NoError(t, f.copyFiles(f.newPeer().archive))
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)
@@ -114,7 +113,7 @@ func TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack(t *testing.T) {
 func TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
-	knownbug.ExpectFailure(t, "K355", checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)), "the query returned <nil>")
+	require.NoError(t, checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)))
 }
 
 func TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange(t *testing.T) {
@@ -125,6 +124,26 @@ func TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange(t *testing
 	f.put("key", "new")
 	query := f.newQuery(allKeys, 1)
 	query.IsDescending, query.Since = true, f.now
+	for range 2 { // The bound comes first from the store, and then from a file.
+		changes, err := f.readAll(query)
+		require.NoError(t, err)
+		require.Equal(t, f.changes[1:], changes)
+		f.restartNode()
+		f.trimUnarchivedChanges()
+	}
+}
+
+func TestHistorySinceATimeIsExactAfterEveryChangeHasExpired(t *testing.T) {
+	f := newFixture(t, 1, Options{MaxAge: time.Hour})
+	f.put("key", "expired")
+	query := f.newQuery(allKeys, 1)
+	query.IsDescending, query.Since = true, f.now
+	f.advanceTime(2 * time.Hour)
+	f.sealBatch()
+	f.runMaintenance()
 	_, err := f.readAll(query)
-	knownbug.ExpectFailure(t, "K360", err, ErrExpired.Error())
+	require.ErrorIs(t, err, ErrExpired)
+	query.Since = query.Since.Add(time.Nanosecond)
+	_, err = f.readAll(query)
+	require.NoError(t, err)
 }

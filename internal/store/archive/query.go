@@ -26,8 +26,8 @@ var (
 	ErrNotArchived = errors.New("the changes are not in the archive")
 	// ErrExpired is ErrNotArchived for changes that were purged, or are older than Options.MaxAge.
 	ErrExpired = fmt.Errorf("%w any more", ErrNotArchived)
-	// ErrNotArchivedByAnyVoter is ErrNotArchived for changes that every voter has reported as absent.
-	ErrNotArchivedByAnyVoter = fmt.Errorf("%w of any voter", ErrNotArchived)
+	// ErrGap is ErrNotArchived for changes within this archive's retention, which another one probably has.
+	ErrGap = fmt.Errorf("%w, which has a gap", ErrNotArchived)
 )
 
 // Position orders all changes, and is the same on every node.
@@ -58,10 +58,6 @@ type Query struct {
 	// created a key. Each is returned as the change that undoes it. So the first result for a key after
 	// UndoCursor restores the key's state at that cursor. A record with a lease counts as absent.
 	UndoCursor uint64
-	// WithDetails requests Page.Details.
-	WithDetails bool
-	// SkipsMissingRecords makes an undo omit each change whose replaced record is absent, instead of failing with ErrNotArchived.
-	SkipsMissingRecords bool
 }
 
 // IsFinished reports whether no change lies between Start and End.
@@ -117,17 +113,6 @@ type Change struct {
 	Time time.Time
 }
 
-// ChangeDetail is what another archive needs, besides the Change, to store a change.
-type ChangeDetail struct {
-	// Index is that of the change's Position.
-	Index uint64
-	// PreviousVersion is the version that the change replaced, or 0.
-	PreviousVersion uint64
-	HasLease        bool
-	// Uptime is the cluster's uptime at the last change of the file that has this one.
-	Uptime time.Duration
-}
-
 // EncodeTime returns t in Unix nanoseconds, within their range, or 0 for the zero time.
 func EncodeTime(t time.Time) int64 {
 	if t.IsZero() {
@@ -147,8 +132,6 @@ func DecodeTime(unixNanoseconds int64) time.Time {
 // Page is the first results of a query. It may be empty although more follow.
 type Page struct {
 	Changes []Change
-	// Details is empty, or has one element for each of Changes.
-	Details []ChangeDetail
 	// Next is the Start of the remaining query, or its End if it is descending.
 	Next Position
 }

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"math"
 	"slices"
 	"sort"
 
-	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
 // maxPageReadSize bounds the disk reads of one page, so that queries take turns.
@@ -58,56 +57,77 @@ type pageReader struct {
 func (a *Archive) readPublished(query Query) (Page, error) {
 	r := &pageReader{contents: a.published.Load(), saved: a.options.Store.Reader, query: query}
 	r.query.Limit = cmp.Or(query.Limit, math.MaxInt)
-	r.current.directory, r.referenced.directory = a.directory, a.directory
+	r.current.archive, r.referenced.archive = a, a
 	defer r.current.closeFile()
 	defer r.referenced.closeFile()
-	file := r.findFile(query.GetNextCursor())
-	if file == nil {
-		return Page{}, r.newAbsenceError(query.GetNextCursor())
-	}
-	for ; file != nil && !r.query.IsFinished() && !r.isFull(); file = r.findFile(r.query.GetNextCursor()) {
-		if err := r.readFile(file); err != nil {
-			if r.page.Next != (Position{}) && (errors.Is(err, segment.ErrCorrupt) || vfs.IsUnreadable(err)) {
-				break // The next page fails, and another archive can supply it without the changes so far.
-			}
+	for r.skipChangesBeforeSince(); !r.query.IsFinished() && !r.isFull(); r.skipChangesBeforeSince() {
+		err := r.readNextFile()
+		if r.hasAdvanced() && (isDamage(err) || errors.Is(err, ErrNotArchived)) {
+			break // The next page fails, and another archive can supply it without the changes so far.
+		} else if err != nil {
 			return Page{}, err
-		}
-		if r.hasPassedSince(file) {
-			r.advanceTo(r.query.Start)
 		}
 	}
 	return r.page, nil
 }
 
-// hasPassedSince reports whether a descending query has read the oldest file, no gap precedes that file,
-// and it begins before Since. Unless a clock has stepped back, no removed change then matches the query.
-func (r *pageReader) hasPassedSince(file *summary) bool {
-	return r.query.IsDescending && r.query.End == NewPositionAfter(file.afterCursor) && file == r.files[0] && len(r.unread) == 0 &&
-		file.afterCursor <= max(r.startCursor, r.expiredCursor) && DecodeTime(file.minTime).Before(r.query.Since)
-}
-
-// findFile returns the file that has the changes at cursor, or nil.
-func (c *contents) findFile(cursor uint64) *summary {
-	index := sort.Search(len(c.files), func(i int) bool { return c.files[i].lastCursor >= cursor })
-	if index == len(c.files) || c.files[index].afterCursor >= cursor {
-		return nil
+// readNextFile advances the page within any file that has the next change.
+func (r *pageReader) readNextFile() (err error) {
+	next, cursor := r.page.Next, r.query.GetNextCursor()
+	for file := range r.findFiles(cursor) {
+		err = r.readFile(file)
+		if r.page.Next != next {
+			return nil // After an error, the next call tries the other files too.
+		}
 	}
-	return c.files[index]
+	if r.unfinished != nil && r.unfinished.containsCursor(cursor) {
+		return r.readFile(r.unfinished)
+	}
+	return cmp.Or(err, r.newAbsenceError(cursor))
 }
 
-// newAbsenceError is not ErrNotArchived if an unread file may have cursor, since another voter's copy would then omit that change permanently.
+// skipChangesBeforeSince finishes a descending query if every remaining change is known to be older than Since, even if it is removed.
+func (r *pageReader) skipChangesBeforeSince() {
+	if !r.query.IsDescending || r.query.Since.IsZero() || r.query.IsFinished() {
+		return
+	}
+	isBeforeSince := func(maxTime int64) bool { return maxTime != 0 && DecodeTime(maxTime).Before(r.query.Since) }
+	cursor := r.query.GetNextCursor()
+	isProof := func(file *summary) bool { return file.AfterCursor >= cursor && isBeforeSince(file.priorMaxTime) }
+	if isBeforeSince(r.saved.GetMaxChangeTime(cursor)) || slices.ContainsFunc(r.files, isProof) {
+		r.advanceTo(r.query.Start)
+	}
+}
+
+// findFiles iterates over the finished files that have the changes at cursor.
+func (c *contents) findFiles(cursor uint64) iter.Seq[*summary] {
+	return func(yield func(*summary) bool) {
+		start := sort.Search(len(c.files), func(i int) bool { return c.files[i].LastCursor >= cursor })
+		for _, file := range c.files[start:] {
+			if file.containsCursor(cursor) && !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+// newAbsenceError is not ErrNotArchived if an unread file may have cursor.
 func (c *contents) newAbsenceError(cursor uint64) error {
 	if cursor <= c.expiredCursor {
 		return fmt.Errorf("cursor %d: %w", cursor, ErrExpired)
 	}
 	for _, unread := range c.unread {
-		nextIndex := sort.Search(len(c.files), func(i int) bool { return c.files[i].id > unread.id })
-		if unread.afterCursor < cursor && (nextIndex == len(c.files) || cursor <= c.files[nextIndex].afterCursor) {
-			return fmt.Errorf("cursor %d may be in %v, which was unreadable when the voter started", cursor, unread.getName())
+		if unread.containsCursor(cursor) {
+			return fmt.Errorf("cursor %d may be in %v, which was unreadable when the voter started", cursor, unread.name)
 		}
+	}
+	if cursor > c.startCursor {
+		return fmt.Errorf("cursor %d: %w", cursor, ErrGap)
 	}
 	return fmt.Errorf("cursor %d: %w", cursor, ErrNotArchived)
 }
+
+func (r *pageReader) hasAdvanced() bool { return r.page.Next != Position{} }
 
 func (r *pageReader) isFull() bool {
 	return r.size >= maxPageSize || len(r.page.Changes) >= r.query.Limit || r.current.readSize+r.referenced.readSize >= maxPageReadSize
@@ -127,14 +147,10 @@ func (r *pageReader) readFile(file *summary) error {
 	for i := range selected.entries {
 		e := &selected.entries[i]
 		change, err := r.readChange(file, e)
-		if err == nil {
-			r.page.Changes, r.size = append(r.page.Changes, change), r.size+getPageCost(e.key, e.author, len(change.Value))
-			if r.query.WithDetails {
-				r.page.Details = append(r.page.Details, ChangeDetail{Index: e.Index, PreviousVersion: e.previousVersion, HasLease: e.kind == kindLeasedPut, Uptime: file.lastUptime})
-			}
-		} else if !r.query.SkipsMissingRecords || !errors.Is(err, ErrNotArchived) {
+		if err != nil {
 			return err
 		}
+		r.page.Changes, r.size = append(r.page.Changes, change), r.size+getPageCost(e.key, e.author, len(change.Value))
 		r.advanceTo(r.query.getBoundAfter(e.Position))
 		if r.isFull() && i < len(selected.entries)-1 {
 			return nil
@@ -143,9 +159,9 @@ func (r *pageReader) readFile(file *summary) error {
 	switch {
 	case selected.isTruncated:
 	case r.query.IsDescending:
-		r.advanceTo(slices.MaxFunc([]Position{NewPositionAfter(file.afterCursor), r.query.Start}, comparePositions))
+		r.advanceTo(slices.MaxFunc([]Position{NewPositionAfter(file.AfterCursor), r.query.Start}, comparePositions))
 	default:
-		r.advanceTo(slices.MinFunc([]Position{NewPositionAfter(file.lastCursor), r.query.End}, comparePositions))
+		r.advanceTo(slices.MinFunc([]Position{NewPositionAfter(file.LastCursor), r.query.End}, comparePositions))
 	}
 	return nil
 }
@@ -153,14 +169,14 @@ func (r *pageReader) readFile(file *summary) error {
 func (r *pageReader) selectEntries(file *summary) (*selection, error) {
 	selected := &selection{query: r.query, maxSize: maxPageSize - r.size, maxCount: r.query.Limit - len(r.page.Changes)}
 	addChange := func(e *entry) {
-		if e.Cursor > file.afterCursor {
+		if e.Cursor > file.AfterCursor {
 			selected.addEntry(e)
 		}
 	}
 	var err error
 	switch {
 	case !r.query.overlapsTimes(file.minTime, file.maxTime):
-	case r.isUnfinished(file):
+	case file == r.unfinished:
 		err = visitEntries(r.unfinishedEntries, addChange)
 	default:
 		err = r.current.openFile(file)
@@ -179,7 +195,7 @@ func (r *pageReader) readChange(file *summary, e *entry) (change Change, err err
 	case r.query.UndoCursor != 0:
 		change.Value, change.IsDelete, err = r.readReplaced(file, e)
 	case change.IsDelete:
-	case r.isUnfinished(file):
+	case file == r.unfinished:
 		change.Value, _, err = r.readFromStore(e.key, e.Cursor)
 	default:
 		change.Value, err = r.current.readValue(e)
@@ -198,27 +214,41 @@ func (r *pageReader) readReplaced(file *summary, e *entry) (value []byte, isAbse
 	if e.previousVersion == 0 {
 		return nil, true, nil
 	}
-	if r.isUnfinished(file) {
+	if file == r.unfinished {
 		value, hasLease, err := r.readFromStore(e.key, e.Cursor-1)
 		if hasLease {
 			return nil, true, nil
 		}
 		return value, false, err
 	}
-	target, reader := revision{key: e.key, cursor: e.previousVersion}, &r.current
-	found, err := reader.findEntry(target)
-	if earlier := r.findFile(target.cursor); found == nil && err == nil && earlier != nil {
-		reader = &r.referenced
-		if err := reader.openFile(earlier); err != nil {
-			return nil, false, err
+	target := revision{key: e.key, cursor: e.previousVersion}
+	value, isAbsent, err = readRecord(&r.current, file, target)
+	for earlier := range r.findFiles(target.cursor) {
+		if err == nil {
+			break
 		}
-		found, err = reader.findEntry(target)
+		value, isAbsent, err = readRecord(&r.referenced, earlier, target)
 	}
+	if errors.Is(err, ErrNotArchived) {
+		err = r.newAbsenceError(target.cursor)
+		if file.missingRecordCount > 0 {
+			err = fmt.Errorf("the record that cursor %d replaced: %w", e.Cursor, ErrGap)
+		}
+	}
+	return value, isAbsent, err
+}
+
+// readRecord is readReplaced within one file.
+func readRecord(reader *fileReader, file *summary, target revision) (value []byte, isAbsent bool, err error) {
+	if err := reader.openFile(file); err != nil {
+		return nil, false, err
+	}
+	found, err := reader.findEntry(target)
 	switch {
 	case err != nil:
 		return nil, false, err
 	case found == nil:
-		return nil, false, r.newAbsenceError(target.cursor)
+		return nil, false, ErrNotArchived
 	case found.kind == kindLeasedPut:
 		return nil, true, nil
 	}

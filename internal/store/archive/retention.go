@@ -18,75 +18,70 @@ const (
 	referenceDivisor = 8
 )
 
-// enforceRetention removes the oldest files while they exceed a limit, and returns the size that the archive may have.
-func (a *Archive) enforceRetention(head *store.Head) (maxSize int64, err error) {
-	purgeCursor := head.GetPurgeCursor()
-	if len(a.files) > 0 && a.files[0].afterCursor < purgeCursor {
-		if err := a.rewindToPurge(head); err != nil {
-			return 0, err
-		}
+// enforceRetention sets maxSize, and removes the oldest files while they exceed a limit.
+func (a *Archive) enforceRetention(head *store.Head) error {
+	if err := a.enforcePurge(head); err != nil {
+		return err
 	}
-	if a.builder != nil && a.builder.afterCursor < purgeCursor {
-		a.discardFile()
-	}
-	a.cursor, a.expiredCursor = max(a.cursor, purgeCursor), max(a.expiredCursor, purgeCursor)
-
 	space, err := a.options.GetSpace()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	size := a.computeSize()
 	a.reservedSize = cmp.Or(a.options.MinFreeBytes, min(space.TotalSize/reservedDivisor, maxReservedSize))
-	maxSize = min(a.options.MaxBytes, size+space.AvailableSize-a.reservedSize)
-	a.lacksSpace = a.options.MaxBytes > 0 && maxSize < a.options.MaxBytes && size >= maxSize-maxSize/nearlyFullDivisor
-	for ; len(a.unread) > 0; a.unread = a.unread[1:] {
-		unread := &a.unread[0]
-		isOldest := len(a.files) == 0 || unread.id < a.files[0].id
-		if head.Uptime-unread.lastUptime <= a.options.MaxAge && (size <= maxSize || !isOldest) && unread.afterCursor >= purgeCursor {
-			break
-		}
-		if err := a.directory.Remove(unread.getName()); err != nil {
-			return 0, err
-		}
-		if unread.afterCursor < purgeCursor { // That is only a lower bound, so the file may have had later changes.
-			a.startCursor = min(a.startCursor, purgeCursor)
-		}
-	}
-	for len(a.files) > 0 {
+	a.maxSize = min(a.options.MaxBytes, size+space.AvailableSize-a.reservedSize)
+	a.lacksSpace = a.options.MaxBytes > 0 && a.maxSize < a.options.MaxBytes && size >= a.maxSize-a.maxSize/nearlyFullDivisor
+	for len(a.files) > 0 && (size > a.maxSize || a.isExpired(a.files[0], head)) {
 		oldest := a.files[0]
-		isExpired := head.Uptime-oldest.lastUptime > a.options.MaxAge // Sizes differ among voters, so another may keep what exceeds maxSize.
-		if !isExpired && size <= maxSize && oldest.afterCursor >= purgeCursor {
-			break
-		}
-		if err := a.directory.Remove(oldest.getName()); err != nil {
-			return 0, err
-		}
-		if isExpired {
-			a.expiredCursor = max(a.expiredCursor, oldest.lastCursor)
-		}
-		a.files, size, a.startCursor = a.files[1:], size-oldest.getSize(), oldest.lastCursor
-	}
-	return maxSize, nil
-}
-
-// rewindToPurge has the changes after a new purge's cursor archived again, as far as the store still has
-// them. They were archived before the purge arrived, and are in files that it removes, or refer to those.
-func (a *Archive) rewindToPurge(head *store.Head) error {
-	purgeCursor := head.GetPurgeCursor()
-	a.discardFile()
-	for _, newest := range slices.Backward(a.files) {
-		if newest.afterCursor < purgeCursor {
-			a.cursor = purgeCursor
-		}
-		if newest.afterCursor < max(purgeCursor, head.TrimCursor) {
-			break
-		}
-		if err := a.directory.Remove(newest.getName()); err != nil {
+		if err := a.removeFile(oldest); err != nil {
 			return err
 		}
-		a.files, a.cursor = slices.Clip(a.files[:len(a.files)-1]), newest.afterCursor
+		if a.isExpired(oldest, head) { // Sizes differ among voters, so another may keep what exceeds maxSize.
+			a.expiredCursor = max(a.expiredCursor, oldest.LastCursor)
+		}
+		size, a.startCursor = size-oldest.getSize(), max(a.startCursor, oldest.LastCursor)
 	}
-	return nil
+	return a.removeFiles(a.unread, func(file *summary) bool {
+		return a.isExpired(file, head) || file.LastCursor < a.startCursor || a.maxSize <= 0
+	})
+}
+
+func (a *Archive) isExpired(file *summary, head *store.Head) bool {
+	return head.Uptime-file.lastUptime > a.options.MaxAge
+}
+
+// wouldRetain reports whether enforceRetention would keep a copy of file. So a file that it has removed is not copied again.
+func (a *Archive) wouldRetain(file *summary, current *contents, head *store.Head) bool {
+	size := file.getSize() + current.getFullFileSize() // That is for the unfinished file.
+	for _, held := range current.files {
+		if held.LastCursor > file.LastCursor {
+			size += held.getSize()
+		}
+	}
+	return size <= current.maxSize && !a.isExpired(file, head) && file.AfterCursor >= head.GetPurgeCursor()
+}
+
+func (s *state) getFullFileSize() int64 { return min(maxFileSize, s.maxSize/minFilesRetained) }
+
+// enforcePurge removes the files that have purged changes. Later files that were written before the purge arrived can
+// refer to records in those, so their changes are archived again, as far as the store still has them.
+func (a *Archive) enforcePurge(head *store.Head) error {
+	purgeCursor := head.GetPurgeCursor()
+	isPurged := func(file *summary) bool { return file.AfterCursor < purgeCursor }
+	isNewPurge := a.maxSize > 0 && a.purgeCursor < purgeCursor // After a start, maxSize is 0.
+	if isNewPurge || slices.ContainsFunc(a.files, isPurged) {
+		a.discardFile()
+		if err := a.removeFiles(a.files, func(file *summary) bool { return isPurged(file) || file.AfterCursor >= head.TrimCursor }); err != nil {
+			return err
+		}
+		a.cursor = purgeCursor
+		if len(a.files) > 0 {
+			a.cursor = a.files[len(a.files)-1].LastCursor
+		}
+	}
+	a.cursor, a.expiredCursor, a.startCursor = max(a.cursor, purgeCursor), max(a.expiredCursor, purgeCursor), max(a.startCursor, purgeCursor)
+	a.purgeCursor = purgeCursor
+	return a.removeFiles(a.unread, isPurged)
 }
 
 func (a *Archive) computeSize() (size int64) {
@@ -100,14 +95,14 @@ func (a *Archive) computeSize() (size int64) {
 }
 
 // getReferenceCursor returns a cursor after which every change so far is in a recent file.
-func (a *Archive) getReferenceCursor(head *store.Head, maxSize int64) uint64 {
-	cursor, remainingSize := a.cursor, maxSize/referenceDivisor
+func (a *Archive) getReferenceCursor(head *store.Head) uint64 {
+	cursor, remainingSize := a.cursor, a.maxSize/referenceDivisor
 	for _, file := range slices.Backward(a.files) {
 		remainingSize -= file.getSize()
-		if file.lastCursor != cursor || remainingSize < 0 || head.Uptime-file.firstUptime > a.options.MaxAge/referenceDivisor {
+		if file.LastCursor < cursor || file.isDamaged.Load() || remainingSize < 0 || head.Uptime-file.firstUptime > a.options.MaxAge/referenceDivisor {
 			break
 		}
-		cursor = file.afterCursor
+		cursor = min(cursor, file.AfterCursor)
 	}
 	return cursor
 }

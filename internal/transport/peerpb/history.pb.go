@@ -34,15 +34,12 @@ type ArchiveQuery struct {
 	End          *ChangePosition `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	IsDescending bool            `protobuf:"varint,7,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
 	// Times are in Unix nanoseconds, and 0 stands for none.
-	Since       int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
-	Until       int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
-	Limit       uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
-	UndoCursor  uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
-	WithDetails bool   `protobuf:"varint,12,opt,name=with_details,json=withDetails,proto3" json:"with_details,omitempty"`
-	// A voter of an earlier release ignores this, and fails with NOT_FOUND.
-	SkipsMissingRecords bool `protobuf:"varint,13,opt,name=skips_missing_records,json=skipsMissingRecords,proto3" json:"skips_missing_records,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Since         int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
+	Limit         uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
+	UndoCursor    uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveQuery) Reset() {
@@ -152,20 +149,6 @@ func (x *ArchiveQuery) GetUndoCursor() uint64 {
 	return 0
 }
 
-func (x *ArchiveQuery) GetWithDetails() bool {
-	if x != nil {
-		return x.WithDetails
-	}
-	return false
-}
-
-func (x *ArchiveQuery) GetSkipsMissingRecords() bool {
-	if x != nil {
-		return x.SkipsMissingRecords
-	}
-	return false
-}
-
 // ChangePosition is an archive.Position.
 type ChangePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,10 +204,9 @@ func (x *ChangePosition) GetIndex() uint64 {
 
 // ArchivePage is an archive.Page.
 type ArchivePage struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Changes       []*ArchivedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	Next          *ChangePosition         `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	Details       []*ArchivedChangeDetail `protobuf:"bytes,3,rep,name=details,proto3" json:"details,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*ArchivedChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Next          *ChangePosition        `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,82 +255,6 @@ func (x *ArchivePage) GetNext() *ChangePosition {
 	return nil
 }
 
-func (x *ArchivePage) GetDetails() []*ArchivedChangeDetail {
-	if x != nil {
-		return x.Details
-	}
-	return nil
-}
-
-// ArchivedChangeDetail is an archive.ChangeDetail.
-type ArchivedChangeDetail struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Index             uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	PreviousVersion   uint64                 `protobuf:"varint,2,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
-	HasLease          bool                   `protobuf:"varint,3,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
-	UptimeNanoseconds int64                  `protobuf:"varint,4,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *ArchivedChangeDetail) Reset() {
-	*x = ArchivedChangeDetail{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchivedChangeDetail) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchivedChangeDetail) ProtoMessage() {}
-
-func (x *ArchivedChangeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchivedChangeDetail.ProtoReflect.Descriptor instead.
-func (*ArchivedChangeDetail) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ArchivedChangeDetail) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *ArchivedChangeDetail) GetPreviousVersion() uint64 {
-	if x != nil {
-		return x.PreviousVersion
-	}
-	return 0
-}
-
-func (x *ArchivedChangeDetail) GetHasLease() bool {
-	if x != nil {
-		return x.HasLease
-	}
-	return false
-}
-
-func (x *ArchivedChangeDetail) GetUptimeNanoseconds() int64 {
-	if x != nil {
-		return x.UptimeNanoseconds
-	}
-	return 0
-}
-
 // ArchivedChange is an archive.Change.
 type ArchivedChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +270,7 @@ type ArchivedChange struct {
 
 func (x *ArchivedChange) Reset() {
 	*x = ArchivedChange{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +282,7 @@ func (x *ArchivedChange) String() string {
 func (*ArchivedChange) ProtoMessage() {}
 
 func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +295,7 @@ func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedChange.ProtoReflect.Descriptor instead.
 func (*ArchivedChange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchivedChange) GetKey() []byte {
@@ -434,11 +340,387 @@ func (x *ArchivedChange) GetTime() int64 {
 	return 0
 }
 
+// CursorSpan is an archive.Span.
+type CursorSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterCursor   uint64                 `protobuf:"varint,1,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	LastCursor    uint64                 `protobuf:"varint,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CursorSpan) Reset() {
+	*x = CursorSpan{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CursorSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CursorSpan) ProtoMessage() {}
+
+func (x *CursorSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CursorSpan.ProtoReflect.Descriptor instead.
+func (*CursorSpan) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CursorSpan) GetAfterCursor() uint64 {
+	if x != nil {
+		return x.AfterCursor
+	}
+	return 0
+}
+
+func (x *CursorSpan) GetLastCursor() uint64 {
+	if x != nil {
+		return x.LastCursor
+	}
+	return 0
+}
+
+type ListHistoryFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Spans         []*CursorSpan          `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoryFilesRequest) Reset() {
+	*x = ListHistoryFilesRequest{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoryFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoryFilesRequest) ProtoMessage() {}
+
+func (x *ListHistoryFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoryFilesRequest.ProtoReflect.Descriptor instead.
+func (*ListHistoryFilesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListHistoryFilesRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *ListHistoryFilesRequest) GetSpans() []*CursorSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// HistoryListing is an archive.Listing.
+type HistoryListing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*ListedHistoryFile   `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	PurgeCursor   uint64                 `protobuf:"varint,2,opt,name=purge_cursor,json=purgeCursor,proto3" json:"purge_cursor,omitempty"`
+	StartCursor   uint64                 `protobuf:"varint,3,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	Pending       *CursorSpan            `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	Backlog       float64                `protobuf:"fixed64,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	IsArchiving   bool                   `protobuf:"varint,6,opt,name=is_archiving,json=isArchiving,proto3" json:"is_archiving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryListing) Reset() {
+	*x = HistoryListing{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryListing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryListing) ProtoMessage() {}
+
+func (x *HistoryListing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryListing.ProtoReflect.Descriptor instead.
+func (*HistoryListing) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HistoryListing) GetFiles() []*ListedHistoryFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *HistoryListing) GetPurgeCursor() uint64 {
+	if x != nil {
+		return x.PurgeCursor
+	}
+	return 0
+}
+
+func (x *HistoryListing) GetStartCursor() uint64 {
+	if x != nil {
+		return x.StartCursor
+	}
+	return 0
+}
+
+func (x *HistoryListing) GetPending() *CursorSpan {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *HistoryListing) GetBacklog() float64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *HistoryListing) GetIsArchiving() bool {
+	if x != nil {
+		return x.IsArchiving
+	}
+	return false
+}
+
+// ListedHistoryFile is an archive.ListedFile.
+type ListedHistoryFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Footer        []byte                 `protobuf:"bytes,1,opt,name=footer,proto3" json:"footer,omitempty"`
+	IsDamaged     bool                   `protobuf:"varint,2,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedHistoryFile) Reset() {
+	*x = ListedHistoryFile{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedHistoryFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedHistoryFile) ProtoMessage() {}
+
+func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedHistoryFile.ProtoReflect.Descriptor instead.
+func (*ListedHistoryFile) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListedHistoryFile) GetFooter() []byte {
+	if x != nil {
+		return x.Footer
+	}
+	return nil
+}
+
+func (x *ListedHistoryFile) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
+}
+
+type HistoryFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The footer includes the cluster ID.
+	Footer        []byte `protobuf:"bytes,1,opt,name=footer,proto3" json:"footer,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryFileRequest) Reset() {
+	*x = HistoryFileRequest{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryFileRequest) ProtoMessage() {}
+
+func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryFileRequest.ProtoReflect.Descriptor instead.
+func (*HistoryFileRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryFileRequest) GetFooter() []byte {
+	if x != nil {
+		return x.Footer
+	}
+	return nil
+}
+
+func (x *HistoryFileRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type HistoryFileChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryFileChunk) Reset() {
+	*x = HistoryFileChunk{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryFileChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryFileChunk) ProtoMessage() {}
+
+func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryFileChunk.ProtoReflect.Descriptor instead.
+func (*HistoryFileChunk) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryFileChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ReportDamageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDamageResponse) Reset() {
+	*x = ReportDamageResponse{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDamageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDamageResponse) ProtoMessage() {}
+
+func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
+func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
+}
+
 var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xbb\x03\n" +
+	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xf0\x02\n" +
 	"\fArchiveQuery\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x16\n" +
@@ -453,30 +735,52 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\rR\x05limit\x12\x1f\n" +
 	"\vundo_cursor\x18\v \x01(\x04R\n" +
-	"undoCursor\x12!\n" +
-	"\fwith_details\x18\f \x01(\bR\vwithDetails\x122\n" +
-	"\x15skips_missing_records\x18\r \x01(\bR\x13skipsMissingRecords\">\n" +
+	"undoCursorJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\">\n" +
 	"\x0eChangePosition\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x85\x01\n" +
 	"\vArchivePage\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .tidemark.peer.v1.ArchivedChangeR\achanges\x124\n" +
-	"\x04next\x18\x02 \x01(\v2 .tidemark.peer.v1.ChangePositionR\x04next\x12@\n" +
-	"\adetails\x18\x03 \x03(\v2&.tidemark.peer.v1.ArchivedChangeDetailR\adetails\"\xa3\x01\n" +
-	"\x14ArchivedChangeDetail\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
-	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12\x1b\n" +
-	"\thas_lease\x18\x03 \x01(\bR\bhasLease\x12-\n" +
-	"\x12uptime_nanoseconds\x18\x04 \x01(\x03R\x11uptimeNanoseconds\"\x99\x01\n" +
+	"\x04next\x18\x02 \x01(\v2 .tidemark.peer.v1.ChangePositionR\x04nextJ\x04\b\x03\x10\x04\"\x99\x01\n" +
 	"\x0eArchivedChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1b\n" +
 	"\tis_delete\x18\x03 \x01(\bR\bisDelete\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\fR\x06author\x12\x12\n" +
-	"\x04time\x18\x06 \x01(\x10R\x04time2W\n" +
+	"\x04time\x18\x06 \x01(\x10R\x04time\"P\n" +
+	"\n" +
+	"CursorSpan\x12!\n" +
+	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
+	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
+	"lastCursor\"l\n" +
+	"\x17ListHistoryFilesRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\fR\tclusterId\x122\n" +
+	"\x05spans\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x05spans\"\x86\x02\n" +
+	"\x0eHistoryListing\x129\n" +
+	"\x05files\x18\x01 \x03(\v2#.tidemark.peer.v1.ListedHistoryFileR\x05files\x12!\n" +
+	"\fpurge_cursor\x18\x02 \x01(\x04R\vpurgeCursor\x12!\n" +
+	"\fstart_cursor\x18\x03 \x01(\x04R\vstartCursor\x126\n" +
+	"\apending\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.CursorSpanR\apending\x12\x18\n" +
+	"\abacklog\x18\x05 \x01(\x01R\abacklog\x12!\n" +
+	"\fis_archiving\x18\x06 \x01(\bR\visArchiving\"J\n" +
+	"\x11ListedHistoryFile\x12\x16\n" +
+	"\x06footer\x18\x01 \x01(\fR\x06footer\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x02 \x01(\bR\tisDamaged\"D\n" +
+	"\x12HistoryFileRequest\x12\x16\n" +
+	"\x06footer\x18\x01 \x01(\fR\x06footer\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"&\n" +
+	"\x10HistoryFileChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x16\n" +
+	"\x14ReportDamageResponse2W\n" +
 	"\aHistory\x12L\n" +
-	"\vReadArchive\x12\x1e.tidemark.peer.v1.ArchiveQuery\x1a\x1d.tidemark.peer.v1.ArchivePageB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
+	"\vReadArchive\x12\x1e.tidemark.peer.v1.ArchiveQuery\x1a\x1d.tidemark.peer.v1.ArchivePage2\x9c\x02\n" +
+	"\fHistoryFiles\x12X\n" +
+	"\tListFiles\x12).tidemark.peer.v1.ListHistoryFilesRequest\x1a .tidemark.peer.v1.HistoryListing\x12T\n" +
+	"\bReadFile\x12$.tidemark.peer.v1.HistoryFileRequest\x1a\".tidemark.peer.v1.HistoryFileChunk\x12\\\n" +
+	"\fReportDamage\x12$.tidemark.peer.v1.HistoryFileRequest\x1a&.tidemark.peer.v1.ReportDamageResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_internal_transport_peerpb_history_proto_rawDescOnce sync.Once
@@ -490,27 +794,41 @@ func file_internal_transport_peerpb_history_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_history_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_transport_peerpb_history_proto_goTypes = []any{
-	(*ArchiveQuery)(nil),         // 0: tidemark.peer.v1.ArchiveQuery
-	(*ChangePosition)(nil),       // 1: tidemark.peer.v1.ChangePosition
-	(*ArchivePage)(nil),          // 2: tidemark.peer.v1.ArchivePage
-	(*ArchivedChangeDetail)(nil), // 3: tidemark.peer.v1.ArchivedChangeDetail
-	(*ArchivedChange)(nil),       // 4: tidemark.peer.v1.ArchivedChange
+	(*ArchiveQuery)(nil),            // 0: tidemark.peer.v1.ArchiveQuery
+	(*ChangePosition)(nil),          // 1: tidemark.peer.v1.ChangePosition
+	(*ArchivePage)(nil),             // 2: tidemark.peer.v1.ArchivePage
+	(*ArchivedChange)(nil),          // 3: tidemark.peer.v1.ArchivedChange
+	(*CursorSpan)(nil),              // 4: tidemark.peer.v1.CursorSpan
+	(*ListHistoryFilesRequest)(nil), // 5: tidemark.peer.v1.ListHistoryFilesRequest
+	(*HistoryListing)(nil),          // 6: tidemark.peer.v1.HistoryListing
+	(*ListedHistoryFile)(nil),       // 7: tidemark.peer.v1.ListedHistoryFile
+	(*HistoryFileRequest)(nil),      // 8: tidemark.peer.v1.HistoryFileRequest
+	(*HistoryFileChunk)(nil),        // 9: tidemark.peer.v1.HistoryFileChunk
+	(*ReportDamageResponse)(nil),    // 10: tidemark.peer.v1.ReportDamageResponse
 }
 var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
-	1, // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
-	1, // 1: tidemark.peer.v1.ArchiveQuery.end:type_name -> tidemark.peer.v1.ChangePosition
-	4, // 2: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
-	1, // 3: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
-	3, // 4: tidemark.peer.v1.ArchivePage.details:type_name -> tidemark.peer.v1.ArchivedChangeDetail
-	0, // 5: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
-	2, // 6: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
+	1,  // 1: tidemark.peer.v1.ArchiveQuery.end:type_name -> tidemark.peer.v1.ChangePosition
+	3,  // 2: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
+	1,  // 3: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
+	4,  // 4: tidemark.peer.v1.ListHistoryFilesRequest.spans:type_name -> tidemark.peer.v1.CursorSpan
+	7,  // 5: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
+	4,  // 6: tidemark.peer.v1.HistoryListing.pending:type_name -> tidemark.peer.v1.CursorSpan
+	0,  // 7: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
+	5,  // 8: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
+	8,  // 9: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
+	8,  // 10: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
+	2,  // 11: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
+	6,  // 12: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
+	9,  // 13: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
+	10, // 14: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_history_proto_init() }
@@ -524,9 +842,9 @@ func file_internal_transport_peerpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_history_proto_rawDesc), len(file_internal_transport_peerpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_internal_transport_peerpb_history_proto_goTypes,
 		DependencyIndexes: file_internal_transport_peerpb_history_proto_depIdxs,

@@ -28,8 +28,8 @@ const (
 //
 // History reads a voter's archive. The caller has checked its client's permissions.
 type HistoryClient interface {
-	// ReadArchive fails with NOT_FOUND if this voter lacks the first change of the
-	// page, and with OUT_OF_RANGE if that change was purged or is beyond the retention.
+	// If this voter lacks the first change of the page, ReadArchive fails with OUT_OF_RANGE if that change was
+	// purged or is too old, with NOT_FOUND if it otherwise precedes the retention, and with DATA_LOSS if it is in a gap.
 	ReadArchive(ctx context.Context, in *ArchiveQuery, opts ...grpc.CallOption) (*ArchivePage, error)
 }
 
@@ -57,8 +57,8 @@ func (c *historyClient) ReadArchive(ctx context.Context, in *ArchiveQuery, opts 
 //
 // History reads a voter's archive. The caller has checked its client's permissions.
 type HistoryServer interface {
-	// ReadArchive fails with NOT_FOUND if this voter lacks the first change of the
-	// page, and with OUT_OF_RANGE if that change was purged or is beyond the retention.
+	// If this voter lacks the first change of the page, ReadArchive fails with OUT_OF_RANGE if that change was
+	// purged or is too old, with NOT_FOUND if it otherwise precedes the retention, and with DATA_LOSS if it is in a gap.
 	ReadArchive(context.Context, *ArchiveQuery) (*ArchivePage, error)
 	mustEmbedUnimplementedHistoryServer()
 }
@@ -122,6 +122,190 @@ var History_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadArchive",
 			Handler:    _History_ReadArchive_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/transport/peerpb/history.proto",
+}
+
+const (
+	HistoryFiles_ListFiles_FullMethodName    = "/tidemark.peer.v1.HistoryFiles/ListFiles"
+	HistoryFiles_ReadFile_FullMethodName     = "/tidemark.peer.v1.HistoryFiles/ReadFile"
+	HistoryFiles_ReportDamage_FullMethodName = "/tidemark.peer.v1.HistoryFiles/ReportDamage"
+)
+
+// HistoryFilesClient is the client API for HistoryFiles service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// HistoryFiles is an archive.Source, for the other voters.
+type HistoryFilesClient interface {
+	ListFiles(ctx context.Context, in *ListHistoryFilesRequest, opts ...grpc.CallOption) (*HistoryListing, error)
+	// ReadFile fails with NOT_FOUND if the file is gone or unreadable.
+	ReadFile(ctx context.Context, in *HistoryFileRequest, opts ...grpc.CallOption) (*HistoryFileChunk, error)
+	ReportDamage(ctx context.Context, in *HistoryFileRequest, opts ...grpc.CallOption) (*ReportDamageResponse, error)
+}
+
+type historyFilesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewHistoryFilesClient(cc grpc.ClientConnInterface) HistoryFilesClient {
+	return &historyFilesClient{cc}
+}
+
+func (c *historyFilesClient) ListFiles(ctx context.Context, in *ListHistoryFilesRequest, opts ...grpc.CallOption) (*HistoryListing, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HistoryListing)
+	err := c.cc.Invoke(ctx, HistoryFiles_ListFiles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *historyFilesClient) ReadFile(ctx context.Context, in *HistoryFileRequest, opts ...grpc.CallOption) (*HistoryFileChunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HistoryFileChunk)
+	err := c.cc.Invoke(ctx, HistoryFiles_ReadFile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *historyFilesClient) ReportDamage(ctx context.Context, in *HistoryFileRequest, opts ...grpc.CallOption) (*ReportDamageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportDamageResponse)
+	err := c.cc.Invoke(ctx, HistoryFiles_ReportDamage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// HistoryFilesServer is the server API for HistoryFiles service.
+// All implementations must embed UnimplementedHistoryFilesServer
+// for forward compatibility.
+//
+// HistoryFiles is an archive.Source, for the other voters.
+type HistoryFilesServer interface {
+	ListFiles(context.Context, *ListHistoryFilesRequest) (*HistoryListing, error)
+	// ReadFile fails with NOT_FOUND if the file is gone or unreadable.
+	ReadFile(context.Context, *HistoryFileRequest) (*HistoryFileChunk, error)
+	ReportDamage(context.Context, *HistoryFileRequest) (*ReportDamageResponse, error)
+	mustEmbedUnimplementedHistoryFilesServer()
+}
+
+// UnimplementedHistoryFilesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedHistoryFilesServer struct{}
+
+func (UnimplementedHistoryFilesServer) ListFiles(context.Context, *ListHistoryFilesRequest) (*HistoryListing, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFiles not implemented")
+}
+func (UnimplementedHistoryFilesServer) ReadFile(context.Context, *HistoryFileRequest) (*HistoryFileChunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadFile not implemented")
+}
+func (UnimplementedHistoryFilesServer) ReportDamage(context.Context, *HistoryFileRequest) (*ReportDamageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDamage not implemented")
+}
+func (UnimplementedHistoryFilesServer) mustEmbedUnimplementedHistoryFilesServer() {}
+func (UnimplementedHistoryFilesServer) testEmbeddedByValue()                      {}
+
+// UnsafeHistoryFilesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to HistoryFilesServer will
+// result in compilation errors.
+type UnsafeHistoryFilesServer interface {
+	mustEmbedUnimplementedHistoryFilesServer()
+}
+
+func RegisterHistoryFilesServer(s grpc.ServiceRegistrar, srv HistoryFilesServer) {
+	// If the following call panics, it indicates UnimplementedHistoryFilesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&HistoryFiles_ServiceDesc, srv)
+}
+
+func _HistoryFiles_ListFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHistoryFilesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HistoryFilesServer).ListFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HistoryFiles_ListFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HistoryFilesServer).ListFiles(ctx, req.(*ListHistoryFilesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _HistoryFiles_ReadFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HistoryFilesServer).ReadFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HistoryFiles_ReadFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HistoryFilesServer).ReadFile(ctx, req.(*HistoryFileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _HistoryFiles_ReportDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HistoryFilesServer).ReportDamage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HistoryFiles_ReportDamage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HistoryFilesServer).ReportDamage(ctx, req.(*HistoryFileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// HistoryFiles_ServiceDesc is the grpc.ServiceDesc for HistoryFiles service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var HistoryFiles_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "tidemark.peer.v1.HistoryFiles",
+	HandlerType: (*HistoryFilesServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListFiles",
+			Handler:    _HistoryFiles_ListFiles_Handler,
+		},
+		{
+			MethodName: "ReadFile",
+			Handler:    _HistoryFiles_ReadFile_Handler,
+		},
+		{
+			MethodName: "ReportDamage",
+			Handler:    _HistoryFiles_ReportDamage_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

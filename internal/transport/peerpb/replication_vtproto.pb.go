@@ -1272,6 +1272,11 @@ func (m *VerifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DamagedHistoryFileCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedHistoryFileCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MissingValueCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingValueCount))
 		i--
@@ -1783,6 +1788,9 @@ func (m *VerifyResponse) SizeVT() (n int) {
 	}
 	if m.MissingValueCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingValueCount))
+	}
+	if m.DamagedHistoryFileCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DamagedHistoryFileCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4734,6 +4742,25 @@ func (m *VerifyResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissingValueCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedHistoryFileCount", wireType)
+			}
+			m.DamagedHistoryFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedHistoryFileCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

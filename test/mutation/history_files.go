@@ -1,0 +1,103 @@
+package main
+
+const (
+	archiveLoadFile    = "store/archive/load.go"
+	archiveCopyFile    = "store/archive/copy.go"
+	archiveCopyOneFile = "store/archive/copy_file.go"
+)
+
+func init() { mutations = append(mutations, historyFileMutations...) }
+
+// historyFileMutations removes each rule that makes the voters' files hold every saved change, and no purged one.
+var historyFileMutations = []mutation{
+	{
+		"history: keep the files before a purge",
+		[]edit{{archiveRetentionFile, "return file.AfterCursor < purgeCursor", "return false"}},
+		"store/archive.TestPurgeRemovesDeletedValuesButCompactionDoesNot",
+	},
+	{
+		"history: ignore a purge at the start",
+		[]edit{{archiveRetentionFile, "isNewPurge || slices.ContainsFunc(a.files, isPurged)", "isNewPurge"}},
+		"store/archive.TestPurgeThatPrecededACrashRemovesFilesAtTheStart",
+	},
+	{
+		"history: install a copy that a purge has overtaken",
+		[]edit{{archiveCopyOneFile, "a.options.Store.GetHead().GetPurgeCursor() != purgeCursor", "false"}},
+		"store/archive.TestPurgeDuringACopyRemovesItsFile",
+	},
+	{
+		"history: copy from a voter that has not applied the purge",
+		[]edit{{archiveCopyFile, " || listing.PurgeCursor < head.GetPurgeCursor()", ""}},
+		"store/archive.TestNothingIsCopiedFromAVoterThatHasNotAppliedThePurge",
+	},
+	{
+		"history: copy the oldest file first",
+		[]edit{{archiveCopyFile, " || cursor < selectedCursor", " || cursor < selectedCursor && false"}},
+		"store/archive.TestCopyTakesTheNewestFileFirstAndResumesAfterARestart",
+	},
+	{
+		"history: copy a file that the retention removes",
+		[]edit{{archiveRetentionFile, "size <= current.maxSize && ", "size > 0 && "}},
+		"store/archive.TestFileThatTheRetentionWouldRemoveIsNotCopied",
+	},
+	{
+		"history: remove a damaged file that nothing replaces",
+		[]edit{{archiveCopyFile, " && a.isCoveredByOthers(file)", ""}},
+		"store/archive.TestDamagedFileStaysUntilAWholeOneCoversIt",
+	},
+	{
+		"history: take a file without a replaced value for whole",
+		[]edit{{"store/archive/summary.go", "s.missingRecordCount == 0 && ", ""}},
+		"store/archive.TestFileThatLacksAReplacedValueIsCopiedAgain",
+	},
+	{
+		"history: take a corrupt copy for whole",
+		[]edit{{archiveCopyOneFile, "file.isDamaged.Store(len(corrupt) > 0)", ""}},
+		"store/archive.TestCopyOfTheOnlyFileKeepsItsIntactChangesAndReportsTheDamage",
+	},
+	{
+		"history: replace a damaged file with another damaged one",
+		[]edit{{archiveCopyOneFile, "needed = corrupt", "_ = corrupt"}},
+		"store/archive.TestFilesWithDifferentCorruptValuesRepairEachOther",
+	},
+	{
+		"history: count earlier transactions against the copy limit",
+		[]edit{{"store/archive/builder.go", "f.getCurrentSize()-f.transactionOffset", "f.getCurrentSize()"}},
+		"store/archive.TestCopyLimitAppliesToEachTransaction",
+	},
+	{
+		"history: forget a gap before the oldest file at a restart",
+		[]edit{{archiveLoadFile, "a.startCursor = min(a.savedStartCursor, recoveredHead.Cursor)", ""}},
+		"store/archive.TestGapOnEveryVoterIsReportedUntilAVoterFillsIt",
+	},
+	{
+		"history: report the changes of an unread file as absent",
+		[]edit{{"store/archive/read.go", "if unread.containsCursor(cursor) {", "if false {"}},
+		"store/archive.TestUnreadFileIsNotReportedAsAbsent",
+	},
+	{
+		"history: let the highest change time step back",
+		[]edit{{"model/batch/cluster.go", "max(c.MaxChangeTime, b.GetTime().UnixNano())", "b.GetTime().UnixNano()"}},
+		"model/batch.TestMaxChangeTimeIgnoresHeartbeatsAndNeverStepsBack",
+	},
+	{
+		"history: end a query with Since before a removed change that matches",
+		[]edit{{"store/archive/read.go", " && DecodeTime(maxTime).Before(r.query.Since)", ""}},
+		"store/archive.TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack",
+	},
+	{
+		"history: call a change trimmed that an unreachable voter may have",
+		[]edit{{historyFetcherFile, "case isInGap && len(failures) > 0:", "case false:"}},
+		"serving/history.TestFetcherFindsTheVoterThatHasThePage",
+	},
+	{
+		"history: order writes faster than the voters archive them",
+		[]edit{{flowControlFile, "f.throttle.recordOrdered(submission.Size)", ""}},
+		"voter.TestWriterSettlesAtTheRateOfTheArchives",
+	},
+	{
+		"history: count a failed archive as one without a backlog",
+		[]edit{{"serving/history/backlog.go", " && listing.IsArchiving", ""}},
+		"serving/history.TestBacklogIsThatOfHalfOfTheWorkingArchives",
+	},
+}
