@@ -36,6 +36,7 @@ func newAdminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newSetCommand(), newUpgradeCommand())
+	command.AddCommand(newAddVoterCommand(), newRemoveVoterCommand(), newSetVotersCommand())
 	command.AddCommand(newPermissionsCommand(), newRevokeCommand(), newResumeTTLsCommand(), newPurgeHistoryCommand())
 	return command
 }
@@ -49,26 +50,31 @@ func newVotersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if flags.isJSON() {
-				return jsonl.WriteLine(command.OutOrStdout(), response)
-			}
-			return printVoters(command.OutOrStdout(), response)
+			return printVoters(command.OutOrStdout(), flags.isJSON(), response)
 		})
 	}
 	return command
 }
 
-func printVoters(output io.Writer, response *peerpb.ListVotersResponse) error {
+func printVoters(output io.Writer, isJSON bool, response *peerpb.ListVotersResponse) error {
+	if isJSON {
+		return jsonl.WriteLine(output, response)
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tREGION\tADDRESS\tSTATE")
 	for _, voter := range response.Voters {
+		if voter.Transition != "" {
+			voter.State += ", " + voter.Transition
+		}
 		if voter.Name == response.Writer {
 			voter.State += fmt.Sprintf(", writer of epoch %d", response.Epoch)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", quoteUnprintable(voter.Name), quoteUnprintable(voter.Region), quoteUnprintable(voter.Address), voter.State)
 	}
-	if response.Problem != "" {
-		fmt.Fprintf(table, "\n%s reports: %s\n", quoteUnprintable(response.Observer), quoteUnprintable(response.Problem))
+	for _, problem := range append([]string{response.Problem}, response.Warnings...) {
+		if problem != "" {
+			fmt.Fprintf(table, "\n%s reports: %s\n", quoteUnprintable(response.Observer), quoteUnprintable(problem))
+		}
 	}
 	return table.Flush()
 }

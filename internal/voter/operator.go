@@ -49,7 +49,7 @@ func (v *Voter) GetMembershipVersion() (version *peerpb.MembershipVersion) {
 func (c *Core) getMembershipVersion() *peerpb.MembershipVersion {
 	version := &peerpb.MembershipVersion{Epoch: c.GetStatus().Epoch}
 	if membership := c.store.GetHead().Membership; membership != nil {
-		version.ReplacementCount = membership.ReplacementCount
+		version.ReplacementCount, version.ChangeCount = membership.ReplacementCount, membership.ChangeCount
 	}
 	return version
 }

@@ -111,7 +111,13 @@ type ListVotersResponse struct {
 	Writer string       `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	Voters []*VoterSlot `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Why writes have stopped, or why the observer takes no part in them.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// That of the observer's saved membership, or 0 during a catch-up.
+	ChangeCount uint64 `protobuf:"varint,6,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Whether a change of the voters is in progress.
+	IsChanging bool `protobuf:"varint,7,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
+	// Differences between the observer's configuration file and the journal.
+	Warnings      []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,13 +187,36 @@ func (x *ListVotersResponse) GetProblem() string {
 	return ""
 }
 
+func (x *ListVotersResponse) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *ListVotersResponse) GetIsChanging() bool {
+	if x != nil {
+		return x.IsChanging
+	}
+	return false
+}
+
+func (x *ListVotersResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type VoterSlot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region  string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// A consensus.VoterState. Empty in a request.
-	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// A batch.Transition. Empty in a request.
+	Transition    string `protobuf:"bytes,5,opt,name=transition,proto3" json:"transition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +275,13 @@ func (x *VoterSlot) GetAddress() string {
 func (x *VoterSlot) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *VoterSlot) GetTransition() string {
+	if x != nil {
+		return x.Transition
 	}
 	return ""
 }
@@ -399,8 +435,10 @@ type MembershipVersion struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplacementCount uint64                 `protobuf:"varint,2,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only ChangeVoters compares it. With another value, a request that would change anything is refused.
+	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipVersion) Reset() {
@@ -443,6 +481,13 @@ func (x *MembershipVersion) GetEpoch() uint64 {
 func (x *MembershipVersion) GetReplacementCount() uint64 {
 	if x != nil {
 		return x.ReplacementCount
+	}
+	return 0
+}
+
+func (x *MembershipVersion) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
 	}
 	return 0
 }
@@ -543,6 +588,146 @@ func (*ReplaceVoterResponse) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
+// ChangeVotersRequest holds a consensus.VoterChange.
+type ChangeVotersRequest struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Slots                   []*VoterSlot           `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	RemovesOthers           bool                   `protobuf:"varint,2,opt,name=removes_others,json=removesOthers,proto3" json:"removes_others,omitempty"`
+	RemovedName             string                 `protobuf:"bytes,3,opt,name=removed_name,json=removedName,proto3" json:"removed_name,omitempty"`
+	WaivesRollbackTolerance bool                   `protobuf:"varint,4,opt,name=waives_rollback_tolerance,json=waivesRollbackTolerance,proto3" json:"waives_rollback_tolerance,omitempty"`
+	ExpectedVersion         *MembershipVersion     `protobuf:"bytes,5,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// If not empty, a voter of another cluster refuses the request.
+	ClusterName   string `protobuf:"bytes,6,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeVotersRequest) Reset() {
+	*x = ChangeVotersRequest{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeVotersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeVotersRequest) ProtoMessage() {}
+
+func (x *ChangeVotersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeVotersRequest.ProtoReflect.Descriptor instead.
+func (*ChangeVotersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChangeVotersRequest) GetSlots() []*VoterSlot {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *ChangeVotersRequest) GetRemovesOthers() bool {
+	if x != nil {
+		return x.RemovesOthers
+	}
+	return false
+}
+
+func (x *ChangeVotersRequest) GetRemovedName() string {
+	if x != nil {
+		return x.RemovedName
+	}
+	return ""
+}
+
+func (x *ChangeVotersRequest) GetWaivesRollbackTolerance() bool {
+	if x != nil {
+		return x.WaivesRollbackTolerance
+	}
+	return false
+}
+
+func (x *ChangeVotersRequest) GetExpectedVersion() *MembershipVersion {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
+}
+
+func (x *ChangeVotersRequest) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
+type ChangeVotersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change is complete once ListVotersResponse has at least this change_count, and not is_changing.
+	ChangeCount uint64 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Those of the old and the new voters.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeVotersResponse) Reset() {
+	*x = ChangeVotersResponse{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeVotersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeVotersResponse) ProtoMessage() {}
+
+func (x *ChangeVotersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeVotersResponse.ProtoReflect.Descriptor instead.
+func (*ChangeVotersResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangeVotersResponse) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *ChangeVotersResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type ForceQuorumRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion *MembershipVersion     `protobuf:"bytes,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
@@ -552,7 +737,7 @@ type ForceQuorumRequest struct {
 
 func (x *ForceQuorumRequest) Reset() {
 	*x = ForceQuorumRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +749,7 @@ func (x *ForceQuorumRequest) String() string {
 func (*ForceQuorumRequest) ProtoMessage() {}
 
 func (x *ForceQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +762,7 @@ func (x *ForceQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceQuorumRequest.ProtoReflect.Descriptor instead.
 func (*ForceQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForceQuorumRequest) GetExpectedVersion() *MembershipVersion {
@@ -596,7 +781,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +793,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +806,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpgradeRequest) GetFormatVersion() uint32 {
@@ -640,7 +825,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +837,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +850,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpgradeResponse) GetFormatVersion() uint32 {
@@ -683,7 +868,7 @@ type GetStateVersionRequest struct {
 
 func (x *GetStateVersionRequest) Reset() {
 	*x = GetStateVersionRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +880,7 @@ func (x *GetStateVersionRequest) String() string {
 func (*GetStateVersionRequest) ProtoMessage() {}
 
 func (x *GetStateVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +893,7 @@ func (x *GetStateVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetStateVersionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // StateVersion identifies the state that a command applies to, so that a delayed attempt does not act on a later one.
@@ -723,7 +908,7 @@ type StateVersion struct {
 
 func (x *StateVersion) Reset() {
 	*x = StateVersion{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +920,7 @@ func (x *StateVersion) String() string {
 func (*StateVersion) ProtoMessage() {}
 
 func (x *StateVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +933,7 @@ func (x *StateVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateVersion.ProtoReflect.Descriptor instead.
 func (*StateVersion) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StateVersion) GetCursor() uint64 {
@@ -777,7 +962,7 @@ type ResumeTTLsRequest struct {
 
 func (x *ResumeTTLsRequest) Reset() {
 	*x = ResumeTTLsRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +974,7 @@ func (x *ResumeTTLsRequest) String() string {
 func (*ResumeTTLsRequest) ProtoMessage() {}
 
 func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +987,7 @@ func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
@@ -829,7 +1014,7 @@ type ResumeTTLsResponse struct {
 
 func (x *ResumeTTLsResponse) Reset() {
 	*x = ResumeTTLsResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1026,7 @@ func (x *ResumeTTLsResponse) String() string {
 func (*ResumeTTLsResponse) ProtoMessage() {}
 
 func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1039,7 @@ func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResumeTTLsResponse) GetWasSuspended() bool {
@@ -874,7 +1059,7 @@ type PurgeHistoryRequest struct {
 
 func (x *PurgeHistoryRequest) Reset() {
 	*x = PurgeHistoryRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1071,7 @@ func (x *PurgeHistoryRequest) String() string {
 func (*PurgeHistoryRequest) ProtoMessage() {}
 
 func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1084,7 @@ func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PurgeHistoryRequest) GetMaxVersion() *StateVersion {
@@ -919,7 +1104,7 @@ type PurgeHistoryResponse struct {
 
 func (x *PurgeHistoryResponse) Reset() {
 	*x = PurgeHistoryResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1116,7 @@ func (x *PurgeHistoryResponse) String() string {
 func (*PurgeHistoryResponse) ProtoMessage() {}
 
 func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1129,7 @@ func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PurgeHistoryResponse) GetCursor() uint64 {
@@ -961,33 +1146,51 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"%internal/transport/peerpb/admin.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a(internal/transport/peerpb/security.proto\"-\n" +
 	"\rAdminRedirect\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x13\n" +
-	"\x11ListVotersRequest\"\xad\x01\n" +
+	"\x11ListVotersRequest\"\x8d\x02\n" +
 	"\x12ListVotersResponse\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x03 \x01(\tR\x06writer\x123\n" +
 	"\x06voters\x18\x04 \x03(\v2\x1b.tidemark.peer.v1.VoterSlotR\x06voters\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"g\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12!\n" +
+	"\fchange_count\x18\x06 \x01(\x04R\vchangeCount\x12\x1f\n" +
+	"\vis_changing\x18\a \x01(\bR\n" +
+	"isChanging\x12\x1a\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\"\x87\x01\n" +
 	"\tVoterSlot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"/\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1e\n" +
+	"\n" +
+	"transition\x18\x05 \x01(\tR\n" +
+	"transition\"/\n" +
 	"\x0fHandOverRequest\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\tR\tsuccessor\"`\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12#\n" +
 	"\rabsent_voters\x18\x03 \x03(\tR\fabsentVoters\"\x1d\n" +
-	"\x1bGetMembershipVersionRequest\"V\n" +
+	"\x1bGetMembershipVersionRequest\"y\n" +
 	"\x11MembershipVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
-	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\"\xbf\x01\n" +
+	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\"\xbf\x01\n" +
 	"\x13ReplaceVoterRequest\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
 	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\x12N\n" +
 	"\x10expected_version\x18\x03 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"\x16\n" +
-	"\x14ReplaceVoterResponse\"d\n" +
+	"\x14ReplaceVoterResponse\"\xc1\x02\n" +
+	"\x13ChangeVotersRequest\x121\n" +
+	"\x05slots\x18\x01 \x03(\v2\x1b.tidemark.peer.v1.VoterSlotR\x05slots\x12%\n" +
+	"\x0eremoves_others\x18\x02 \x01(\bR\rremovesOthers\x12!\n" +
+	"\fremoved_name\x18\x03 \x01(\tR\vremovedName\x12:\n" +
+	"\x19waives_rollback_tolerance\x18\x04 \x01(\bR\x17waivesRollbackTolerance\x12N\n" +
+	"\x10expected_version\x18\x05 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\x12!\n" +
+	"\fcluster_name\x18\x06 \x01(\tR\vclusterName\"W\n" +
+	"\x14ChangeVotersResponse\x12!\n" +
+	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"d\n" +
 	"\x12ForceQuorumRequest\x12N\n" +
 	"\x10expected_version\x18\x01 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"7\n" +
 	"\x0eUpgradeRequest\x12%\n" +
@@ -1007,8 +1210,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\vmax_version\x18\x01 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\n" +
 	"maxVersion\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xd8\n" +
-	"\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xb7\v\n" +
 	"\x05Admin\x12^\n" +
 	"\x10GetCommandHeader\x12).tidemark.peer.v1.GetCommandHeaderRequest\x1a\x1f.tidemark.peer.v1.CommandHeader\x12W\n" +
 	"\n" +
@@ -1020,7 +1222,8 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x12GetPermissionsFile\x12+.tidemark.peer.v1.GetPermissionsFileRequest\x1a!.tidemark.peer.v1.PermissionsFile\x12L\n" +
 	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12j\n" +
 	"\x14GetMembershipVersion\x12-.tidemark.peer.v1.GetMembershipVersionRequest\x1a#.tidemark.peer.v1.MembershipVersion\x12]\n" +
-	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12R\n" +
+	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12]\n" +
+	"\fChangeVoters\x12%.tidemark.peer.v1.ChangeVotersRequest\x1a&.tidemark.peer.v1.ChangeVotersResponse\x12R\n" +
 	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
 	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12[\n" +
 	"\x0fGetStateVersion\x12(.tidemark.peer.v1.GetStateVersionRequest\x1a\x1e.tidemark.peer.v1.StateVersion\x12W\n" +
@@ -1040,7 +1243,7 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*AdminRedirect)(nil),               // 0: tidemark.peer.v1.AdminRedirect
 	(*ListVotersRequest)(nil),           // 1: tidemark.peer.v1.ListVotersRequest
@@ -1052,68 +1255,74 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*MembershipVersion)(nil),           // 7: tidemark.peer.v1.MembershipVersion
 	(*ReplaceVoterRequest)(nil),         // 8: tidemark.peer.v1.ReplaceVoterRequest
 	(*ReplaceVoterResponse)(nil),        // 9: tidemark.peer.v1.ReplaceVoterResponse
-	(*ForceQuorumRequest)(nil),          // 10: tidemark.peer.v1.ForceQuorumRequest
-	(*UpgradeRequest)(nil),              // 11: tidemark.peer.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),             // 12: tidemark.peer.v1.UpgradeResponse
-	(*GetStateVersionRequest)(nil),      // 13: tidemark.peer.v1.GetStateVersionRequest
-	(*StateVersion)(nil),                // 14: tidemark.peer.v1.StateVersion
-	(*ResumeTTLsRequest)(nil),           // 15: tidemark.peer.v1.ResumeTTLsRequest
-	(*ResumeTTLsResponse)(nil),          // 16: tidemark.peer.v1.ResumeTTLsResponse
-	(*PurgeHistoryRequest)(nil),         // 17: tidemark.peer.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),        // 18: tidemark.peer.v1.PurgeHistoryResponse
-	(*GetCommandHeaderRequest)(nil),     // 19: tidemark.peer.v1.GetCommandHeaderRequest
-	(*GetPolicyRequest)(nil),            // 20: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),        // 21: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil),   // 22: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),        // 23: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil),   // 24: tidemark.peer.v1.GetPermissionsFileRequest
-	(*CommandHeader)(nil),               // 25: tidemark.peer.v1.CommandHeader
-	(*Policy)(nil),                      // 26: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 27: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),             // 28: tidemark.peer.v1.PermissionsFile
+	(*ChangeVotersRequest)(nil),         // 10: tidemark.peer.v1.ChangeVotersRequest
+	(*ChangeVotersResponse)(nil),        // 11: tidemark.peer.v1.ChangeVotersResponse
+	(*ForceQuorumRequest)(nil),          // 12: tidemark.peer.v1.ForceQuorumRequest
+	(*UpgradeRequest)(nil),              // 13: tidemark.peer.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),             // 14: tidemark.peer.v1.UpgradeResponse
+	(*GetStateVersionRequest)(nil),      // 15: tidemark.peer.v1.GetStateVersionRequest
+	(*StateVersion)(nil),                // 16: tidemark.peer.v1.StateVersion
+	(*ResumeTTLsRequest)(nil),           // 17: tidemark.peer.v1.ResumeTTLsRequest
+	(*ResumeTTLsResponse)(nil),          // 18: tidemark.peer.v1.ResumeTTLsResponse
+	(*PurgeHistoryRequest)(nil),         // 19: tidemark.peer.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),        // 20: tidemark.peer.v1.PurgeHistoryResponse
+	(*GetCommandHeaderRequest)(nil),     // 21: tidemark.peer.v1.GetCommandHeaderRequest
+	(*GetPolicyRequest)(nil),            // 22: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 23: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 24: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 25: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil),   // 26: tidemark.peer.v1.GetPermissionsFileRequest
+	(*CommandHeader)(nil),               // 27: tidemark.peer.v1.CommandHeader
+	(*Policy)(nil),                      // 28: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 29: tidemark.peer.v1.PolicyChange
+	(*PermissionsFile)(nil),             // 30: tidemark.peer.v1.PermissionsFile
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
 	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
 	7,  // 2: tidemark.peer.v1.ReplaceVoterRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	7,  // 3: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	14, // 4: tidemark.peer.v1.ResumeTTLsRequest.expected_version:type_name -> tidemark.peer.v1.StateVersion
-	14, // 5: tidemark.peer.v1.PurgeHistoryRequest.max_version:type_name -> tidemark.peer.v1.StateVersion
-	19, // 6: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
-	1,  // 7: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	20, // 8: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	21, // 9: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	22, // 10: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	23, // 11: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	24, // 12: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
-	4,  // 13: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 14: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 15: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 16: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	11, // 17: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	13, // 18: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
-	15, // 19: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	17, // 20: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	25, // 21: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
-	2,  // 22: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	26, // 23: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	27, // 24: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	27, // 25: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	27, // 26: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	28, // 27: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 28: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 29: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 30: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	5,  // 31: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	12, // 32: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	14, // 33: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
-	16, // 34: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	18, // 35: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	21, // [21:36] is the sub-list for method output_type
-	6,  // [6:21] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 3: tidemark.peer.v1.ChangeVotersRequest.slots:type_name -> tidemark.peer.v1.VoterSlot
+	7,  // 4: tidemark.peer.v1.ChangeVotersRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	7,  // 5: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	16, // 6: tidemark.peer.v1.ResumeTTLsRequest.expected_version:type_name -> tidemark.peer.v1.StateVersion
+	16, // 7: tidemark.peer.v1.PurgeHistoryRequest.max_version:type_name -> tidemark.peer.v1.StateVersion
+	21, // 8: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
+	1,  // 9: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	22, // 10: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	23, // 11: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	24, // 12: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	25, // 13: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	26, // 14: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
+	4,  // 15: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 16: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 17: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 18: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
+	12, // 19: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	13, // 20: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	15, // 21: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
+	17, // 22: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	19, // 23: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	27, // 24: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 25: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	28, // 26: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	29, // 27: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	29, // 28: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	29, // 29: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	30, // 30: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
+	5,  // 31: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 32: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 33: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	11, // 34: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
+	5,  // 35: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	14, // 36: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	16, // 37: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
+	18, // 38: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	20, // 39: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	24, // [24:40] is the sub-list for method output_type
+	8,  // [8:24] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }
@@ -1129,7 +1338,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

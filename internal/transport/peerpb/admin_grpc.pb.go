@@ -29,6 +29,7 @@ const (
 	Admin_HandOver_FullMethodName             = "/tidemark.peer.v1.Admin/HandOver"
 	Admin_GetMembershipVersion_FullMethodName = "/tidemark.peer.v1.Admin/GetMembershipVersion"
 	Admin_ReplaceVoter_FullMethodName         = "/tidemark.peer.v1.Admin/ReplaceVoter"
+	Admin_ChangeVoters_FullMethodName         = "/tidemark.peer.v1.Admin/ChangeVoters"
 	Admin_ForceQuorum_FullMethodName          = "/tidemark.peer.v1.Admin/ForceQuorum"
 	Admin_Upgrade_FullMethodName              = "/tidemark.peer.v1.Admin/Upgrade"
 	Admin_GetStateVersion_FullMethodName      = "/tidemark.peer.v1.Admin/GetStateVersion"
@@ -58,6 +59,8 @@ type AdminClient interface {
 	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
 	GetMembershipVersion(ctx context.Context, in *GetMembershipVersionRequest, opts ...grpc.CallOption) (*MembershipVersion, error)
 	ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest, opts ...grpc.CallOption) (*ReplaceVoterResponse, error)
+	// ChangeVoters answers once the change has begun. ListVoters shows its progress.
+	ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersResponse, error)
 	ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
 	// GetStateVersion is linearizable. Older releases answer UNIMPLEMENTED, and ignore a request's StateVersion.
@@ -174,6 +177,16 @@ func (c *adminClient) ReplaceVoter(ctx context.Context, in *ReplaceVoterRequest,
 	return out, nil
 }
 
+func (c *adminClient) ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeVotersResponse)
+	err := c.cc.Invoke(ctx, Admin_ChangeVoters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(EpochChange)
@@ -246,6 +259,8 @@ type AdminServer interface {
 	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
 	GetMembershipVersion(context.Context, *GetMembershipVersionRequest) (*MembershipVersion, error)
 	ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error)
+	// ChangeVoters answers once the change has begun. ListVoters shows its progress.
+	ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersResponse, error)
 	ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error)
 	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
 	// GetStateVersion is linearizable. Older releases answer UNIMPLEMENTED, and ignore a request's StateVersion.
@@ -291,6 +306,9 @@ func (UnimplementedAdminServer) GetMembershipVersion(context.Context, *GetMember
 }
 func (UnimplementedAdminServer) ReplaceVoter(context.Context, *ReplaceVoterRequest) (*ReplaceVoterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceVoter not implemented")
+}
+func (UnimplementedAdminServer) ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeVoters not implemented")
 }
 func (UnimplementedAdminServer) ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceQuorum not implemented")
@@ -508,6 +526,24 @@ func _Admin_ReplaceVoter_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ChangeVoters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeVotersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ChangeVoters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ChangeVoters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ChangeVoters(ctx, req.(*ChangeVotersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ForceQuorum_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForceQuorumRequest)
 	if err := dec(in); err != nil {
@@ -644,6 +680,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReplaceVoter",
 			Handler:    _Admin_ReplaceVoter_Handler,
+		},
+		{
+			MethodName: "ChangeVoters",
+			Handler:    _Admin_ChangeVoters_Handler,
 		},
 		{
 			MethodName: "ForceQuorum",

@@ -24,7 +24,8 @@ import (
 
 var (
 	errNotVoter     = errors.New("this node is not a voter")
-	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, voter.ErrNotRunning, voter.ErrMembershipChanged, errDowntimeChanged}
+	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, consensus.ErrChangeInProgress,
+		voter.ErrNotRunning, voter.ErrMembershipChanged, errDowntimeChanged}
 )
 
 // Server implements peerpb.AdminServer. A node that cannot carry out a request
@@ -50,13 +51,20 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 	if s.Voter == nil {
 		return nil, s.convertError(errNotVoter)
 	}
-	view := s.Voter.GetStatus()
+	saved, view := s.Store.GetHead().Membership, s.Voter.GetStatus()
 	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.StaleReason}
+	response.Warnings = s.Voter.ListConfigurationWarnings()
+	if saved != nil && !view.CatchingUp { // During a catch-up, view can be older than saved.
+		response.ChangeCount, response.IsChanging = saved.ChangeCount, saved.IsChanging()
+	}
 	for _, slot := range view.Voters {
+		response.IsChanging = response.IsChanging || slot.Transition != ""
 		if slot.State == consensus.StateMissing {
 			slot.Address = slot.RecordedAddress
 		}
-		response.Voters = append(response.Voters, &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State)})
+		response.Voters = append(response.Voters, &peerpb.VoterSlot{
+			Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State), Transition: string(slot.Transition),
+		})
 	}
 	return response, nil
 }

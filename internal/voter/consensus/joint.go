@@ -23,6 +23,8 @@ type VoterChange struct {
 	RemovedName string
 	// WaivesRollbackTolerance allows a change that ends I16.
 	WaivesRollbackTolerance bool
+	// ExpectedChangeCount is the saved Membership.ChangeCount from before the command's first attempt.
+	ExpectedChangeCount uint64
 }
 
 // ChangeVoters makes the writer start, amend or abandon a change by joint consensus; see journal/joint-consensus.md.
@@ -43,6 +45,10 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 		return 0, err
 	case slices.Equal(slots, convertToSlots(listNewSlots(current.Voters))):
 		return current.ChangeCount, nil
+	case w.log.getSavedRecord().ChangeCount != current.ChangeCount:
+		return 0, ErrChangeInProgress
+	case change.ExpectedChangeCount != current.ChangeCount:
+		return 0, errors.New("another administrator has changed the voters since this command began")
 	case isJoint(current.Voters): // The new voters alone may save the next record, so it cannot be one that they are no quorum of.
 		return 0, ErrChangeInProgress
 	}
@@ -57,6 +63,11 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 func (c VoterChange) applyTo(current *batch.Membership) ([]config.Slot, error) {
 	if c.RemovedName != "" && !current.HasVoter(c.RemovedName) && !slices.Contains(current.RemovedNames, c.RemovedName) {
 		return nil, fmt.Errorf("%q is not a voter", c.RemovedName)
+	}
+	if c.RemovesOthers {
+		if err := config.ValidateSlots(c.Slots); err != nil {
+			return nil, err
+		}
 	}
 	var slots []config.Slot
 	for _, voter := range current.Voters {
