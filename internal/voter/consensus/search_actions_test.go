@@ -21,6 +21,8 @@ const (
 	actionHandover
 	actionForceQuorum
 	actionOneWayLink
+	// actionSetVoters needs the fourth machine, and so excludes actionClone.
+	actionSetVoters
 
 	// allActions lacks actionOneWayLink, which adds up to 12 actions to each state.
 	allActions = actionForceQuorum<<1 - 1
@@ -54,8 +56,13 @@ func (s *searchState) listActions(kinds actionKind) (actions []action) {
 		add(actionWipe, s.canLoseData(v), "wipe", (*searchState).wipeDisk)
 		add(actionClone, s.canClone(v), "back up", (*searchState).backUpDisk)
 		add(actionClone, s.canClone(v), "clone", (*searchState).startClone)
-		add(actionHandover, index < 3 && s.findWriter("ABCabc") != nil, "hand over to", (*searchState).handOverTo)
+		add(actionHandover, !isClone(v) && s.findWriter("ABCDabc") != nil, "hand over to", (*searchState).handOverTo)
 		add(actionForceQuorum, isRunning && s.canForceQuorum(index), "force", (*searchState).forceQuorum)
+	}
+	if kinds&actionSetVoters != 0 && !slices.ContainsFunc(s.voters, isClone) {
+		for _, names := range []string{"ABC", "ABD", "BCD", "ABCD"} {
+			actions = append(actions, action{"set voters " + names, func(s *searchState) bool { return s.changeVoters(names) }})
+		}
 	}
 	if kinds&actionOneWayLink != 0 {
 		actions = append(actions, s.listLinkActions()...)
@@ -111,13 +118,15 @@ func (s *searchState) describePartition(sideMask uint) string {
 
 // canLoseData allows only one slot at a time to be wiped or to have a copy (I6).
 func (s *searchState) canLoseData(target *testVoter) bool {
-	for index, v := range s.voters {
-		if (v.hasLostDisk || index >= 3) && !strings.EqualFold(v.Name, target.Name) {
+	for _, v := range s.voters {
+		if (v.hasLostDisk || isClone(v)) && !strings.EqualFold(v.Name, target.Name) {
 			return false
 		}
 	}
 	return true
 }
+
+func isClone(v *testVoter) bool { return v.Name != strings.ToUpper(v.Name) }
 
 func (s *searchState) canClone(v *testVoter) bool {
 	isForcing := func(other *testVoter) bool { return other.machine != nil && other.machine.self.report.ForcesQuorum }
@@ -127,7 +136,7 @@ func (s *searchState) canClone(v *testVoter) bool {
 // canForceQuorum is true if the command's assumptions are: no disk has
 // a copy, and the others were not forced to continue without this voter.
 func (s *searchState) canForceQuorum(index int) bool {
-	return len(s.voters) < maxMachineCount && !s.isOmitted(index)
+	return !slices.ContainsFunc(s.voters, isClone) && !s.isOmitted(index)
 }
 
 func (s *searchState) isOmitted(index int) bool {
@@ -188,6 +197,23 @@ func (s *searchState) handOverTo(v *testVoter) (isAccepted bool) {
 		if writer.machine != nil && !writer.isPaused && !strings.EqualFold(writer.Name, v.Name) {
 			_, _, err := writer.machine.HandOver(v.Name)
 			isAccepted = isAccepted || err == nil
+		}
+	}
+	return isAccepted
+}
+
+// changeVoters first starts the blank machine D.
+func (s *searchState) changeVoters(names string) (isAccepted bool) {
+	if len(s.voters) < maxMachineCount {
+		s.addBlankVoter("D", "asia")
+		s.startVoters("D")
+	}
+	for _, writer := range s.voters {
+		if writer.machine != nil && !writer.isPaused && writer.machine.GetWriter().IsWriting() {
+			change := s.newVoterChange(writer, names)
+			change.WaivesRollbackTolerance = true
+			changeCount, err := writer.machine.ChangeVoters(change)
+			isAccepted = isAccepted || err == nil && changeCount > change.ExpectedChangeCount
 		}
 	}
 	return isAccepted

@@ -71,6 +71,11 @@ func (k *keyBuilder) addProcess(v *testVoter) {
 	k.addFlags(v.task != nil, v.applyTask != nil, m.state.Vote.IsZero(), m.self.report.ForcesQuorum,
 		m.writer != nil && v.proposalTime < k.actionTime, previous.Handover.Planned && previous.Epoch >= m.log.getLast().Epoch)
 	k.addFlags(m.writer != nil && !m.writer.CanPropose(), m.log.base.Index < m.log.watermark.Index)
+	if m.writer != nil {
+		for _, slot := range m.writer.requestedSlots {
+			k.data = append(k.data, slot.Name...)
+		}
+	}
 	k.addNumbers(len(m.log.records))
 	for _, record := range m.log.records {
 		k.addRecord(record.Membership)
@@ -108,6 +113,7 @@ func (k *keyBuilder) addRecord(record *batch.Membership) {
 	for _, voter := range record.Voters {
 		k.addIncarnation(voter.Incarnation)
 		k.addDiskID(voter.Disk)
+		k.data = append(append(k.data, voter.Name...), voter.Transition...)
 	}
 	for _, v := range k.voters {
 		isOlderCopy := slices.ContainsFunc(record.Voters, func(voter batch.Voter) bool {

@@ -127,7 +127,7 @@ func (s *searchState) runRound() {
 		if v.machine == nil || v.isPaused {
 			continue
 		}
-		if writer := v.machine.GetWriter(); writer.CanPropose() && (v.proposalTime < s.actionTime || writer.GetMembershipChange() != nil) {
+		if writer := v.machine.GetWriter(); writer.CanPropose() && (v.proposalTime < s.actionTime || needsBatch(writer)) {
 			s.proposeBatch(v.Name)
 		}
 		isBusy = isBusy || v.task != nil || v.applyTask != nil || v.proposalTime == s.now
@@ -150,6 +150,16 @@ func (s *searchState) runRound() {
 			s.t.Fatalf("%s halts: %v", v.Name, v.halt)
 		}
 	}
+}
+
+// needsBatch reports whether a membership record is due, or a change of the voters waits for the next heartbeat.
+func needsBatch(w *Writer) bool {
+	lastIndex := w.log.getLastIndex()
+	awaitsHeartbeat := func(voter batch.Voter) bool {
+		_, isDue := w.planSlot(voter)
+		return voter.Transition == batch.TransitionLearner && isDue && w.getProgress(w.peers.findPeer(voter.Name)).changeIndex > lastIndex
+	}
+	return w.GetMembershipChange() != nil || w.canEnterJoint(0) && w.jointIndex > lastIndex || slices.ContainsFunc(w.peers.getVoters(), awaitsHeartbeat)
 }
 
 // failDiskWork fails the apply task of a full disk, and records the writes that its disk task is about to lose.
@@ -205,8 +215,8 @@ func (s *searchState) updateFaultModel(records recordCache) {
 		if m == nil || m.getRole() != RoleColdCandidate || !slices.ContainsFunc(m.peers.all, func(p *peer) bool { return p.report.ForcesQuorum }) {
 			continue
 		}
-		for index, voter := range m.candidate.coldStart.voters {
-			if voter.Incarnation.IsZero() {
+		for index, other := range s.voters {
+			if voter, _ := findVoter(m.candidate.coldStart.voters, other.Name); voter.Incarnation.IsZero() {
 				s.omittedEpochs[index] = m.state.Epoch
 			}
 		}

@@ -37,6 +37,7 @@ func TestSearch(t *testing.T) {
 		"Healthy":      {nil, allActions, 2, 0},
 		"ForcedQuorum": {[]string{"power off C", "reboot B", "force A", "fill A", "power on C"}, forcedQuorumActions, 4, 0},
 		"Witness":      {[]string{"fill C", "clone A", "connect A|BCa", "repair C" + atAnyTransition}, actionPartition, 1, 2},
+		"VoterChange":  {[]string{"set voters BCD"}, allActions | actionSetVoters, 1, 1},
 	})
 }
 
@@ -56,6 +57,12 @@ func TestLargeSearch(t *testing.T) {
 		"OneWayLinks":          {nil, allActions | actionOneWayLink, 3, 0},
 		"OneWayLinksPreempted": {nil, actionOneWayLink | actionRestart | actionHandover, 3, 1},
 		"OneWayLinksWitness":   {witnessStart, actionOneWayLink | actionFullDisk, 3, 1},
+
+		"VoterAdded":               {[]string{"set voters ABCD"}, allActions | actionSetVoters, 2, 2},
+		"VoterExchanged":           {[]string{"set voters ABD"}, allActions | actionSetVoters, 2, 2},
+		"VoterExchangedWriter":     {[]string{"set voters BCD"}, allActions | actionSetVoters, 2, 2},
+		"VoterExchangedAndForced":  {[]string{"set voters BCD"}, forcedQuorumActions | actionReboot, 4, 1},
+		"VoterExchangedAfterForce": {slices.Concat(forcedStart, []string{"set voters ABD"}), forcedQuorumActions | actionReboot, 4, 1},
 	})
 }
 
@@ -152,7 +159,7 @@ func (s *search) listActions(state *searchState, depth int) []action {
 		return state.listActions(s.kinds)
 	}
 	name := strings.TrimSuffix(s.start[depth], atAnyTransition)
-	return slices.DeleteFunc(state.listActions(allActions|actionOneWayLink), func(a action) bool { return a.name != name })
+	return slices.DeleteFunc(state.listActions(allActions|actionOneWayLink|actionSetVoters), func(a action) bool { return a.name != name })
 }
 
 // allowsAction reports whether the bound allows an action in state, after depth others with preemptionCount preemptions.

@@ -161,7 +161,7 @@ func (c *testCluster) checkDurability(publisher *testVoter, b batch.Batch) {
 			copyCount++
 		}
 	}
-	if 2*copyCount <= len(publisher.slots) {
+	if 2*copyCount <= len(listDecidingSlots(c.getSavedMembership().Voters)) {
 		c.t.Fatalf("I1: %s published %v, which has %d confirmed copies", publisher.Name, b.GetPosition(), copyCount)
 	}
 }
