@@ -57,10 +57,11 @@ func (s *simulation) checkPublication(p *process, b batch.Batch, headEpoch uint6
 	if membership := b.GetMembership(); membership != nil {
 		s.writeTrace("%s publishes %v: %s", p.name, position, membership.Encode())
 		s.countMembershipChange(membership)
+		s.countJointPaths(membership)
 		s.recordUnnamedDisks(membership)
 		s.journal.membership = membership
 	}
-	s.checkDurability(p, position)
+	s.checkDurability(p, b)
 	s.beginLeaseChecks(b)
 	if position.Epoch < headEpoch {
 		s.countPath(pathEarlierEpochSaved)

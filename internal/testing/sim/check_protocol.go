@@ -173,10 +173,11 @@ func (s *simulation) requireSynced(position batch.Position, p *process, action s
 }
 
 // checkDurability checks that a majority of voters in two regions has confirmed a batch that p publishes (I1).
-func (s *simulation) checkDurability(p *process, position batch.Position) {
+func (s *simulation) checkDurability(p *process, b batch.Batch) {
+	position := b.GetPosition()
 	copies := s.requireSynced(position, p, "publishes").confirmedBy
 	spansRegions := slices.ContainsFunc(copies, func(m *machine) bool { return m.region != copies[0].region })
-	if 2*len(copies) <= s.scenario.voterCount || !spansRegions {
+	if !s.isSavedBy(copies, b.GetMembership() != nil) || !spansRegions {
 		s.reportViolation("I1: %s publishes %v, which only %v have confirmed", p.name, position, copies)
 	}
 }
@@ -221,7 +222,7 @@ func (s *simulation) checkElection(p *process, report *consensus.Report) {
 		s.reportViolation("I5: %s is the second writer of epoch %d", p.name, report.Epoch)
 	}
 	s.protocol.writers[report.Epoch] = report.Incarnation
-	if voters := s.protocol.durableVotes[vote{report.Epoch, report.Incarnation}]; 2*len(voters) <= s.scenario.voterCount {
+	if voters := s.protocol.durableVotes[vote{report.Epoch, report.Incarnation}]; previous.Role != consensus.RoleWriter && !hasQuorum(listLoggedVoters(p), voters) {
 		s.reportViolation("I5: %s is the writer of epoch %d with durable votes only from %v", p.name, report.Epoch, voters)
 	}
 	if saved := s.journal.getLast(); saved.Epoch < report.Epoch && saved.Index >= report.Last.Index {

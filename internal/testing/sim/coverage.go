@@ -60,6 +60,13 @@ const (
 	pathForcedForColdStart
 	pathRetrySavedAfterFailedSync
 
+	// These need VoterChangeSeedBit.
+	pathVotersChanged
+	pathVoterChangeAbandoned
+	pathJointColdStart
+	pathJointHandover
+	pathJointFailover
+
 	// PathCount is the number of paths.
 	PathCount
 )
@@ -91,6 +98,11 @@ var pathNames = [PathCount]string{
 	pathReadChecked:               "read checked",
 	pathReadTrimmed:               "read below the trim point",
 	pathValueFetched:              "read fetched a missing value",
+	pathVotersChanged:             "voters changed",
+	pathVoterChangeAbandoned:      "change of the voters abandoned",
+	pathJointColdStart:            "cold start under a joint record",
+	pathJointHandover:             "handover under a joint record",
+	pathJointFailover:             "failover under a joint record",
 	pathFailover:                  "failover",
 	pathPlannedHandover:           "planned handover",
 	pathColdStart:                 "cold start after the first",

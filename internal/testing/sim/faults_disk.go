@@ -79,8 +79,8 @@ func (m *machine) mayLackData() bool { return m.hasLostData || m.hasFlippedBit }
 
 // canLoseData keeps a run within the fault model: at most a minority of the voters has lost data (I6).
 func (s *simulation) canLoseData(target *machine) bool {
-	affected := slices.DeleteFunc(s.listVoters(), func(m *machine) bool { return m != target && !m.mayLackData() })
-	return !target.isVoter() || !target.isRetired && 2*len(affected) < s.scenario.voterCount && s.now >= s.faults.forcedUntil
+	losesHalf := func(voters []*machine) bool { return 2*s.countLossyVoters(voters, target) >= len(voters) }
+	return !target.isVoter() || !target.isRetired && !slices.ContainsFunc(s.listConfigurations(), losesHalf) && s.now >= s.faults.forcedUntil
 }
 
 func (s *simulation) flipBit(m *machine) {
@@ -136,5 +136,6 @@ func (s *simulation) replaceDisk(m *machine, disk *faultfs.Memory, path Path) {
 	if m.disk = disk; m.isVoter() {
 		s.countPath(path)
 		m.hasLostData = true
+		s.changes.blankVoters = slices.DeleteFunc(s.changes.blankVoters, func(blank *machine) bool { return blank == m })
 	}
 }

@@ -52,7 +52,8 @@ func (s *simulation) handOver(successor *machine) {
 }
 
 func (s *simulation) canReplace(target *machine) bool {
-	return target.isVoter() && s.faults.replaced == nil && !s.faults.isMoving && len(s.machines) < maxMachineCount && s.canLoseData(target)
+	return target.isVoter() && s.faults.replaced == nil && !s.faults.isMoving && s.changes.newVoters == nil &&
+		len(s.machines) < maxMachineCount && s.canLoseData(target)
 }
 
 // replaceVoter moves the target's slot to a blank machine.
@@ -189,7 +190,7 @@ func (s *simulation) lacksQuorumWithoutExcludedSlots(m *machine) bool {
 		counted := slices.DeleteFunc(s.listVoters(), func(other *machine) bool {
 			return other.mayLackData() || slices.ContainsFunc(record.Voters, func(slot batch.Voter) bool { return slot.Name == other.voterName && isExcluded(slot) })
 		})
-		return 2*len(counted) <= s.scenario.voterCount
+		return !hasQuorum(listLoggedVoters(m.process), listVoterNames(counted))
 	})
 }
 

@@ -73,10 +73,10 @@ func (p *process) classifySaveGap() {
 	if !p.voter.core.IsWriter() || !p.voter.saves.isInGap(now) || p.sim.journal.membership == nil {
 		return
 	}
-	voters, heardCount, workingCount := p.sim.journal.membership.Voters, 1, 1
+	heardNames, workingNames := []string{p.voterName}, []string{p.voterName}
 	for _, sender := range h.senders {
 		if h.runningTime <= sender.reportTime+maxSaveGap {
-			heardCount++
+			heardNames = append(heardNames, sender.report.Name)
 		}
 	}
 	for _, voter := range h.loggedVoters {
@@ -91,11 +91,11 @@ func (p *process) classifySaveGap() {
 			continue
 		}
 		if r := sender.report; r.Admitted && !r.Failed && !r.CatchingUp && r.Epoch == own.Epoch && r.Last.Epoch == own.Epoch {
-			workingCount++
+			workingNames = append(workingNames, voter.Name)
 		}
 	}
-	h.hasLostQuorum = h.hasLostQuorum || 2*heardCount <= len(voters)
-	h.mayHaveLostQuorum = h.mayHaveLostQuorum || 2*workingCount <= len(voters)
+	h.hasLostQuorum = h.hasLostQuorum || !hasQuorum(h.loggedVoters, heardNames)
+	h.mayHaveLostQuorum = h.mayHaveLostQuorum || !hasQuorum(h.loggedVoters, workingNames)
 }
 
 func (p *process) receiveConsensusMessage(message consensus.Message) {

@@ -79,6 +79,9 @@ func (s *simulation) recheckRecovery(deadline time.Duration) {
 
 // findUnmetCondition returns "" if the cluster has recovered. It submits the writes that savedBy records.
 func (s *simulation) findUnmetCondition(savedBy map[*machine]bool) (unmet string) {
+	if s.changes.newVoters != nil {
+		return "the change of the voters has not completed"
+	}
 	for _, m := range s.machines {
 		if m.isRetired {
 			continue

@@ -48,6 +48,7 @@ type simulation struct {
 	journal  journalChecker
 	protocol protocolChecker
 	faults   faultInjector
+	changes  voterChanges
 	fleet    fleetChecker
 	// attempts holds every request that was submitted, by its tag in the journal.
 	attempts     attemptTable
@@ -108,6 +109,9 @@ func (s *simulation) runRandomFaults() {
 	s.startCluster()
 	s.scheduleRequests()
 	s.scheduleFaults()
+	if s.seed&VoterChangeSeedBit != 0 {
+		s.scheduleVoterChanges()
+	}
 	s.runUntil(s.scenario.faultDuration)
 	s.checkRecovery()
 	s.checkFleetRecovery()

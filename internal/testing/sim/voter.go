@@ -113,7 +113,7 @@ func (p *process) flushCore() {
 		s.wipeRetiredDisk(p.machine)
 		return
 	}
-	if (p.isRetired || p.machine == s.faults.replaced) && errors.Is(output.Halt, consensus.ErrRetired) {
+	if (p.isRetired || p.machine == s.faults.replaced || s.changes.mayRemove(p.machine)) && errors.Is(output.Halt, consensus.ErrRetired) {
 		s.countPath(pathRetiredDiskHalted)
 		s.powerOff(p.machine)
 		return
@@ -147,6 +147,7 @@ func (p *process) flushCore() {
 	if output.DiskTask != nil {
 		s.observeDiskTask(p, output.DiskTask)
 		v.contacts.recordLoggedVoters(output.DiskTask)
+		s.aimAtVoterChange(p, output.DiskTask)
 		p.scheduleDiskTask(output.DiskTask)
 	}
 	v.needsCatchUp = v.needsCatchUp || output.StartCatchUp
