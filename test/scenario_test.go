@@ -34,6 +34,8 @@ type scenario struct {
 	faultStart time.Time
 	// damaged names the nodes whose files the test has corrupted.
 	damaged []string
+	// removed names the voters that must exit, because they have lost their slots.
+	removed []string
 }
 
 func getDefaultWorkload() checker.Workload {
@@ -218,7 +220,7 @@ func (s *scenario) checkPromises() *checker.Report {
 		s.t.Logf("Nodes: %+v", s.cluster.GetNodes())
 	}
 	require.Zero(s.t, report.GetViolationCount())
-	require.Empty(s.t, s.cluster.GetExitedNodes(), "nodes exited by themselves")
+	require.ElementsMatch(s.t, s.removed, s.cluster.GetExitedNodes(), "nodes exited by themselves")
 	// Repair from a peer would hide a faulty read path from the checker.
 	for _, name := range s.listNodes(s.damaged...) {
 		require.Zero(s.t, s.countInLog(name, "is corrupt"), "%s reported corruption on an intact disk", name)

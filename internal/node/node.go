@@ -199,6 +199,9 @@ func (n *Node) describeNode() service.NodeInfo {
 		description.IsAdmitted = health.Admitted && !health.Failed
 	}
 	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings(), n.listArchiveWarnings())
+	if n.voter != nil {
+		description.Warnings = append(description.Warnings, n.voter.ListConfigurationWarnings()...)
+	}
 	if description.DiskError = replication.DiskError; replication.AddressError != nil {
 		description.Warnings = append(description.Warnings, "the advertised address accepts no connection: "+replication.AddressError.Error())
 	}

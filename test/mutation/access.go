@@ -191,7 +191,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: revoke a needed voter's key in a certificate of another role",
-		[]edit{{"voter/admin/revoke.go", "remainingCount == admittedCount", "remainingCount <= admittedCount"}},
+		[]edit{{"voter/admin/revoke.go", "len(remainingNames) == admittedCount", "len(remainingNames) <= admittedCount"}},
 		"node.TestKeyOfANeededVoterIsNotRevokedInAClientCertificate",
 	},
 	{

@@ -78,22 +78,22 @@ func (s *Server) newRevocationUpdate(ctx context.Context, certificate *x509.Cert
 		return nil, errors.New("this command runs with that certificate's key, or with an earlier certificate of that name; issue a certificate with a new key, and run it with that")
 	}
 	// A certificate of any role can have a voter's key.
-	slots := s.Voter.GetStatus().Voters
-	admittedCount, remainingCount := s.countRemainingVoters(ctx, slots, revocations)
+	view := s.Voter.GetStatus()
+	admittedCount, remainingNames := s.findRemainingVoters(ctx, view.Voters, revocations)
 	switch {
-	case subject.Role != identity.RoleVoter && remainingCount == admittedCount:
+	case subject.Role != identity.RoleVoter && len(remainingNames) == admittedCount:
 		return peerpb.NewStateUpdate(rows...), nil
-	case 2*remainingCount <= len(slots):
+	case !view.IsQuorum(remainingNames):
 		return nil, fmt.Errorf("only %d of %d voters would remain in the quorum without the key of %v; "+
-			"first give each voter that uses it a certificate with a new key, or bring the missing voters back", remainingCount, len(slots), subject)
+			"first give each voter that uses it a certificate with a new key, or bring the missing voters back", len(remainingNames), len(view.Voters), subject)
 	}
 	expected := head.State.GetRow(clusterstate.Settings, sequencer.VoterChangeSetting)
 	rows = append(rows, clusterstate.Change{Table: clusterstate.Settings, Key: sequencer.VoterChangeSetting, Value: fmt.Sprint(head.Index)})
 	return &peerpb.StateUpdate{Expected: peerpb.EncodeStateRows(expected), Changes: peerpb.EncodeStateRows(rows...)}, nil
 }
 
-// countRemainingVoters counts the admitted voters, and those of them that answer with a certificate outside revocations.
-func (s *Server) countRemainingVoters(ctx context.Context, slots []consensus.VoterStatus, revocations *clusterstate.Rows) (admittedCount, remainingCount int) {
+// findRemainingVoters counts the admitted voters, and names those of them that answer with a certificate outside revocations.
+func (s *Server) findRemainingVoters(ctx context.Context, slots []consensus.VoterStatus, revocations *clusterstate.Rows) (admittedCount int, remainingNames []string) {
 	ctx, cancel := context.WithTimeout(ctx, certificateProbeTimeout)
 	defer cancel()
 	presented := make(chan identity.Client, len(slots))
@@ -106,10 +106,10 @@ func (s *Server) countRemainingVoters(ctx context.Context, slots []consensus.Vot
 	}
 	for range admittedCount {
 		if voter := <-presented; voter.Certificate != "" && !access.IsRevoked(revocations, voter) {
-			remainingCount++
+			remainingNames = append(remainingNames, voter.Name)
 		}
 	}
-	return admittedCount, remainingCount
+	return admittedCount, remainingNames
 }
 
 // probeCertificate returns the identity that the voter at address presents now, or zero if it does not answer.

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrRetired reports a voter whose data directory has lost its slot.
-var ErrRetired = errors.New("this voter was replaced")
+var ErrRetired = errors.New("this voter was replaced or removed")
 
 // claim is the strength of a process's title to its name. Several can run with one
 // name: a replaced machine that has booted again, a clone, or a replacement that was started early.

@@ -207,3 +207,12 @@ func (w *Writer) isOutgoing() bool {
 	own, _ := findVoter(w.peers.getVoters(), w.self.name)
 	return own.Transition == batch.TransitionOutgoing
 }
+
+// IsQuorum reports whether the named voters are a quorum of the latest membership.
+func (s Status) IsQuorum(names []string) bool {
+	var voters []batch.Voter
+	for _, slot := range s.Voters {
+		voters = append(voters, slot.Voter)
+	}
+	return hasQuorum(voters, func(voter batch.Voter) bool { return slices.Contains(names, voter.Name) })
+}

@@ -147,7 +147,7 @@ func (s *baseState) lacksAdmissionProof() bool {
 // haltIfRetired waits until the mark is durable, so that the disk stays retired without any contact.
 func (s *baseState) haltIfRetired() {
 	if s.disk.state.Retired || s.state.Retired && s.failure != nil {
-		s.output.Halt = fmt.Errorf("%w: the slot of %s went from this data directory (disk %v) to another; keep it stopped, or wipe it to use it again",
+		s.output.Halt = fmt.Errorf("%w: %s has no slot with this data directory (disk %v); keep it stopped, or wipe it to use it again",
 			ErrRetired, s.self.name, s.self.report.Disk)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // VoterChangeSetting names a setting that changes with each revocation of a voter's certificate, and with each
-// replacement of a voter. A revocation expects the value from before it counted the remaining voters, so it fails if that count is outdated.
+// change of the slots. A revocation expects the value from before it counted the remaining voters, so it fails if that count is outdated.
 const VoterChangeSetting = "latest-voter-revocation"
 
 // HasUnappliedVoterChange reports whether the store lacks a change of VoterChangeSetting that has been ordered.
@@ -18,10 +18,11 @@ func (s *Sequencer) HasUnappliedVoterChange() bool {
 	return ordered != applied && ordered.GetRow(clusterstate.Settings, VoterChangeSetting) != applied.GetRow(clusterstate.Settings, VoterChangeSetting)
 }
 
-// invalidateVoterProbes changes VoterChangeSetting if next, which may be nil, replaces a voter.
+// invalidateVoterProbes changes VoterChangeSetting if next, which may be nil, changes the slots.
 func (s *Sequencer) invalidateVoterProbes(next *batch.Membership) {
-	isNew := func(voter batch.Voter) bool { return !s.authorizer.membership.HasVoter(voter.Name) }
-	if next != nil && slices.ContainsFunc(next.Voters, isNew) {
+	isSameSlot := func(a, b batch.Voter) bool { return a.Name == b.Name && a.Transition == b.Transition }
+	previous := s.authorizer.membership
+	if next != nil && (previous == nil || !slices.EqualFunc(previous.Voters, next.Voters, isSameSlot)) {
 		s.builder.ChangeState(clusterstate.Change{Table: clusterstate.Settings, Key: VoterChangeSetting, Value: fmt.Sprint("replacement ", s.getOpenIndex())})
 	}
 }
