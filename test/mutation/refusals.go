@@ -25,13 +25,15 @@ var refusalMutations = []mutation{
 		"voter.TestReplaceVoterWithAFormerNameCanBeRepeated",
 	},
 	{
-		"refusals: ignore the writer's fingerprint of a refused write",
-		[]edit{{"voter/sequencer/request_id.go", "; isFound && first.Outcome", "; false && isFound && first.Outcome"}},
-		"voter/sequencer.TestReusedIDOfARefusedIncrementIsReported",
+		"refusals: repeat a refusal for any write of the same shape",
+		[]edit{{refusalFingerprintFile, "entry.Outcome = batch.OutcomeExpired", "repeatResult(entry, first, true)"}},
+		"voter/sequencer.TestWriterWithoutTheSecretAnswersUnknown",
 	},
 	{
-		"refusals: repeat a refusal for any write of the same shape",
-		[]edit{{"voter/sequencer/refusal.go", "}, err == nil", "}, false && err == nil"}},
-		"voter/sequencer.TestReusedIDDoesNotRepeatARefusalThatIsFalseForItsWrite",
+		"refusals: compare a fingerprint that is under another secret",
+		[]edit{{refusalFingerprintFile, " && first.Cursor > s.secretRow.startCursor", ""}},
+		"voter/sequencer.TestWriterWithoutTheSecretAnswersUnknown",
 	},
 }
+
+const refusalFingerprintFile = "voter/sequencer/refusal_fingerprint.go"

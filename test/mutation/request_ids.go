@@ -43,13 +43,13 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: keep the unkeyed fingerprint",
-		[]edit{{requestIDFile, "case outcome != batch.OutcomeApplied:", "case true:\nreturn write.Fingerprint\ncase outcome != batch.OutcomeApplied:"}},
+		[]edit{{requestIDFile, "if write.KeyedFingerprint != nil {", "if true {\nreturn write.Fingerprint\n}\nif false {"}},
 		"voter/sequencer.TestCollisionOfUnkeyedFingerprintsIsNoRetry",
 	},
 	{
 		"request IDs: fingerprint the values of a refused write",
-		[]edit{{requestIDFile, "case outcome != batch.OutcomeApplied:", "case false:"}},
-		"voter/sequencer.TestRefusedEntryIsTheSameForEveryKeyAndValue",
+		[]edit{{requestIDFile, "if outcome != batch.OutcomeApplied {", "if false {"}},
+		"voter/sequencer.TestFingerprintOfARefusalDependsOnTheSecret",
 	},
 	{
 		"request IDs: forget those from before the upgrade",
@@ -78,7 +78,7 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: report any close of a saved ID as saved",
-		[]edit{{requestIDFile, "first.Outcome != batch.OutcomeApplied && write.GetCloseRequest()", "write.GetCloseRequest()"}},
+		[]edit{{requestIDFile, "case first.Outcome == batch.OutcomeClosed:", "case first.Outcome == batch.OutcomeClosed || write.GetCloseRequest():"}},
 		"voter/sequencer.TestCloseReportsSavedOnlyForTheSameTransaction",
 	},
 	{
@@ -93,7 +93,7 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: report a repeat after a denied close as a reused ID",
-		[]edit{{requestIDFile, "first.Outcome == batch.OutcomeForbidden && first.Fingerprint", "false && first.Fingerprint"}},
+		[]edit{{refusalFingerprintFile, " || first.Outcome == batch.OutcomeForbidden", ""}},
 		"voter/sequencer.TestRepeatAfterADeniedCloseRequestIsNotAReusedID",
 	},
 }

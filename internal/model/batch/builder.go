@@ -85,6 +85,9 @@ func (b *Builder) ChangeState(changes ...clusterstate.Change) {
 	if b.cluster.FormatVersion < FormatVersion2 {
 		panic(fmt.Sprintf("format version %d has no cluster state", b.cluster.FormatVersion))
 	}
+	if b.cluster.GetFeatures().HasVersionedRows {
+		changes = b.cluster.State.AssignVersion(changes...)
+	}
 	for _, change := range changes {
 		b.stateChanges = clusterstate.AppendChange(b.stateChanges, change)
 	}

@@ -44,6 +44,8 @@ const (
 	OutcomeNotInteger
 	// OutcomeOverflow means that the result of an increment does not fit in 64 bits.
 	OutcomeOverflow
+	// OutcomePrefixLocked means that the transaction would change a key under a prefix that it has not locked, and another has. It needs FormatVersion4.
+	OutcomePrefixLocked
 
 	outcomeCount
 )

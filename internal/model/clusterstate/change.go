@@ -24,6 +24,8 @@ const (
 	ReportRequests
 	// ExpiredMembers holds the nodes that have left Roster but may still answer reads. It needs format version 3.
 	ExpiredMembers
+	// PrefixLocks has a row for each locked key range, under its first key.
+	PrefixLocks
 
 	tableCount
 )

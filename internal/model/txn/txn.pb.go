@@ -139,6 +139,9 @@ const (
 	Kind_KIND_NESTED Kind = 2
 	// Adds to a decimal integer, and keeps the lease. An absent key is 0.
 	Kind_KIND_INCREMENT Kind = 3
+	// Locks a range, if it is not locked yet. Only a transaction that locks or unlocks exactly that range can then change its keys.
+	Kind_KIND_LOCK   Kind = 4
+	Kind_KIND_UNLOCK Kind = 5
 )
 
 // Enum value maps for Kind.
@@ -148,12 +151,16 @@ var (
 		1: "KIND_DELETE",
 		2: "KIND_NESTED",
 		3: "KIND_INCREMENT",
+		4: "KIND_LOCK",
+		5: "KIND_UNLOCK",
 	}
 	Kind_value = map[string]int32{
 		"KIND_PUT":       0,
 		"KIND_DELETE":    1,
 		"KIND_NESTED":    2,
 		"KIND_INCREMENT": 3,
+		"KIND_LOCK":      4,
+		"KIND_UNLOCK":    5,
 	}
 )
 
@@ -527,12 +534,14 @@ const file_internal_model_txn_txn_proto_rawDesc = "" +
 	"\x0eRELATION_EQUAL\x10\x00\x12\x16\n" +
 	"\x12RELATION_NOT_EQUAL\x10\x01\x12\x11\n" +
 	"\rRELATION_LESS\x10\x02\x12\x14\n" +
-	"\x10RELATION_GREATER\x10\x03*J\n" +
+	"\x10RELATION_GREATER\x10\x03*j\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_PUT\x10\x00\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x01\x12\x0f\n" +
 	"\vKIND_NESTED\x10\x02\x12\x12\n" +
-	"\x0eKIND_INCREMENT\x10\x03B0Z.github.com/dosmark/tidemark/internal/model/txnb\x06proto3"
+	"\x0eKIND_INCREMENT\x10\x03\x12\r\n" +
+	"\tKIND_LOCK\x10\x04\x12\x0f\n" +
+	"\vKIND_UNLOCK\x10\x05B0Z.github.com/dosmark/tidemark/internal/model/txnb\x06proto3"
 
 var (
 	file_internal_model_txn_txn_proto_rawDescOnce sync.Once

@@ -110,6 +110,11 @@ func (t *validationTotals) addOperation(operation *Operation, depth int) error {
 			return fmt.Errorf("TTL is %d ms; the limit is %d", operation.TtlMs, lease.MaxTTL)
 		}
 		return cmp.Or(kv.ValidateKey(operation.Key), kv.ValidateValue(operation.Value))
+	case Kind_KIND_LOCK, Kind_KIND_UNLOCK:
+		if len(operation.End) == 0 {
+			return errors.New("a lock needs a range")
+		}
+		return operation.GetRange().Validate()
 	case Kind_KIND_DELETE:
 		return operation.GetRange().Validate()
 	case Kind_KIND_NESTED:

@@ -86,6 +86,8 @@ type Result struct {
 	ReportIndex uint64
 	// HasMutations reports whether this attempt changed data, and so was evaluated at Cursor - 1.
 	HasMutations bool
+	// IsRepeat reports whether the writer answered a StateUpdate with the result of an earlier attempt.
+	IsRepeat bool
 	// Numbers holds the result of each increment, or what a peerpb.LeaseAction returns.
 	Numbers []int64
 }
@@ -94,7 +96,7 @@ type Result struct {
 var (
 	ErrConditionFailed   = errors.New("a condition does not hold")
 	ErrRequestClosed     = errors.New("the request ID was closed after its writer failed; use a new ID to write again")
-	ErrRequestExpired    = errors.New("the cluster cannot tell whether the request ID was used: it is older than the remembered results, or than a restore")
+	ErrRequestExpired    = errors.New("the cluster cannot tell whether the request ID was used: it is older than the remembered results, or than a restore, or its refusal cannot be compared")
 	ErrTooManyRequestIDs = errors.New("this attempt was not applied, because the client has used up its 24-hour quota of request IDs without retry_after_cursor")
 	ErrRequestIDReused   = errors.New("the request ID was already used for a different transaction")
 	ErrTooLarge          = fmt.Errorf("the transaction's ranges cover more than %d keys, counting one more for each 4 KiB of a compared value, or %d bytes of keys; use narrower ones", kv.MaxScannedKeyCount, kv.MaxEffectSize)
@@ -109,6 +111,7 @@ var (
 	ErrTooManyLeases     = errors.New("this client holds too many leases")
 	ErrNotInteger        = errors.New("the value to increment is not a decimal 64-bit integer")
 	ErrOverflow          = errors.New("the result of the increment does not fit in a signed 64-bit integer")
+	ErrPrefixLocked      = errors.New("a migration has locked the prefix; write to etcd instead, or end the migration with tidemark migrate-etcd ADDRESS PREFIX --finish")
 )
 
 // Causes that the forwarding node determines.
@@ -138,11 +141,13 @@ var errorsByOutcome = [...]error{
 	batch.OutcomeTooManyLeases:    ErrTooManyLeases,
 	batch.OutcomeNotInteger:       ErrNotInteger,
 	batch.OutcomeOverflow:         ErrOverflow,
+	batch.OutcomePrefixLocked:     ErrPrefixLocked,
 }
 
 // newRecordedResult returns the result that entry gives request.
 func newRecordedResult(request *Request, entry *batch.Entry) Result {
 	result := Result{Outcome: Refused, Err: errorsByOutcome[entry.Outcome], Cursor: entry.Cursor, HasMutations: entry.HasMutations(), Numbers: entry.Numbers.Decode()}
+	result.IsRepeat = request.StateUpdate != nil && request.ID != "" && entry.RequestID.IsZero()
 	if len(entry.Reason) > 0 {
 		result.Err = fmt.Errorf("%w: %s", result.Err, entry.Reason)
 	}

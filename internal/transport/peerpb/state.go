@@ -46,6 +46,17 @@ func (u *StateUpdate) usesTable(table clusterstate.Table) bool {
 	return slices.ContainsFunc(u.GetExpected(), isInTable) || slices.ContainsFunc(u.GetChanges(), isInTable)
 }
 
+// HoldsIn reports whether state satisfies Expected and MaxRowVersion.
+func (u *StateUpdate) HoldsIn(state *clusterstate.State) bool {
+	hasOtherValue := func(row *StateRow) bool {
+		return state.GetRows(row.decodeTable()).GetValue(string(row.Key)) != string(row.Value)
+	}
+	isNewer := func(row *StateRow) bool {
+		return u.MaxRowVersion != nil && state.GetRows(row.decodeTable()).GetVersion(string(row.Key)) > *u.MaxRowVersion
+	}
+	return !slices.ContainsFunc(u.Expected, hasOtherValue) && !slices.ContainsFunc(u.Expected, isNewer) && !slices.ContainsFunc(u.Changes, isNewer)
+}
+
 // Validate returns an error that names an unknown table or field, or an exceeded limit.
 func (u *StateUpdate) Validate() error {
 	rows := slices.Concat(u.Expected, u.Changes)

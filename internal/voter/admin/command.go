@@ -51,5 +51,5 @@ func (s *Server) SaveCommand(ctx context.Context, header *peerpb.CommandHeader, 
 	if errors.Is(result.Err, forward.ErrConditionFailed) || errors.Is(result.Err, forward.ErrRequestClosed) {
 		return false, errCommandConflict
 	}
-	return false, s.convertResult(result)
+	return result.IsRepeat, s.convertResult(result)
 }

@@ -7,13 +7,11 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// orderStateUpdate changes the cluster state if every expected row has its value.
+// orderStateUpdate changes the cluster state if the conditions of update hold.
 func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate) batch.Outcome {
 	state := s.builder.GetCluster().State
-	for _, expected := range peerpb.DecodeStateRows(update.Expected) {
-		if state.GetRows(expected.Table).GetValue(expected.Key) != expected.Value {
-			return batch.OutcomeConditionFailed
-		}
+	if !update.HoldsIn(state) {
+		return batch.OutcomeConditionFailed
 	}
 	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
@@ -46,6 +47,8 @@ type executor struct {
 	// putIndexes are the changes that a later delete may have to undo.
 	putIndexes []int
 	deleted    kv.RangeSet
+	// lockChanges has the changes of clusterstate.PrefixLocks.
+	lockChanges []clusterstate.Change
 	// numbers has the result of each increment.
 	numbers batch.Numbers
 	// copiedSize is the size of the values that come from the previous state, and not from the request.
@@ -66,7 +69,9 @@ func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, vers
 	if e.state.getValuesSize() > maxPendingSize {
 		e.compressedValues = nil
 	}
-	if e.operations, conditionsHold, err = txn.AppendSelectedOperations(e.operations, write.GetTransaction(), e.evaluateCondition); err == nil {
+	e.operations, conditionsHold, err = txn.AppendSelectedOperations(e.operations, write.GetTransaction(), e.evaluateCondition)
+	lockOperations := e.takeLockOperations()
+	if err == nil {
 		err = e.checkOperationScans()
 	}
 	if len(scans.requested) > 0 {
@@ -74,6 +79,9 @@ func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, vers
 	}
 	if err == nil {
 		err = e.executeOperations()
+	}
+	if err == nil {
+		err = e.executeLocks(lockOperations)
 	}
 	return conditionsHold, err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
 )
 
 // orderWrite appends the entry of incoming. It appends nothing if it returns an error:
@@ -13,6 +14,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	entry := batch.Entry{Origin: batch.Origin{Session: incoming.session, Sequence: write.Sequence}}
 	entry.Cursor = s.builder.GetCursor()
 	var changes []batch.Change
+	var lockChanges []clusterstate.Change
 	switch {
 	case incoming.validationErr != nil:
 		entry.Outcome, entry.Reason = batch.OutcomeInvalid, []byte(incoming.validationErr.Error())
@@ -40,7 +42,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		}
 		entry.Outcome, entry.Reason = getTransactionOutcome(conditionsHold, err)
 		if err == nil {
-			changes, entry.Numbers = s.executor.changes, s.executor.numbers
+			changes, lockChanges, entry.Numbers = s.executor.changes, s.executor.lockChanges, s.executor.numbers
 			s.scanQueue.recordCopies(s.executor.copiedSize, s.getOpenIndex())
 		}
 		if err == nil && write.ReturnsTtlClock {
@@ -52,22 +54,27 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	}
 	if !entry.RequestID.IsZero() && !entry.IsRetained && !s.admitResult(&entry, write, len(changes) > 0) {
 		entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeExpired, Cursor: s.builder.GetCursor()}}
-		changes = nil
+		changes, lockChanges = nil, nil
 	}
 	if !entry.RequestID.IsZero() {
 		entry.Fingerprint = s.computeFingerprint(write, entry.Outcome)
-		if entry.Outcome != batch.OutcomeApplied {
-			s.state.refusals.addRefusal(&entry, s.computeFingerprint(write, batch.OutcomeApplied))
-		}
 	}
 	s.builder.AppendEntry(entry, changes)
+	if len(lockChanges) > 0 {
+		s.builder.ChangeState(lockChanges...)
+	}
 	s.requestReports(write, entry.Outcome)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes, &s.executor.deleted)
 	return nil
 }
 
 func getTransactionOutcome(conditionsHold bool, err error) (outcome batch.Outcome, reason []byte) {
+	lockedPrefix, isLocked := errors.AsType[prefixLockedError](err)
 	switch {
+	case isLocked:
+		return batch.OutcomePrefixLocked, []byte(lockedPrefix.Error())
+	case errors.Is(err, errLocksNeedUpgrade), errors.Is(err, errTooManyLocks):
+		return batch.OutcomeInvalid, []byte(err.Error())
 	case errors.Is(err, errTooLarge):
 		return batch.OutcomeTooLarge, nil
 	case errors.Is(err, errKeyNotFound):

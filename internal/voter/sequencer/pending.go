@@ -26,7 +26,6 @@ type pendingState struct {
 	// lookup belongs to the write that is being ordered.
 	lookup        savedLookup
 	compactCursor uint64
-	refusals      refusalCache
 	// currentRequestCount is the number of request IDs that are recorded at the
 	// current cursor, and requestCapacity is the size of the request table.
 	currentRequestCount int

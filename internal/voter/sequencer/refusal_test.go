@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"encoding/binary"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +8,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -60,12 +57,7 @@ func TestReusedIDOfARefusedIncrementIsReportedAfterAFailover(t *testing.T) {
 	writer.saveBatches(len(writer.unsaved))
 	writer.replaceSequencer()
 	require.Equal(t, batch.OutcomeNotInteger, incrementKey("text"), "a retry")
-	var err error
-	if outcome := incrementKey("counter"); outcome != batch.OutcomeIDReused {
-		require.Equal(t, batch.OutcomeNotInteger, outcome)
-		err = errors.New("a different write got the first write's refusal")
-	}
-	knownbug.ExpectFailure(t, "K164", err, "the first write's refusal")
+	require.Equal(t, batch.OutcomeIDReused, incrementKey("counter"))
 }
 
 func TestCloseRequestOfAnotherWriteUnderARefusedIDIsReported(t *testing.T) {
@@ -82,29 +74,28 @@ func TestCloseRequestOfAnotherWriteUnderARefusedIDIsReported(t *testing.T) {
 	writer.saveBatches(len(writer.unsaved))
 	writer.replaceSequencer()
 	require.Equal(t, batch.OutcomeNotInteger, closeIncrement("text"), "a retry after a failover")
-	var err error
-	if outcome := closeIncrement("counter"); outcome != batch.OutcomeIDReused {
-		require.Equal(t, batch.OutcomeNotInteger, outcome)
-		err = errors.New("a different write got the first write's refusal")
-	}
-	knownbug.ExpectFailure(t, "K164", err, "the first write's refusal")
+	require.Equal(t, batch.OutcomeIDReused, closeIncrement("counter"))
 }
 
-func TestRefusalCacheIsBoundedAndKeepsTheLatestUseOfAnID(t *testing.T) {
-	var cache refusalCache
-	retained := batch.Entry{RequestID: batch.RequestID{15: 1}, IsRetained: true}
-	cache.addRefusal(&retained, 1)
-	var evictable batch.Entry
-	for i := range uint32(2*refusalGenerationLength + 1) {
-		binary.LittleEndian.PutUint32(evictable.RequestID[:], i+1)
-		cache.addRefusal(&evictable, i)
-	}
-	_, isFound := cache.findFingerprint(batch.RequestID{1})
-	require.False(t, isFound)
-	fingerprint, _ := cache.findFingerprint(retained.RequestID)
-	require.EqualValues(t, 1, fingerprint)
+func TestWriterWithoutTheSecretAnswersUnknown(t *testing.T) {
+	writer, incrementKey := newWriterWithRefusedIncrement(t)
+	writer.saveBatches(len(writer.unsaved))
+	writer.replaceSequencer()
+	writer.SetRefusalSecret(RefusalSecret{1})
+	require.Equal(t, batch.OutcomeExpired, incrementKey("text"))
+	require.Equal(t, batch.OutcomeExpired, incrementKey("counter"))
+}
 
-	cache.addRefusal(&batch.Entry{RequestID: retained.RequestID}, 2)
-	fingerprint, _ = cache.findFingerprint(retained.RequestID)
-	require.EqualValues(t, 2, fingerprint)
+func TestFingerprintOfARefusalDependsOnTheSecret(t *testing.T) {
+	fingerprints := map[uint32]bool{}
+	for _, secret := range []RefusalSecret{{1}, {2}, {1}} {
+		writer := newUpgradedWriter(t)
+		writer.saveTransaction(txn.NewPut([]byte("existing"), nil))
+		writer.replaceSequencer()
+		writer.SetRefusalSecret(secret)
+		entry := writer.orderAttempt(billing, newTransactionWrite(newConditionalPut("existing", "guess", 0)))
+		require.Equal(t, batch.OutcomeConditionFailed, entry.Outcome)
+		fingerprints[entry.Fingerprint] = true
+	}
+	require.Len(t, fingerprints, 2)
 }

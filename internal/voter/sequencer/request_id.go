@@ -54,19 +54,21 @@ func (s *Sequencer) claimRequestID(entry *batch.Entry, write *peerpb.ForwardedWr
 		ids = newRequestIDs(write, client)
 	}
 	if first, isKnown := s.state.lookupRequest(ids.scoped); isKnown {
-		s.answerRetry(entry, ids.scoped, first, write)
+		s.answerRetry(entry, first, write)
 		return false
 	}
 	if first, isKnown := s.state.lookupRequest(ids.shared); isKnown {
 		repeatResult(entry, first, first.Fingerprint == write.Fingerprint)
 		return false
 	}
+	// A state update does not advance the cursor, so admitResult could not keep its result in a saturated table.
+	needsRetention := write.RetryAfterCursor == 0 || write.GetStateUpdate() != nil && write.RetryAfterCursor <= s.state.saturatedCursor
 	switch {
 	case write.RetryAfterCursor != 0 && write.RetryAfterCursor <= s.state.getEvictedRequestCursor():
 		entry.Outcome = batch.OutcomeExpired
 	case write.RetryAfterCursor > entry.Cursor: // No client has seen that cursor, so it proves nothing.
 		entry.Outcome = batch.OutcomeFutureCursor
-	case write.RetryAfterCursor == 0 && !s.retainRequestID(entry, []byte(client.GetName())):
+	case needsRetention && !s.retainRequestID(entry, []byte(client.GetName())):
 	default:
 		entry.RequestID = ids.scoped
 	}
@@ -95,30 +97,17 @@ var dataOutcomes = []batch.Outcome{
 }
 
 // answerRetry gives entry the result of the first attempt with a scoped ID, if write repeats that attempt.
-func (s *Sequencer) answerRetry(entry *batch.Entry, id batch.RequestID, first store.RequestResult, write *peerpb.ForwardedWrite) {
+func (s *Sequencer) answerRetry(entry *batch.Entry, first store.RequestResult, write *peerpb.ForwardedWrite) {
 	switch {
 	case first.Outcome == batch.OutcomeClosed:
 		repeatResult(entry, first, true) // The first attempt has no transaction to compare, and either answer is a refusal.
-	case first.Outcome == batch.OutcomeForbidden && first.Fingerprint == txn.ComputeShapeFingerprint(nil):
-		repeatResult(entry, first, true) // The first attempt was a denied close request, which has no transaction either.
-	case first.Outcome != batch.OutcomeApplied && write.GetCloseRequest():
-		fingerprint, isFound := s.state.refusals.findFingerprint(id) // The journal has only the shape, which a close request lacks.
-		repeatResult(entry, first, !isFound || write.KeyedFingerprint == nil || fingerprint == *write.KeyedFingerprint)
+	case first.Outcome != batch.OutcomeApplied:
+		s.answerRetryOfRefusal(entry, first, write)
 	case write.GetCloseRequest() && write.KeyedFingerprint == nil:
 		entry.Outcome = batch.OutcomeExpired // It was sent before the cluster had a key.
-	case s.isSameTransaction(id, first, write):
-		repeatResult(entry, first, true)
 	default:
-		entry.Outcome = batch.OutcomeIDReused
+		repeatResult(entry, first, first.Fingerprint == s.computeKeyedFingerprint(write))
 	}
-}
-
-// isSameTransaction can return true for two refused writes of one shape, unless s.state.refusals has the first.
-func (s *Sequencer) isSameTransaction(id batch.RequestID, first store.RequestResult, write *peerpb.ForwardedWrite) bool {
-	if fingerprint, isFound := s.state.refusals.findFingerprint(id); isFound && first.Outcome != batch.OutcomeApplied {
-		return fingerprint == s.computeFingerprint(write, batch.OutcomeApplied)
-	}
-	return first.Fingerprint == s.computeFingerprint(write, first.Outcome) && canCauseResult(s.state.saved, write.GetTransaction(), first)
 }
 
 func repeatResult(entry *batch.Entry, first store.RequestResult, isSameTransaction bool) {
@@ -129,18 +118,20 @@ func repeatResult(entry *batch.Entry, first store.RequestResult, isSameTransacti
 	}
 }
 
-// computeFingerprint returns what the request table keeps of a write that had outcome. Every
-// node reads the journal and has the key, so nothing of a refused key or value may enter it (P2).
+// computeFingerprint returns what the request table keeps of a write that had outcome.
 func (s *Sequencer) computeFingerprint(write *peerpb.ForwardedWrite, outcome batch.Outcome) uint32 {
-	cluster := s.builder.GetCluster()
-	switch {
-	case outcome != batch.OutcomeApplied:
-		return txn.ComputeShapeFingerprint(write.GetTransaction())
-	case write.KeyedFingerprint != nil:
-		return *write.KeyedFingerprint
-	default:
-		return txn.ComputeKeyedFingerprint(txn.GetFingerprintKey(cluster.State), write.RequestId, write.GetTransaction())
+	if outcome != batch.OutcomeApplied {
+		return s.computeRefusalFingerprint(write)
 	}
+	return s.computeKeyedFingerprint(write)
+}
+
+// computeKeyedFingerprint uses a key that every node has, so the journal may hold its result only for a saved write (P2).
+func (s *Sequencer) computeKeyedFingerprint(write *peerpb.ForwardedWrite) uint32 {
+	if write.KeyedFingerprint != nil {
+		return *write.KeyedFingerprint
+	}
+	return txn.ComputeKeyedFingerprint(txn.GetFingerprintKey(s.builder.GetCluster().State), write.RequestId, write.GetTransaction())
 }
 
 // retainRequestID marks entry's ID for retention, or gives entry a refusal and returns false.

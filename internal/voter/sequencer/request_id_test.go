@@ -138,18 +138,6 @@ func TestFingerprintDependsOnASecretOfTheCluster(t *testing.T) {
 	require.Len(t, fingerprints, 2)
 }
 
-func TestRefusedEntryIsTheSameForEveryKeyAndValue(t *testing.T) {
-	first, second := newUpgradedWriter(t), newUpgradedWriter(t)
-	refused := first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7)))
-	require.Equal(t, batch.OutcomeConditionFailed, refused.Outcome)
-	second.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/bob", "654321", 7)))
-	require.Equal(t, first.unsaved, second.unsaved)
-
-	require.Equal(t, batch.OutcomeConditionFailed, first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7))).Outcome)
-	require.Equal(t, batch.OutcomeConditionFailed, first.orderAttempt(billing, &peerpb.ForwardedWrite{Kind: closeKind}).Outcome)
-	require.Equal(t, batch.OutcomeIDReused, first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 0))).Outcome)
-}
-
 func TestCloseReportsSavedOnlyForTheSameTransaction(t *testing.T) {
 	writer := newUpgradedWriter(t)
 	fingerprint := writer.orderAttempt(billing, newTransactionWrite(put)).Fingerprint
@@ -193,4 +181,24 @@ func TestExportOfRequestIDsEndsAtItsCursor(t *testing.T) {
 	require.Equal(t, earlier.RequestResult, result)
 	_, hasLater := snapshot.RetainedRequests.Lookup(later.RequestID)
 	require.False(t, hasLater)
+}
+
+func TestRefusedEntryIsTheSameForEveryKeyAndValue(t *testing.T) {
+	first := newUpgradedWriter(t).orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7)))
+	second := newUpgradedWriter(t).orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/bob", "654321", 7)))
+	require.Equal(t, batch.OutcomeConditionFailed, first.Outcome)
+	second.Fingerprint = first.Fingerprint // See TestFingerprintOfARefusalDependsOnTheSecret.
+	require.Equal(t, first, second)
+}
+
+func TestFormatVersion3KeepsOnlyTheShapeOfARefusal(t *testing.T) {
+	first, second := newTestWriter(t), newTestWriter(t)
+	require.EqualValues(t, batch.FormatVersion3, first.builder.GetCluster().FormatVersion)
+	first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7)))
+	second.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/bob", "654321", 7)))
+	require.Equal(t, first.unsaved, second.unsaved)
+
+	require.Equal(t, batch.OutcomeExpired, first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7))).Outcome)
+	require.Equal(t, batch.OutcomeExpired, first.orderAttempt(billing, &peerpb.ForwardedWrite{Kind: closeKind}).Outcome)
+	require.Equal(t, batch.OutcomeIDReused, first.orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 0))).Outcome)
 }

@@ -62,7 +62,10 @@ type Sequencer struct {
 	// downtime is the decoded row of the builder's state.
 	downtime lease.Downtime
 	// noScans collects the scan requests of a new write.
-	noScans scanSet
+	noScans       scanSet
+	refusalSecret RefusalSecret
+	// secretRow names refusalSecret, or is zero until publishRefusalSecret can use that.
+	secretRow secretRow
 }
 
 // New returns a sequencer whose first batch follows last. saved must hold every
@@ -97,6 +100,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 	}
 	s.seedGrants(request.Sender)
 	s.seedFingerprintKey(request.Session)
+	s.publishRefusalSecret()
 	for i, write := range request.Writes {
 		client := request.GetWriteClient(i)
 		if s.dropsWrite(write, request.Sender, client) {

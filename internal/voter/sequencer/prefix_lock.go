@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+)
+
+// maxLockCount bounds the work that locks add to each transaction.
+const maxLockCount = 64
+
+var (
+	errLocksNeedUpgrade = errors.New("locking a prefix needs format version 4; run tidemark admin upgrade")
+	errTooManyLocks     = fmt.Errorf("at most %d prefixes can be locked; finish another migration first", maxLockCount)
+)
+
+// prefixLockedError names the lock, and no key of the refused write, because it enters the journal (P2).
+type prefixLockedError struct{ locked kv.Range }
+
+func (e prefixLockedError) Error() string {
+	return fmt.Sprintf("PREFIX is %.256q", e.locked.Key)
+}
+
+// takeLockOperations removes the locks and unlocks from e.operations, and returns them.
+func (e *executor) takeLockOperations() (taken []*txn.Operation) {
+	e.operations = slices.DeleteFunc(e.operations, func(operation *txn.Operation) bool {
+		isTaken := operation.Kind == txn.Kind_KIND_LOCK || operation.Kind == txn.Kind_KIND_UNLOCK
+		if isTaken {
+			taken = append(taken, operation)
+		}
+		return isTaken
+	})
+	return taken
+}
+
+// executeLocks sets e.lockChanges. It fails if e.changes or a new lock touches a locked range that operations does not name.
+// A row's key and value are the Key and the End of its range, and no two ranges overlap.
+func (e *executor) executeLocks(operations []*txn.Operation) error {
+	cluster := e.builder.GetCluster()
+	if len(operations) > 0 && !cluster.GetFeatures().HasVersionedRows {
+		return errLocksNeedUpgrade
+	}
+	var locks []kv.Range
+	for key, end := range cluster.State.GetRows(clusterstate.PrefixLocks).ListFrom("") {
+		locks = append(locks, kv.Range{Key: []byte(key), End: []byte(end)})
+	}
+	otherLocks := slices.Clone(locks)
+	for _, operation := range operations {
+		keys, previousCount := operation.GetRange(), len(locks)
+		isSame := func(lock kv.Range) bool { return bytes.Equal(lock.Key, keys.Key) && bytes.Equal(lock.End, keys.End) }
+		locks, otherLocks = slices.DeleteFunc(locks, isSame), slices.DeleteFunc(otherLocks, isSame)
+		for _, lock := range locks {
+			if lock.ContainsKey(keys.Key) || keys.ContainsKey(lock.Key) {
+				return prefixLockedError{lock}
+			}
+		}
+		row := clusterstate.Change{Table: clusterstate.PrefixLocks, Key: string(keys.Key)}
+		if operation.Kind == txn.Kind_KIND_LOCK {
+			locks, row.Value = append(locks, keys), string(keys.End)
+		}
+		if len(locks) > maxLockCount {
+			return errTooManyLocks
+		}
+		if len(locks) != previousCount {
+			e.lockChanges = append(e.lockChanges, row)
+		}
+	}
+	return e.checkChangesAvoid(otherLocks)
+}
+
+// checkChangesAvoid returns an error if a change is in one of locks, which are sorted.
+func (e *executor) checkChangesAvoid(locks []kv.Range) error {
+	if len(locks) == 0 {
+		return nil
+	}
+	for i := range e.changes {
+		key := e.changes[i].Key
+		index, isFirstKey := slices.BinarySearchFunc(locks, key, func(lock kv.Range, key []byte) int { return bytes.Compare(lock.Key, key) })
+		if !isFirstKey {
+			index--
+		}
+		if index >= 0 && locks[index].ContainsKey(key) {
+			return prefixLockedError{locks[index]}
+		}
+	}
+	return nil
+}
