@@ -265,7 +265,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 		if hasAdvanced && w.cursor >= lastCursor {
 			return nil
 		}
-		if header.StaleReason != kv.StalledReplayReason && staleness.observeHeader(s, response.Header) && len(events) == 0 {
+		if !kv.IsWatchLagReason(header.StaleReason) && staleness.observeHeader(s, response.Header) && len(events) == 0 {
 			return nil
 		}
 	}

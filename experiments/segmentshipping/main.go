@@ -118,14 +118,14 @@ func copyByValue(source *store.Store, directory string) (joiner *store.Store, by
 	}
 	check(install.Commit())
 	missing := joiner.ListMissingValues()
-	var exchange snapshot.Exchange
+	var buffers snapshot.TransferBuffers
 	var buffer store.RefBuffer
 	for start := 0; start < missing.GetLength(); start += requestLength {
 		references := missing.GetRefsInto(&buffer, start, min(start+requestLength, missing.GetLength()))
-		request := exchange.BuildRequest(references)
-		response, err := exchange.AnswerRequest(source.Reader, request)
+		request := buffers.BuildRequest(references)
+		response, err := buffers.AnswerRequest(source.Reader, request)
 		check(err)
-		_, err = exchange.StoreValues(joiner, references, response)
+		_, err = buffers.StoreValues(joiner, references, response)
 		check(err)
 		byteCount += request.SizeVT() + response.SizeVT()
 	}

@@ -18,6 +18,14 @@ func CutWholeTransactions[Event interface{ GetCursor() uint64 }](pending *[]Even
 	return events[:count:count]
 }
 
-// StalledReplayReason is the stale reason of a watch on a live node that waits for a page of an archive.
+// StalledReplayReason is the stale reason of a watch on a live node that takes old changes from an archive.
 // Clients match its exact text: they keep the stream, which the node ends if no voter answers.
 const StalledReplayReason = "the watch is waiting for a voter's archive"
+
+// LaggingWatchReason is the stale reason of a watch on a live node that takes old changes from the node's store.
+const LaggingWatchReason = "the watch is behind its node"
+
+// IsWatchLagReason reports whether a stale reason concerns only its watch, so that another node would not help.
+func IsWatchLagReason(reason string) bool {
+	return reason == StalledReplayReason || reason == LaggingWatchReason
+}

@@ -191,7 +191,7 @@ func (c *Copier) startProbes(ctx context.Context, group *sync.WaitGroup) {
 // runWorker copies partitions until all are done, nothing is missing any more,
 // another snapshot is installed, or ctx ends.
 func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
-	var exchange Exchange
+	var buffers TransferBuffers
 	var references store.RefBuffer
 	for ctx.Err() == nil && c.options.Store.GetHead().MissingCount > 0 && !missing.IsOutdated() {
 		c.mutex.Lock()
@@ -206,7 +206,7 @@ func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 			syncutil.Wait(ctx, changed, busyBackoff)
 			continue
 		}
-		err := c.copyValues(ctx, &exchange, assignment, missing.GetRefsInto(&references, assignment.Partition.Start, assignment.Partition.End))
+		err := c.copyValues(ctx, &buffers, assignment, missing.GetRefsInto(&references, assignment.Partition.Start, assignment.Partition.End))
 		outcome := classifyOutcome(err)
 		if outcome == OutcomeSourceFailed && ctx.Err() == nil {
 			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", rpc.DescribeError(err))
@@ -227,19 +227,19 @@ func classifyOutcome(err error) Outcome {
 	return OutcomeSourceFailed
 }
 
-func (c *Copier) copyValues(ctx context.Context, exchange *Exchange, assignment Assignment, remaining []store.ValueRef) error {
+func (c *Copier) copyValues(ctx context.Context, buffers *TransferBuffers, assignment Assignment, remaining []store.ValueRef) error {
 	if len(remaining) == 0 {
 		return nil
 	}
 	absentCount := 0
-	err := c.useValueStream(ctx, exchange, assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
+	err := c.useValueStream(ctx, buffers, assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
 		for len(remaining) > 0 {
 			c.mutex.Lock()
 			references := c.schedule.LimitRequest(assignment, remaining)
 			c.mutex.Unlock()
 			remaining = remaining[len(references):]
 			sentAt := c.options.Clock.GetElapsed()
-			response, err := readValues(exchange.BuildRequest(references))
+			response, err := readValues(buffers.BuildRequest(references))
 			if err != nil {
 				return err
 			}
@@ -254,7 +254,7 @@ func (c *Copier) copyValues(ctx context.Context, exchange *Exchange, assignment 
 				return err
 			}
 			c.waitForSpace(ctx)
-			absent, err := exchange.StoreValues(c.options.Store, references, response)
+			absent, err := buffers.StoreValues(c.options.Store, references, response)
 			if err != nil {
 				return err
 			}

@@ -40,26 +40,26 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 		return err
 	}
 	defer c.fetchPermits.Release(1)
-	exchange := exchanges.Get()
-	defer exchanges.Put(exchange)
+	buffers := transferBufferPool.Get()
+	defer transferBufferPool.Put(buffers)
 	var failures []error
 	var backlogErr error
 	peers := c.options.Topology.ListFetchSources()
 	for _, peer := range peers {
 		var absent []store.ValueRef
-		err := c.useValueStream(ctx, exchange, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
+		err := c.useValueStream(ctx, buffers, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
 			for len(references) > 0 {
 				requested := references[:min(len(references), maxFetchLength)]
-				request := exchange.BuildRequest(requested)
+				request := buffers.BuildRequest(requested)
 				request.IsUrgent = true
 				response, err := readValues(request)
 				if err != nil {
 					return err
 				}
-				lacked, err := exchange.StoreValues(c.options.Store, requested, response)
+				lacked, err := buffers.StoreValues(c.options.Store, requested, response)
 				if errors.Is(err, store.ErrBacklogFull) {
 					backlogErr, references = err, requested // Further values would only evict these.
-					err = c.options.Store.CacheValues(exchange.records)
+					err = c.options.Store.CacheValues(buffers.records)
 				}
 				if err != nil {
 					return err
@@ -97,7 +97,7 @@ type readValuesFunc func(*peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse,
 // useValueStream calls use with a ReadValues stream to peer. A request fails once no byte has arrived for timeout.
 // The stream is closed while use is slow, as under a rate limit or on a slow disk, so that the source can serve others (I11).
 func (c *Copier) useValueStream(
-	ctx context.Context, exchange *Exchange, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error,
+	ctx context.Context, buffers *TransferBuffers, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error,
 ) error {
 	var useErr error
 	var progress transport.Progress
@@ -113,8 +113,8 @@ func (c *Copier) useValueStream(
 			}
 			defer stream.endRequest()
 			_ = stream.Send(request) // Recv returns the cause of a failure.
-			response := exchange.resetResponse()
-			err := rpc.ReceiveInto(&exchange.received, stream, response)
+			response := buffers.resetResponse()
+			err := rpc.ReceiveInto(&buffers.received, stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())
 			return response, err
 		})

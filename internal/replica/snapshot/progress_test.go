@@ -127,7 +127,7 @@ func TestFetchLeavesASilentSource(t *testing.T) {
 		f.byteDelay.Store(int64(time.Second))
 		var hasFailed atomic.Bool
 		go func() {
-			_ = f.newCopier(0).useValueStream(t.Context(), new(Exchange), f.source.peer, transport.ClassBulk, fetchTimeout, func(readValues readValuesFunc) error {
+			_ = f.newCopier(0).useValueStream(t.Context(), new(TransferBuffers), f.source.peer, transport.ClassBulk, fetchTimeout, func(readValues readValuesFunc) error {
 				_, err := readValues(&peerpb.ReadValuesRequest{})
 				hasFailed.Store(err != nil)
 				return err

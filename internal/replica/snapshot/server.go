@@ -163,9 +163,9 @@ func (e *openExport) closeExport() {
 
 // ReadValues implements peerpb.ReplicationServer.
 func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
-	exchange := exchanges.Get() // Send copies the values.
-	defer exchanges.Put(exchange)
-	request := exchange.resetRequest()
+	buffers := transferBufferPool.Get() // Send copies the values.
+	defer transferBufferPool.Put(buffers)
+	request := buffers.resetRequest()
 	if err := stream.RecvMsg(request); err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 	defer stall.Stop()
 	for {
 		startedAt := time.Now()
-		response, err := exchange.AnswerRequest(s.reader, request)
+		response, err := buffers.AnswerRequest(s.reader, request)
 		if err != nil {
 			return err
 		}
@@ -195,7 +195,7 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 		if err := stream.Send(response); err != nil {
 			return err
 		}
-		request = exchange.resetRequest()
+		request = buffers.resetRequest()
 		if err := stream.RecvMsg(request); err != nil {
 			return nil // The caller has what it needs, or is gone.
 		}

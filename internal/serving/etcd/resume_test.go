@@ -161,13 +161,25 @@ func TestWatchCanStartAtTheOldestRevisionWithoutAnArchive(t *testing.T) {
 	require.True(t, progress.IsProgressNotify())
 }
 
-func TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive(t *testing.T) {
+// The two histories have the same state at their last revision, and different events there. So "compacted" is the only answer that is true of both.
+func TestPrefixWatchAtTheOldestRevisionIsCompactedWithoutAnArchive(t *testing.T) {
 	t.Parallel()
-	node := startNodeWithEmptyArchive(t)
-	revision := node.Put(t, "key", "")
-	testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor == revision })
-	first := <-testnode.ConnectEtcdClient(t, node.Address).Watch(testnode.NewContext(t), "key", clientv3.WithPrefix(), clientv3.WithRev(int64(revision)))
-	knownbug.ExpectFailure(t, "K119", first.Err(), "required revision has been compacted")
+	for _, deletedKeys := range [][]string{{"key/a", "key/b"}, {"key/b", "key/a"}} {
+		node := startNodeWithEmptyArchive(t)
+		client, ctx := testnode.ConnectEtcdClient(t, node.Address), testnode.NewContext(t)
+		revision := node.Write(t, txn.NewPut([]byte("key/a"), nil), txn.NewPut([]byte("key/b"), nil))
+		for _, key := range deletedKeys {
+			revision = node.Write(t, txn.NewDelete(kv.Range{Key: []byte(key)}))
+		}
+		testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor == revision })
+		first := <-client.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(int64(revision)))
+		require.Empty(t, first.Events)
+		require.EqualValues(t, revision+1, first.CompactRevision)
+
+		resumed := client.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(first.CompactRevision), clientv3.WithCreatedNotify())
+		created := <-resumed
+		require.NoError(t, created.Err())
+	}
 }
 
 func TestKeyThatOneTransactionDeletesAndPutsHasItsPreviousRecord(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store/archive"
 )
 
-// replayStallTimeout is how long a watch waits for a page of an archive before its heartbeats are stale.
-const replayStallTimeout = time.Second
-
 var errNoArchives = fmt.Errorf("%w: this node cannot read the history", ErrInvalid)
 
 // hasArchives reports whether the voters archive their changes.
@@ -95,10 +92,9 @@ func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error 
 	defer heartbeats.Stop()
 	pages := make(chan replayedPage, 1)
 	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(w.cursor), End: archive.NewPositionAfter(lastCursor)}
-	var readStartTime time.Time
 	for isReading := false; !query.IsFinished(); {
 		if !isReading {
-			isReading, readStartTime = true, time.Now()
+			isReading = true
 			go func(query archive.Query) { pages <- w.readArchivePage(ctx, query) }(query)
 		}
 		var page replayedPage
@@ -112,10 +108,7 @@ func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error 
 		}
 		w.cursor = query.Start.Cursor - 1
 		page.Header, page.IsPartial = w.getHeader(), query.Start.Index > 0
-		// A node that a sibling feeds stays live although it reaches no voter.
-		if isReading && !page.IsStale() && time.Since(readStartTime) >= replayStallTimeout {
-			page.StaleReason = kv.StalledReplayReason
-		}
+		w.markIfBehind(&page.Update, kv.StalledReplayReason)
 		if err := send(page.Update); err != nil {
 			return err
 		}

@@ -84,11 +84,11 @@ func (p *process) fetchValues(references []store.ValueRef, onResponse func(found
 
 func (p *process) requestValues(source *machine, references []store.ValueRef, onResponse func(foundCount int), onTimeout func()) {
 	p.callPeer(source, func(server *process) func() {
-		var exchange snapshot.Exchange
-		response, err := exchange.AnswerRequest(server.store.Reader, exchange.BuildRequest(references))
+		var buffers snapshot.TransferBuffers
+		response, err := buffers.AnswerRequest(server.store.Reader, buffers.BuildRequest(references))
 		p.sim.requireNoError(err, "read values on "+server.name)
 		return func() {
-			absent, err := exchange.StoreValues(p.store, references, response)
+			absent, err := buffers.StoreValues(p.store, references, response)
 			p.requireDiskFault(err)
 			onResponse(len(references) - len(absent))
 		}
