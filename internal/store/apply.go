@@ -111,9 +111,10 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 // moves last.
 func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
+	var deleteCount int64
 	visitChanges(b, func(group []batch.SavedChange) {
 		a.applyChanges(group, location)
-		changeCount += len(group)
+		changeCount, deleteCount = changeCount+len(group), deleteCount+countDeletes(group)
 	})
 	compactCursor, dictionaries := collectEntries(b)
 	cluster, membership, now := a.GetHead().ApplyBatch(b), b.GetMembership(), a.options.Clock.GetElapsed()
@@ -141,6 +142,7 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 		retainedEnd:   a.retainedRequests.GetEnd(),
 		totalBytes:    previous.totalBytes + int64(b.GetSize()),
 		totalChanges:  previous.totalChanges + int64(changeCount),
+		totalDeletes:  previous.totalDeletes + deleteCount,
 	})
 	a.publishHead(b.GetClusterID())
 }
@@ -204,6 +206,15 @@ func visitChanges(b batch.Batch, handle func(group []batch.SavedChange)) {
 	for group := range slices.Chunk(b.GetChangeSet().Changes, index.GroupLength) {
 		handle(group)
 	}
+}
+
+func countDeletes(changes []batch.SavedChange) (count int64) {
+	for i := range changes {
+		if !changes[i].Exists() {
+			count++
+		}
+	}
+	return count
 }
 
 func isCreation(c *batch.SavedChange) bool { return c.PutCount == 1 }

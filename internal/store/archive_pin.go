@@ -7,6 +7,7 @@ import (
 )
 
 // The history waits for the archive until this much of it is retained, whatever Options.Retention says (I10).
+// Deletes do not count as changes here: one request can delete millions of keys, and the keys that existed bound their number.
 const (
 	maxUnarchivedBytes   = 4 << 30
 	maxUnarchivedChanges = 2 << 20
@@ -55,8 +56,7 @@ func (s *Store) OpenSiblingDirectory(path string) (*segment.Directory, []segment
 func (t *trimmer) waitsForArchive() bool {
 	base, newest := t.journal.getBase(), t.journal.getNewest()
 	oldest, cursor := t.journal.getRecord(base.position.Index+1).position, t.archivePin.cursor.Load()
-	exceedsLimits := newest.totalBytes-base.totalBytes > maxUnarchivedBytes || newest.totalChanges-base.totalChanges > maxUnarchivedChanges
-	if cursor == 0 || oldest.Cursor <= cursor || oldest.Index <= t.corruptIndex || exceedsLimits {
+	if cursor == 0 || oldest.Cursor <= cursor || oldest.Index <= t.corruptIndex || computeBacklog(base, newest) > 1 {
 		return false
 	}
 	t.archivePin.blockedCursor.Store(cursor)
@@ -67,6 +67,10 @@ func (t *trimmer) waitsForArchive() bool {
 func (r *journalReader) GetBacklog(cursor uint64) float64 {
 	batchIndex, _ := r.FindIndex(min(cursor, r.GetHead().Cursor)) // It is 0 if cursor is trimmed.
 	defer r.mutex.RLock().Unlock()
-	start, newest := r.journal.getRecord(max(batchIndex, r.GetHead().TrimIndex)), r.journal.getNewest()
-	return max(float64(newest.totalBytes-start.totalBytes)/maxUnarchivedBytes, float64(newest.totalChanges-start.totalChanges)/maxUnarchivedChanges)
+	return computeBacklog(r.journal.getRecord(max(batchIndex, r.GetHead().TrimIndex)), r.journal.getNewest())
+}
+
+func computeBacklog(start, end *batchRecord) float64 {
+	changeCount := end.totalChanges - start.totalChanges - (end.totalDeletes - start.totalDeletes)
+	return max(float64(end.totalBytes-start.totalBytes)/maxUnarchivedBytes, float64(changeCount)/maxUnarchivedChanges)
 }

@@ -35,9 +35,10 @@ type batchRecord struct {
 	historyEnd  uint64
 	requestsEnd uint64
 	retainedEnd uint64
-	// totalBytes and totalChanges are running sums over the batches, this one included.
+	// These are running sums over the batches, this one included.
 	totalBytes   int64
 	totalChanges int64
+	totalDeletes int64
 }
 
 // journal has one record for each retained batch, after one for the trim point:

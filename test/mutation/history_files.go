@@ -11,6 +11,21 @@ func init() { mutations = append(mutations, historyFileMutations...) }
 // historyFileMutations removes each rule that makes the voters' files hold every saved change, and no purged one.
 var historyFileMutations = []mutation{
 	{
+		"history: trim a large delete before it is archived",
+		[]edit{{"store/archive_pin.go", " - (end.totalDeletes - start.totalDeletes)", ""}},
+		"store/archive.TestBacklogCountsPutsButOnlyTheBytesOfDeletes",
+	},
+	{
+		"history: call a watch live that replays an archive",
+		[]edit{{serviceArchiveFile, "w.markIfBehind(&page.Update, kv.StalledReplayReason)", ""}},
+		"serving/service.TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce",
+	},
+	{
+		"history: call a watch live that is behind its store",
+		[]edit{{"serving/service/watch.go", "watch.markIfBehind(&update, kv.LaggingWatchReason)", ""}},
+		"serving/service.TestWatchIsStaleWhileItIsBehindItsNodesStore",
+	},
+	{
 		"history: keep the files before a purge",
 		[]edit{{archiveRetentionFile, "return file.AfterCursor < purgeCursor", "return false"}},
 		"store/archive.TestPurgeRemovesDeletedValuesButCompactionDoesNot",

@@ -182,6 +182,7 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if head.Index == 0 && head.Position != batch.Genesis {
 		return false, nil // A restored store may yet join a cluster that has started at a lower cursor.
 	}
+	a.startCursor = min(a.startCursor, head.Cursor)
 	if head.TrimIndex == 0 { // No change precedes the start of a restored journal.
 		a.startCursor = max(a.startCursor, head.TrimCursor)
 	}
