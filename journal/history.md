@@ -34,6 +34,8 @@ Two mistakes were found in review. A put count of 1 was taken to mean that the k
 that key. And one prefix delete copied every value that it removed, which could fill the disk before the next check of the free space.
 
 ## Gaps
+
+The copy in this section and the limit in the next were replaced; see [history files](history-files.md) and [the archive's throttle](archive-throttle.md).
 A voter that installs a snapshot has no batches for a span. Copying that span from a peer would be a second transfer protocol. Instead a page ends at a gap,
 and the node asks the other voters. A position is a cursor and an index within the transaction, which is the same on every voter, so pages of different voters join exactly.
 

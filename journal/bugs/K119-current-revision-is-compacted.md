@@ -6,8 +6,7 @@
 
 **Fix.** The watch takes that one revision's keys from a voter's archive, in the background, and their metadata from the store. Deriving the events from the
 state alone would silently omit deletes. So, except as below, the revision is still compacted if no voter has archived it: before `admin upgrade`, just after a restore or a
-purge, or after 7 idle days. The same holds if the watch's events there need `prev_kv` (K208). `etcd.TestPrefixWatchCanStartAtTheOldestRevisionWithoutAnArchive` shows that
-remainder, as an expected failure.
+purge, or after 7 idle days. The same holds if the watch's events there need `prev_kv` (K208). 
 
 **Cost.** One round trip to a voter for such a watch.
 
@@ -35,3 +34,13 @@ A watch whose events at that revision exceeded 240 KiB was compacted, to bound t
 `prev_kv` needs the replaced record's create revision, put count and lease. No archive holds them, so that needs a new format, and cannot cover what is already archived.
 
 With real processes, a new replica compacted a watch of 3,000 events of 1 KB at its oldest revision, and now delivers them all.
+
+## Second reading
+
+A model that had not written the argument checked it. It holds: the two histories have equal states, revisions and digests at R, and only the removed changes tell them apart.
+The batch hashes differ, but cannot be inverted, and a restore drops them. A tombstone for R's deletes would keep key names that a purge and the retention must erase.
+
+The argument does not cover `prev_kv` or 32 MiB of events at an *archived* oldest revision. Those are limits of the archive's format and of memory, not impossibilities.
+"Compacted" is a true answer there too, and `docs/etcd.md` states all three cases.
+
+**Test.** `etcd.TestPrefixWatchAtTheOldestRevisionIsCompactedWithoutAnArchive` runs both histories, and replaces the expected failure.

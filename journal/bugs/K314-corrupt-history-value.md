@@ -10,8 +10,14 @@
 
 **Cost.** One more round of requests for each corrupt value.
 
-**Still open.** Nothing repairs the value, so it is lost if it becomes corrupt on every voter. A corrupt index block fails all of that file's queries that need it.
+**What that left open.** Nothing repairs the value, so it is lost if it becomes corrupt on every voter. A corrupt index block fails all of that file's queries that need it.
 Removing the file at the first error was rejected on paper: it would discard intact changes that no other voter may have. Left to try are a copy that replaces the file only once it is whole, and a scrub of the archive.
-`archive.TestCorruptValueIsCopiedAgain` is expected to fail.
 
 **Test.** `archive.TestQueryCombinesArchivesWithDifferentCorruptValues`, with a mutation. The tester's case with real processes now passes.
+
+## The repair
+
+**Fix.** A query, the scrub and `verify --values` mark a file as damaged, and its span then counts as missing for [copying whole files](../history-files.md). It is removed only once whole files cover it.
+If another voter has the same file, only the corrupt extents are fetched, so two damaged copies repair each other.
+
+**Test.** `archive.TestCorruptValueIsCopiedAgain`, which was expected to fail, and the others of `verify_test.go`. `test.TestVotersRepairTheHistoryAndReportAGapThatNoneCanFill` uses real processes.

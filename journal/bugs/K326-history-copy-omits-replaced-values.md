@@ -30,7 +30,14 @@ The copier now repeats such a page with the new field `skips_missing_records`, a
 Resuming at the next transaction was rejected on paper, since it costs a query for each transaction without records.
 `archive.TestCopyOfMergedFilesHasTheRecordsAfterAMissingOne` shows it, with two mutations. The tester's case with real processes now passes.
 
-**Still open.** In both cases `revert` fails as trimmed once the other archives are gone. No answer is wrong.
+**What that left open.** In both cases `revert` fails as trimmed once the other archives are gone. No answer is wrong.
 1. The file with a gap's last ID cannot be split, so its transactions share that limit. Fix 2 can move transactions into that file, so the regression is narrowed, not excluded. A limit for each transaction was rejected on paper: replaced records could fill the file before the gap ends, and no ID would remain for the other changes.
-   `archive.TestCopyWithTheLastIDAppliesTheLimitToEachTransaction` is expected to fail.
+   `archive.TestCopyWithTheLastIDAppliesTheLimitToEachTransaction` was expected to fail.
 2. By the code, a page whose records are incomplete on every voter comes from one voter, although another may have some that this one lacks.
+
+## The redesign
+
+**Fix.** All of the above was deleted in favor of [copying whole files](../history-files.md), which cannot omit a record. The builder applies the copy limit to each transaction, so what can be undone no longer depends on where a voter ends its files.
+A file whose store lacked a replaced value says so in its footer, and is replaced by another voter's.
+
+**Test.** `archive.TestCopyHasEveryReplacedRecordOfItsSource`, `TestCopyLimitAppliesToEachTransaction` and `TestFileThatLacksAReplacedValueIsCopiedAgain`.

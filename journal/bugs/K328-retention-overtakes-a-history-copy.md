@@ -39,8 +39,15 @@ The older half cannot be split, and such a gap before the oldest file skipped wh
 With real processes, the new voter then copied the newer half within 40 s. But the next independent model tester showed two regressions with a dead voter, which is the more common fault:
 a new voter copied only the newer half in 2 of 16 replacements, and corrupt oldest files were not copied again. A test had also been weakened for it, and is restored.
 
-## Still open
+## What that left open
 
 A gap that cannot be split waits until the unreachable voter answers or is removed, while the other voters' retention removes it. That is the older half, the gap of a corrupt file, or a gap with the 4,096 IDs of an earlier release.
 Copying its end would leave no ID for changes that only that voter may have. Before the oldest file, such changes are skipped permanently instead.
-`archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive` and `TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers` are expected to fail, for the two cases of the undone attempt.
+`archive.TestNewVoterCopiesOverwritesWhileAVoterIsUnresponsive` and `TestChangesBeforeTheOlderHalfAreCopiedAfterTheirSourceRecovers` were expected to fail, for the two cases of the undone attempt.
+
+## The redesign
+
+**Fix.** All of the above was deleted in favor of [copying whole files](../history-files.md). A copy runs newest first, away from where the others delete, and nothing records that a change was skipped.
+A query that only an unreachable voter can answer fails as unavailable, where it was called trimmed.
+
+**Test.** `archive.TestChangesThatOnlyAnUnreachableVoterHasAreCopiedAfterItRecovers`, `TestCopyTakesTheNewestFileFirstAndResumesAfterARestart` and `history.TestFetcherFindsTheVoterThatHasThePage`.

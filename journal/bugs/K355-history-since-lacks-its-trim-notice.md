@@ -7,7 +7,9 @@ The history then ends without a `trim_cursor`. If a size limit removed the chang
 
 **Cause.** `hasPassedSince` takes a time before `since` in the oldest file as proof that all removed changes are older.
 
-**Status.** Open. An exact answer needs the latest time of all removed changes, which no file stores. Without `hasPassedSince`, every query with `since` reports a truncated history
-once any change has expired, which `TestHistorySinceATimeIsCompleteIfTheArchiveBeginsEarlier` forbids.
+**Fix.** The inference is gone. A query ends early only on a [recorded bound](../history-files.md#the-highest-change-time) of all earlier times.
 
-**Test.** `store/archive.TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack`, which is expected to fail.
+**Limit.** Format version 3 recorded no bound, so there the notice appears whenever a query reaches removed changes. The upgrade takes its own time as the bound of the changes before it,
+which is wrong if the clock has stepped back past the last of them at that moment.
+
+**Test.** `store/archive.TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack`, which was expected to fail, with a mutation.

@@ -12,5 +12,5 @@
 
 **Test.** `history.TestFetcherHidesPurgedChangesThatALaggingVoterHas`. The tester's script passes.
 
-**Open.** A second model tester showed that the notice remains if no change lies between the purge and `since`, because the purge's time is not stored.
-No fix was tried. `archive.TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange` is expected to fail.
+**Remainder.** A second model tester showed that the notice remained if no change lay between the purge and `since`, because no time of the purged changes was stored.
+The [highest change time](../history-files.md#the-highest-change-time) now is. `archive.TestHistorySinceATimeAfterAPurgeIsCompleteWithoutAnEarlierChange` was expected to fail, and passes.
