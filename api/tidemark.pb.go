@@ -1613,6 +1613,305 @@ func (x *RegionConfirmation) GetUnconfirmedCount() uint64 {
 	return 0
 }
 
+type BackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They apply to the start and to the end. at_cursor must be 0.
+	Options *ReadOptions `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	// If not 0, a linearizable backup ends as stale, and does not fail, if the node cannot repeat its proof within this time.
+	ProofTimeoutMs uint32 `protobuf:"varint,2,opt,name=proof_timeout_ms,json=proofTimeoutMs,proto3" json:"proof_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BackupRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *BackupRequest) GetProofTimeoutMs() uint32 {
+	if x != nil {
+		return x.ProofTimeoutMs
+	}
+	return 0
+}
+
+// BackupResponse has at most one of snapshot, tail and end.
+type BackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Beside end, it has the backup's cursor.
+	Header *Header `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The next records in key order. Each page is read at the node's cursor of its moment.
+	Snapshot []*BackupRecord `protobuf:"bytes,2,rep,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Keys that have changed since the start. A key's last record in the tail overrides every other.
+	Tail []*BackupRecord `protobuf:"bytes,3,rep,name=tail,proto3" json:"tail,omitempty"`
+	// Only the last response has it.
+	End           *BackupEnd `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BackupResponse) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetSnapshot() []*BackupRecord {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetTail() []*BackupRecord {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetEnd() *BackupEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type BackupRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// It is compressed if it is shorter than value_size.
+	StoredValue []byte `protobuf:"bytes,2,opt,name=stored_value,json=storedValue,proto3" json:"stored_value,omitempty"`
+	ValueSize   uint32 `protobuf:"varint,3,opt,name=value_size,json=valueSize,proto3" json:"value_size,omitempty"`
+	// 0 for a deleted key.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	CreateVersion uint64 `protobuf:"varint,5,opt,name=create_version,json=createVersion,proto3" json:"create_version,omitempty"`
+	PutCount      uint64 `protobuf:"varint,6,opt,name=put_count,json=putCount,proto3" json:"put_count,omitempty"`
+	Lease         int64  `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRecord) Reset() {
+	*x = BackupRecord{}
+	mi := &file_api_tidemark_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRecord) ProtoMessage() {}
+
+func (x *BackupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
+func (*BackupRecord) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BackupRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetStoredValue() []byte {
+	if x != nil {
+		return x.StoredValue
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetValueSize() uint32 {
+	if x != nil {
+		return x.ValueSize
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetCreateVersion() uint64 {
+	if x != nil {
+		return x.CreateVersion
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetPutCount() uint64 {
+	if x != nil {
+		return x.PutCount
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+type BackupEnd struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The records' part of the writer's state digest at the backup's cursor.
+	RecordDigest uint64 `protobuf:"fixed64,2,opt,name=record_digest,json=recordDigest,proto3" json:"record_digest,omitempty"`
+	// These are as in GetClusterStateResponse.
+	State         []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	UptimeNs      uint64 `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupEnd) Reset() {
+	*x = BackupEnd{}
+	mi := &file_api_tidemark_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupEnd) ProtoMessage() {}
+
+func (x *BackupEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
+func (*BackupEnd) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BackupEnd) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetRecordDigest() uint64 {
+	if x != nil {
+		return x.RecordDigest
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *BackupEnd) GetUptimeNs() uint64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 type GetClusterStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// at_cursor is ignored.
@@ -1623,7 +1922,7 @@ type GetClusterStateRequest struct {
 
 func (x *GetClusterStateRequest) Reset() {
 	*x = GetClusterStateRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1934,7 @@ func (x *GetClusterStateRequest) String() string {
 func (*GetClusterStateRequest) ProtoMessage() {}
 
 func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1947,7 @@ func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
@@ -1673,7 +1972,7 @@ type GetClusterStateResponse struct {
 
 func (x *GetClusterStateResponse) Reset() {
 	*x = GetClusterStateResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1984,7 @@ func (x *GetClusterStateResponse) String() string {
 func (*GetClusterStateResponse) ProtoMessage() {}
 
 func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1997,7 @@ func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetClusterStateResponse) GetHeader() *Header {
@@ -1739,7 +2038,7 @@ type ExportRequestIDsRequest struct {
 
 func (x *ExportRequestIDsRequest) Reset() {
 	*x = ExportRequestIDsRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2050,7 @@ func (x *ExportRequestIDsRequest) String() string {
 func (*ExportRequestIDsRequest) ProtoMessage() {}
 
 func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2063,7 @@ func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportRequestIDsRequest) GetOptions() *ReadOptions {
@@ -1786,7 +2085,7 @@ type ExportRequestIDsResponse struct {
 
 func (x *ExportRequestIDsResponse) Reset() {
 	*x = ExportRequestIDsResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2097,7 @@ func (x *ExportRequestIDsResponse) String() string {
 func (*ExportRequestIDsResponse) ProtoMessage() {}
 
 func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2110,7 @@ func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportRequestIDsResponse) GetChunk() []byte {
@@ -1845,7 +2144,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2156,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2169,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1927,7 +2226,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2238,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2251,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1988,7 +2287,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2299,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2312,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2048,7 +2347,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2359,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2372,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -2108,7 +2407,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2419,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2432,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -2178,7 +2477,7 @@ type PrefixState struct {
 
 func (x *PrefixState) Reset() {
 	*x = PrefixState{}
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2489,7 @@ func (x *PrefixState) String() string {
 func (*PrefixState) ProtoMessage() {}
 
 func (x *PrefixState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2502,7 @@ func (x *PrefixState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixState.ProtoReflect.Descriptor instead.
 func (*PrefixState) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PrefixState) GetPrefix() []byte {
@@ -2240,7 +2539,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2551,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2564,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -2306,7 +2605,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2617,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2630,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -2395,7 +2694,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2706,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2719,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2487,7 +2786,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2798,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2811,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
 }
 
 type NodeStatus struct {
@@ -2566,7 +2865,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2877,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2890,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2772,7 +3071,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3083,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3096,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -2853,7 +3152,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3164,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3177,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -2929,7 +3228,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3240,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3253,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Event) GetKey() []byte {
@@ -3014,7 +3313,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3325,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3338,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -3087,7 +3386,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3398,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3411,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -3170,7 +3469,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3481,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3494,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -3224,7 +3523,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3535,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3548,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -3277,7 +3576,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3588,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3601,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -3449,7 +3748,30 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ffenced_count\x18\x02 \x01(\x04R\vfencedCount\x12#\n" +
 	"\rexpired_count\x18\x03 \x01(\x04R\fexpiredCount\x12+\n" +
-	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\"L\n" +
+	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\"m\n" +
+	"\rBackupRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\x12(\n" +
+	"\x10proof_timeout_ms\x18\x02 \x01(\rR\x0eproofTimeoutMs\"\xcd\x01\n" +
+	"\x0eBackupResponse\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x125\n" +
+	"\bsnapshot\x18\x02 \x03(\v2\x19.tidemark.v1.BackupRecordR\bsnapshot\x12-\n" +
+	"\x04tail\x18\x03 \x03(\v2\x19.tidemark.v1.BackupRecordR\x04tail\x12(\n" +
+	"\x03end\x18\x04 \x01(\v2\x16.tidemark.v1.BackupEndR\x03end\"\xd6\x01\n" +
+	"\fBackupRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\fstored_value\x18\x02 \x01(\fR\vstoredValue\x12\x1d\n" +
+	"\n" +
+	"value_size\x18\x03 \x01(\rR\tvalueSize\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12%\n" +
+	"\x0ecreate_version\x18\x05 \x01(\x04R\rcreateVersion\x12\x1b\n" +
+	"\tput_count\x18\x06 \x01(\x04R\bputCount\x12\x14\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\"\xad\x01\n" +
+	"\tBackupEnd\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12#\n" +
+	"\rrecord_digest\x18\x02 \x01(\x06R\frecordDigest\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
+	"\tuptime_ns\x18\x04 \x01(\x04R\buptimeNs\x12%\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"L\n" +
 	"\x16GetClusterStateRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\xa0\x01\n" +
 	"\x17GetClusterStateResponse\x12+\n" +
@@ -3624,7 +3946,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
 	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
-	"\x13WRITE_CODE_OVERFLOW\x10\r2\xeb\t\n" +
+	"\x13WRITE_CODE_OVERFLOW\x10\r2\xb0\n" +
+	"\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -3637,7 +3960,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12L\n" +
 	"\fDeletePrefix\x12 .tidemark.v1.DeletePrefixRequest\x1a\x1a.tidemark.v1.WriteResponse\x12D\n" +
 	"\bTransact\x12\x1c.tidemark.v1.TransactRequest\x1a\x1a.tidemark.v1.WriteResponse\x12J\n" +
-	"\tWaitFleet\x12\x1d.tidemark.v1.WaitFleetRequest\x1a\x1e.tidemark.v1.FleetConfirmation\x12\\\n" +
+	"\tWaitFleet\x12\x1d.tidemark.v1.WaitFleetRequest\x1a\x1e.tidemark.v1.FleetConfirmation\x12C\n" +
+	"\x06Backup\x12\x1a.tidemark.v1.BackupRequest\x1a\x1b.tidemark.v1.BackupResponse0\x01\x12\\\n" +
 	"\x0fGetClusterState\x12#.tidemark.v1.GetClusterStateRequest\x1a$.tidemark.v1.GetClusterStateResponse\x12a\n" +
 	"\x10ExportRequestIDs\x12$.tidemark.v1.ExportRequestIDsRequest\x1a%.tidemark.v1.ExportRequestIDsResponse0\x01\x12C\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12@\n" +
@@ -3659,7 +3983,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),               // 0: tidemark.v1.OperationType
 	(Outcome)(0),                     // 1: tidemark.v1.Outcome
@@ -3682,30 +4006,34 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*WaitFleetRequest)(nil),         // 18: tidemark.v1.WaitFleetRequest
 	(*FleetConfirmation)(nil),        // 19: tidemark.v1.FleetConfirmation
 	(*RegionConfirmation)(nil),       // 20: tidemark.v1.RegionConfirmation
-	(*GetClusterStateRequest)(nil),   // 21: tidemark.v1.GetClusterStateRequest
-	(*GetClusterStateResponse)(nil),  // 22: tidemark.v1.GetClusterStateResponse
-	(*ExportRequestIDsRequest)(nil),  // 23: tidemark.v1.ExportRequestIDsRequest
-	(*ExportRequestIDsResponse)(nil), // 24: tidemark.v1.ExportRequestIDsResponse
-	(*PutRequest)(nil),               // 25: tidemark.v1.PutRequest
-	(*IncrementRequest)(nil),         // 26: tidemark.v1.IncrementRequest
-	(*DeleteRequest)(nil),            // 27: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),      // 28: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),          // 29: tidemark.v1.TransactRequest
-	(*PrefixState)(nil),              // 30: tidemark.v1.PrefixState
-	(*Condition)(nil),                // 31: tidemark.v1.Condition
-	(*Operation)(nil),                // 32: tidemark.v1.Operation
-	(*WriteResponse)(nil),            // 33: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),         // 34: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),               // 35: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),             // 36: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),            // 37: tidemark.v1.WatchResponse
-	(*Event)(nil),                    // 38: tidemark.v1.Event
-	(*GetBatch)(nil),                 // 39: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),           // 40: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),             // 41: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),               // 42: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),         // 43: tidemark.v1.WriteResultBatch
-	(*timestamppb.Timestamp)(nil),    // 44: google.protobuf.Timestamp
+	(*BackupRequest)(nil),            // 21: tidemark.v1.BackupRequest
+	(*BackupResponse)(nil),           // 22: tidemark.v1.BackupResponse
+	(*BackupRecord)(nil),             // 23: tidemark.v1.BackupRecord
+	(*BackupEnd)(nil),                // 24: tidemark.v1.BackupEnd
+	(*GetClusterStateRequest)(nil),   // 25: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil),  // 26: tidemark.v1.GetClusterStateResponse
+	(*ExportRequestIDsRequest)(nil),  // 27: tidemark.v1.ExportRequestIDsRequest
+	(*ExportRequestIDsResponse)(nil), // 28: tidemark.v1.ExportRequestIDsResponse
+	(*PutRequest)(nil),               // 29: tidemark.v1.PutRequest
+	(*IncrementRequest)(nil),         // 30: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),            // 31: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),      // 32: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),          // 33: tidemark.v1.TransactRequest
+	(*PrefixState)(nil),              // 34: tidemark.v1.PrefixState
+	(*Condition)(nil),                // 35: tidemark.v1.Condition
+	(*Operation)(nil),                // 36: tidemark.v1.Operation
+	(*WriteResponse)(nil),            // 37: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),         // 38: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),               // 39: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),             // 40: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),            // 41: tidemark.v1.WatchResponse
+	(*Event)(nil),                    // 42: tidemark.v1.Event
+	(*GetBatch)(nil),                 // 43: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),           // 44: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),             // 45: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),               // 46: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),         // 47: tidemark.v1.WriteResultBatch
+	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -3717,79 +4045,86 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	44, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	44, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	48, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	48, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	5,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	38, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	42, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	3,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
-	29, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
+	33, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	17, // 16: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
 	17, // 17: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
 	20, // 18: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
-	5,  // 19: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 20: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
-	5,  // 21: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
-	16, // 22: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 23: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 24: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 25: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	31, // 26: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	32, // 27: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	16, // 28: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	30, // 29: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 30: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 31: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 32: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	19, // 33: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	3,  // 34: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	38, // 35: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	44, // 36: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	5,  // 37: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 38: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	41, // 39: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	29, // 40: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 41: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	33, // 42: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	6,  // 43: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 44: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 45: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	12, // 46: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	14, // 47: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	25, // 48: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	26, // 49: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	27, // 50: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	28, // 51: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	29, // 52: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	18, // 53: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	21, // 54: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	23, // 55: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	34, // 56: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	36, // 57: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	39, // 58: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	42, // 59: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 60: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 61: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 62: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	13, // 63: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	15, // 64: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	33, // 65: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	33, // 66: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	33, // 67: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	33, // 68: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	33, // 69: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	19, // 70: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	22, // 71: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	24, // 72: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	35, // 73: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	37, // 74: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	40, // 75: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	43, // 76: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	60, // [60:77] is the sub-list for method output_type
-	43, // [43:60] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	5,  // 19: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 20: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
+	23, // 21: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
+	23, // 22: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
+	24, // 23: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
+	5,  // 24: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 25: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	5,  // 26: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
+	16, // 27: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	16, // 28: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	16, // 29: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	16, // 30: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	35, // 31: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	36, // 32: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	16, // 33: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	34, // 34: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 35: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 36: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 37: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	19, // 38: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	3,  // 39: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	42, // 40: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	48, // 41: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	5,  // 42: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 43: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	45, // 44: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	33, // 45: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	3,  // 46: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	37, // 47: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	6,  // 48: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 49: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 50: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	12, // 51: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	14, // 52: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	29, // 53: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	30, // 54: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	31, // 55: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	32, // 56: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	33, // 57: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	18, // 58: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	21, // 59: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	25, // 60: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	27, // 61: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	38, // 62: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	40, // 63: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	43, // 64: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	46, // 65: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 66: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 67: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 68: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	13, // 69: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	15, // 70: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	37, // 71: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	37, // 72: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	37, // 73: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	37, // 74: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	37, // 75: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	19, // 76: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	22, // 77: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	26, // 78: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	28, // 79: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	39, // 80: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	41, // 81: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	44, // 82: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	47, // 83: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	66, // [66:84] is the sub-list for method output_type
+	48, // [48:66] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -3799,19 +4134,19 @@ func file_api_tidemark_proto_init() {
 	}
 	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Tidemark_DeletePrefix_FullMethodName     = "/tidemark.v1.Tidemark/DeletePrefix"
 	Tidemark_Transact_FullMethodName         = "/tidemark.v1.Tidemark/Transact"
 	Tidemark_WaitFleet_FullMethodName        = "/tidemark.v1.Tidemark/WaitFleet"
+	Tidemark_Backup_FullMethodName           = "/tidemark.v1.Tidemark/Backup"
 	Tidemark_GetClusterState_FullMethodName  = "/tidemark.v1.Tidemark/GetClusterState"
 	Tidemark_ExportRequestIDs_FullMethodName = "/tidemark.v1.Tidemark/ExportRequestIDs"
 	Tidemark_GetStatus_FullMethodName        = "/tidemark.v1.Tidemark/GetStatus"
@@ -88,8 +89,11 @@ type TidemarkClient interface {
 	// WaitFleet waits until no node can answer a read from before a cursor. Any
 	// client that may write may call it. Reaching the timeout is not an error.
 	WaitFleet(ctx context.Context, in *WaitFleetRequest, opts ...grpc.CallOption) (*FleetConfirmation, error)
-	// GetClusterState returns what a backup holds besides the records. The caller
-	// must be allowed to read every key.
+	// Backup streams a snapshot of all records, a tail with the changes since its start, and the cluster
+	// state. The caller must be allowed to read every key. docs/disk-format.md describes the content.
+	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
+	// GetClusterState is the part of a backup by the previous release that holds no records. From format version 4
+	// on, it fails with FAILED_PRECONDITION. The caller must be allowed to read every key.
 	GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error)
 	// ExportRequestIDs streams the request IDs that a backup holds. The caller
 	// must be allowed to read every key.
@@ -223,6 +227,25 @@ func (c *tidemarkClient) WaitFleet(ctx context.Context, in *WaitFleetRequest, op
 	return out, nil
 }
 
+func (c *tidemarkClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[0], Tidemark_Backup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BackupRequest, BackupResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_BackupClient = grpc.ServerStreamingClient[BackupResponse]
+
 func (c *tidemarkClient) GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetClusterStateResponse)
@@ -235,7 +258,7 @@ func (c *tidemarkClient) GetClusterState(ctx context.Context, in *GetClusterStat
 
 func (c *tidemarkClient) ExportRequestIDs(ctx context.Context, in *ExportRequestIDsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportRequestIDsResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[0], Tidemark_ExportRequestIDs_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[1], Tidemark_ExportRequestIDs_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +287,7 @@ func (c *tidemarkClient) GetStatus(ctx context.Context, in *GetStatusRequest, op
 
 func (c *tidemarkClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[1], Tidemark_Watch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[2], Tidemark_Watch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +306,7 @@ type Tidemark_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
 func (c *tidemarkClient) StreamGets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[GetBatch, GetResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[2], Tidemark_StreamGets_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_StreamGets_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -296,7 +319,7 @@ type Tidemark_StreamGetsClient = grpc.BidiStreamingClient[GetBatch, GetResultBat
 
 func (c *tidemarkClient) StreamWrites(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteBatch, WriteResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_StreamWrites_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[4], Tidemark_StreamWrites_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -355,8 +378,11 @@ type TidemarkServer interface {
 	// WaitFleet waits until no node can answer a read from before a cursor. Any
 	// client that may write may call it. Reaching the timeout is not an error.
 	WaitFleet(context.Context, *WaitFleetRequest) (*FleetConfirmation, error)
-	// GetClusterState returns what a backup holds besides the records. The caller
-	// must be allowed to read every key.
+	// Backup streams a snapshot of all records, a tail with the changes since its start, and the cluster
+	// state. The caller must be allowed to read every key. docs/disk-format.md describes the content.
+	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
+	// GetClusterState is the part of a backup by the previous release that holds no records. From format version 4
+	// on, it fails with FAILED_PRECONDITION. The caller must be allowed to read every key.
 	GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error)
 	// ExportRequestIDs streams the request IDs that a backup holds. The caller
 	// must be allowed to read every key.
@@ -412,6 +438,9 @@ func (UnimplementedTidemarkServer) Transact(context.Context, *TransactRequest) (
 }
 func (UnimplementedTidemarkServer) WaitFleet(context.Context, *WaitFleetRequest) (*FleetConfirmation, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitFleet not implemented")
+}
+func (UnimplementedTidemarkServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error {
+	return status.Error(codes.Unimplemented, "method Backup not implemented")
 }
 func (UnimplementedTidemarkServer) GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterState not implemented")
@@ -650,6 +679,17 @@ func _Tidemark_WaitFleet_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tidemark_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BackupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TidemarkServer).Backup(m, &grpc.GenericServerStream[BackupRequest, BackupResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_BackupServer = grpc.ServerStreamingServer[BackupResponse]
+
 func _Tidemark_GetClusterState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetClusterStateRequest)
 	if err := dec(in); err != nil {
@@ -783,6 +823,11 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Backup",
+			Handler:       _Tidemark_Backup_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "ExportRequestIDs",
 			Handler:       _Tidemark_ExportRequestIDs_Handler,

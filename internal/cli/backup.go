@@ -31,7 +31,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy the state at one cursor to a file, while the cluster runs",
 		Long: `Copy every record, with its version, at one cursor to FILE. The backup includes every write that was saved
 before the command began. If no endpoint can prove that, --allow-stale takes the greatest cursor and reports it as stale.
-FILE is replaced only once the backup is durable, and has been read back and verified.
+FILE is replaced only once the backup is durable, and has been read back and checked against the cluster's digest.
 
 If FILE is -, the backup goes to standard output and the summary to standard error.`,
 		Example: "  tidemark backup - | age --recipient KEY > backup.age",
@@ -57,7 +57,8 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		copyFromEndpoint := func(pool *transport.Pool, connection *grpc.ClientConn, isClusterAmbiguous bool) error {
 			source := backup.Source{
 				Node: api.NewTidemarkClient(connection), ClusterID: flags.clusterID, OmitsProof: omitsProof, IgnoresStalenessBound: *allowsStale,
-				Timeout: flags.timeout, Progress: progress.showCount,
+				AcceptsLostProof: *allowsStale && arguments[0] == "-", // A stream cannot start again with OmitsProof.
+				Timeout:          flags.timeout, Progress: progress.showCount,
 				CallVoter: func(address string, call func(api.TidemarkClient) error) error {
 					return pool.UseConnection(address, func(voter *grpc.ClientConn) error { return call(api.NewTidemarkClient(voter)) })
 				},
@@ -69,18 +70,7 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 				}
 				return err
 			}
-			if arguments[0] == "-" {
-				source.StreamSpoolDirectory = os.TempDir()
-				source.AcceptsLostProof = *allowsStale // A stream cannot start again with OmitsProof.
-			}
-			err := saveBackup(writeBackup)
-			if !backup.IsTrimmed(err) || arguments[0] == "-" {
-				return err
-			}
-			return useTemporaryFile(arguments[0], func(spool *os.File) error {
-				source.Spool = spool
-				return saveBackup(writeBackup)
-			})
+			return saveBackup(writeBackup)
 		}
 		err := flags.callFreshestEndpoint(command.Context(), rankByLiveness, false, copyFromEndpoint)
 		if backup.IsUnavailable(err) && *allowsStale {
@@ -89,7 +79,7 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		}
 		progress.eraseText()
 		switch {
-		case backup.IsUnavailable(err) && !*allowsStale:
+		case backup.IsUnavailable(err) && !*allowsStale && !errors.Is(err, backup.ErrEarlierRelease):
 			return fmt.Errorf("no endpoint supplied a current backup; --allow-stale accepts an older one: %s", rpc.DescribeError(err))
 		case err != nil:
 			return errors.New(rpc.DescribeError(err))

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -21,34 +25,47 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
-// fakeBackupSource is a node of format version 1 that reports itself as live.
+// fakeBackupSource is a node with one record that reports itself as live.
 type fakeBackupSource struct {
 	api.UnimplementedTidemarkServer
 	cursor        uint64
 	isPartitioned bool
-	// omitsValues lists a key that the pages with values lack.
+	// omitsValues sends the record without the value that the digest covers.
 	omitsValues bool
-	lease       *int64
+	// sourceID defaults to "cluster".
+	sourceID string
 }
 
 func (s fakeBackupSource) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
 	return &api.NodeStatus{State: "live", Cursor: s.cursor}, nil
 }
 
-func (s fakeBackupSource) List(_ context.Context, request *api.ListRequest) (*api.ListResponse, error) {
+func (s fakeBackupSource) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
 	if s.isPartitioned && request.Options.Linearizable {
-		return nil, status.Error(codes.Unavailable, "no writer")
+		return status.Error(codes.Unavailable, "no writer")
 	}
-	page := &api.ListResponse{Header: &api.Header{ClusterId: "cluster", Cursor: s.cursor}}
-	if request.KeysOnly || !s.omitsValues {
-		page.Records = []*api.Record{{Key: []byte("a"), Version: s.cursor, CreateVersion: s.cursor, PutCount: 1, Lease: s.lease}}
+	key, value := []byte("a"), []byte("allow")
+	header := &api.Header{ClusterId: cmp.Or(s.sourceID, "cluster"), Cursor: s.cursor, Stale: !request.Options.Linearizable}
+	record := &api.BackupRecord{Key: key, Version: s.cursor, CreateVersion: s.cursor, PutCount: 1}
+	if !s.omitsValues {
+		record.StoredValue, record.ValueSize = value, uint32(len(value))
 	}
-	return page, nil
+	end := &api.BackupEnd{RecordCount: 1, RecordDigest: kv.HashRecord(key, kv.Metadata{}.ApplyPut(s.cursor, value))}
+	return errors.Join(stream.Send(&api.BackupResponse{Header: header, Snapshot: []*api.BackupRecord{record}}), stream.Send(&api.BackupResponse{Header: header, End: end}))
+}
+
+func (fakeBackupSource) ExportRequestIDs(_ *api.ExportRequestIDsRequest, stream api.Tidemark_ExportRequestIDsServer) error {
+	encoder := chunk.NewEncoder(chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.LatestFormatVersion}})
+	encoder.AppendEnd(0, 0)
+	return stream.Send(&api.ExportRequestIDsResponse{Chunk: encoder.SealChunk()})
 }
 
 func serveFakeNode(t *testing.T, node api.TidemarkServer) (address string) {
@@ -99,7 +116,16 @@ func TestStaleBackupIsTheLastResortAndSaysSo(t *testing.T) {
 func TestRestoreMakesNoLeasedKeyPermanent(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "backup")
-	runWithoutTLS(t, exitSuccess, "backup", path, "--endpoint", serveFakeNode(t, fakeBackupSource{cursor: 5, lease: new(int64(7))}))
+	record := &api.Record{Key: []byte("a"), Version: 5, CreateVersion: 5, PutCount: 1, Lease: new(int64(7))}
+	page, err := (&api.ListResponse{Header: &api.Header{ClusterId: "cluster", Cursor: 5}, Records: []*api.Record{record}}).MarshalVT()
+	require.NoError(t, err)
+	file, checksum := []byte("tidemark backup 1\n"), uint64(0)
+	for range 2 { // The base section and the final section.
+		checksum = xxh3.HashSeed(page, checksum)
+		file = binary.LittleEndian.AppendUint32(file, uint32(len(page)))
+		file = append(binary.LittleEndian.AppendUint64(file, checksum), page...)
+	}
+	require.NoError(t, os.WriteFile(path, file, 0o600))
 	cluster, err := testcluster.NewCluster(t.TempDir())
 	require.NoError(t, err)
 	exitStatus, stderr := runRestore(t, path, cluster.Voters[0])
@@ -114,19 +140,15 @@ func TestRestoreMakesNoLeasedKeyPermanent(t *testing.T) {
 	newTestShell(t, cluster).runCommand("get a --linearizable", "", exitNotFound)
 }
 
-func TestStaleBackupOfFormatVersion1ReachesStandardOutput(t *testing.T) {
+func TestStaleBackupReachesStandardOutput(t *testing.T) {
 	endpoint := serveFakeNode(t, fakeBackupSource{cursor: 5, isPartitioned: true})
 	output := runWithoutTLS(t, exitSuccess, "backup", "-", "--allow-stale", "-o", "json", "--endpoint", endpoint)
-	require.Equal(t, 1, strings.Count(output, "tidemark backup 1\n"))
+	require.Equal(t, 1, strings.Count(output, "tidemark backup 4\n"))
 	require.Contains(t, output, `"stale":true`)
 }
 
-// silentExporter is a node of format version 3 that never sends its request IDs.
+// silentExporter is a node that never sends its request IDs.
 type silentExporter struct{ fakeBackupSource }
-
-func (s silentExporter) GetClusterState(context.Context, *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
-	return &api.GetClusterStateResponse{Header: &api.Header{ClusterId: "cluster", Cursor: s.cursor}, FormatVersion: 3}, nil
-}
 
 func (silentExporter) ExportRequestIDs(_ *api.ExportRequestIDsRequest, stream api.Tidemark_ExportRequestIDsServer) error {
 	<-stream.Context().Done()
@@ -140,36 +162,24 @@ func TestBackupTriesTheNextEndpointIfRequestIDsTimeOut(t *testing.T) {
 	require.Contains(t, output, `"cursor":6,`)
 }
 
-// trimmingSource retains too little history for a list of all keys at one cursor.
-type trimmingSource struct{ fakeBackupSource }
-
-func (s trimmingSource) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
-	if request.KeysOnly && request.Limit > 1 {
-		return nil, status.Error(codes.OutOfRange, "trimmed")
-	}
-	return s.fakeBackupSource.List(ctx, request)
+func TestBackupSkipsANodeOfAnEarlierRelease(t *testing.T) {
+	path, earlier := filepath.Join(t.TempDir(), "backup"), serveFakeNode(t, earlierReleaseSource{fakeBackupSource{cursor: 5}})
+	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--endpoint", earlier), "runs an earlier release")
+	require.NoFileExists(t, path)
+	runWithoutTLS(t, exitSuccess, "backup", path, "--endpoint", earlier+","+serveFakeNode(t, fakeBackupSource{cursor: 5}))
 }
 
-func TestBackupToAFileIsRepeatedAfterItsCursorIsTrimmed(t *testing.T) {
-	directory := t.TempDir()
-	endpoint := serveFakeNode(t, trimmingSource{fakeBackupSource{cursor: 5}})
-	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", filepath.Join(directory, "backup"), "-o", "json", "--endpoint", endpoint), `"records":1,`)
-	entries, err := os.ReadDir(directory)
-	require.NoError(t, err)
-	require.Len(t, entries, 1, "no temporary file remains")
-}
+type earlierReleaseSource struct{ fakeBackupSource }
 
-func TestBackupToStandardOutputContinuesAfterItsCursorIsTrimmed(t *testing.T) {
-	output := runWithoutTLS(t, exitSuccess, "backup", "-", "-o", "json", "--endpoint", serveFakeNode(t, trimmingSource{fakeBackupSource{cursor: 5}}))
-	require.Equal(t, 1, strings.Count(output, "tidemark backup 1\n"))
-	require.Contains(t, output, `"records":1,`)
+func (s earlierReleaseSource) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
+	return s.UnimplementedTidemarkServer.Backup(request, stream)
 }
 
 // fencedSource reports its cursor, and refuses every read.
 type fencedSource struct{ fakeBackupSource }
 
-func (fencedSource) List(context.Context, *api.ListRequest) (*api.ListResponse, error) {
-	return nil, status.Error(codes.Unavailable, "the node is fenced")
+func (fencedSource) Backup(*api.BackupRequest, api.Tidemark_BackupServer) error {
+	return status.Error(codes.Unavailable, "the node is fenced")
 }
 
 func TestStaleBackupSkipsNoEndpointWithAGreaterCursor(t *testing.T) {
@@ -197,9 +207,9 @@ func TestBackupReplacesOnlyARegularFile(t *testing.T) {
 	}
 }
 
-// quorumLosingSource is a node of format version 3 that proves only provableCount reads of its cluster state and request IDs.
+// quorumLosingSource is a node that proves only provableCount calls.
 type quorumLosingSource struct {
-	silentExporter
+	fakeBackupSource
 	provableCount atomic.Int64
 }
 
@@ -210,24 +220,24 @@ func (s *quorumLosingSource) checkProof(options *api.ReadOptions) error {
 	return nil
 }
 
-func (s *quorumLosingSource) GetClusterState(ctx context.Context, request *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
+func (s *quorumLosingSource) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
 	if err := s.checkProof(request.Options); err != nil {
-		return nil, err
+		return err
 	}
-	return s.silentExporter.GetClusterState(ctx, request)
+	return s.fakeBackupSource.Backup(request, stream)
 }
 
 func (s *quorumLosingSource) ExportRequestIDs(request *api.ExportRequestIDsRequest, stream api.Tidemark_ExportRequestIDsServer) error {
 	if err := s.checkProof(request.Options); err != nil {
 		return err
 	}
-	return stream.Send(&api.ExportRequestIDsResponse{Chunk: []byte("request IDs")})
+	return s.fakeBackupSource.ExportRequestIDs(request, stream)
 }
 
 func TestStaleBackupToStandardOutputOutlastsTheQuorum(t *testing.T) {
-	source := &quorumLosingSource{silentExporter: silentExporter{fakeBackupSource{cursor: 5}}}
+	source := &quorumLosingSource{fakeBackupSource: fakeBackupSource{cursor: 5}}
 	endpoint := serveFakeNode(t, source)
-	for provableCount, isStale := range []bool{true, true, true, false} {
+	for provableCount, isStale := range []bool{true, true, false} {
 		source.provableCount.Store(int64(provableCount))
 		output := runWithoutTLS(t, exitSuccess, "backup", "-", "--allow-stale", "-o", "json", "--endpoint", endpoint)
 		require.Contains(t, output, fmt.Sprintf(`"request_ids":true,"stale":%t`, isStale))
@@ -318,21 +328,10 @@ func TestBackupDoesNotContinueWithAnUnrelatedCluster(t *testing.T) {
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--cluster-id", "cluster", "-o", "json", "--endpoint", endpoints), `"cursor":5,`)
 }
 
-// foreignSource reports clusterID in its pages too.
-type foreignSource struct{ clusterMember }
-
-func (s foreignSource) List(ctx context.Context, request *api.ListRequest) (*api.ListResponse, error) {
-	page, err := s.clusterMember.List(ctx, request)
-	if err == nil {
-		page.Header.ClusterId = s.clusterID
-	}
-	return page, err
-}
-
 func TestBackupKeepsTheFileOfAClusterWhoseEndpointIsDown(t *testing.T) {
 	path, stopped := filepath.Join(t.TempDir(), "backup"), serveFakeNode(t, api.UnimplementedTidemarkServer{})
 	original := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 5}, "cluster"})
-	foreign := serveFakeNode(t, foreignSource{clusterMember{fakeBackupSource{cursor: 6}, "second"}})
+	foreign := serveFakeNode(t, clusterMember{fakeBackupSource{cursor: 6, sourceID: "second"}, "second"})
 	for range 2 {
 		runWithoutTLS(t, exitSuccess, "backup", path, "--endpoint", stopped+","+original)
 	}

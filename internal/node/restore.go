@@ -35,6 +35,7 @@ func RestoreVoter(settings *config.Voter, content store.Content) error {
 	cluster := &content.Cluster
 	downtime := lease.Downtime{Total: lease.GetDowntime(cluster.State).Total, HasGap: true}
 	cluster.State = cluster.State.ApplyChanges(downtime.EncodeRow())
+	content.CompressesValues = !settings.DisableCompression
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}
 	if err := store.Restore(options, content); err != nil {
 		return errors.Join(err, os.RemoveAll(storeDirectory))

@@ -17,7 +17,7 @@ func (r *requestReader) TracksRequests() bool { return r.options.TrackRequests }
 func (r *requestReader) ExportRetainedRequests(cursor uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		retained, end, incompleteUntil := r.getRetainedRequests()
-		output := chunk.NewEncoder(chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: batch.LatestFormatVersion}})
+		output := chunk.NewEncoder(chunk.Header{Position: batch.Genesis, Cluster: batch.Cluster{FormatVersion: r.GetHead().FormatVersion}})
 		encodeEntry := func(entry *requests.Entry, retention requests.Retention) {
 			if entry.Cursor <= cursor {
 				output.AppendRequest(entry, retained.GetNumbers(entry.ID), retention)

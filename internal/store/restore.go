@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
@@ -21,8 +22,20 @@ type Content struct {
 	Cluster batch.Cluster
 	// Records must be in key order.
 	Records iter.Seq2[kv.Record, error]
+	// CompressesValues stores the values as a writer would.
+	CompressesValues bool
 	// RetainedRequests may be nil.
 	RetainedRequests *requests.Retained
+}
+
+func (c Content) encodeValue(value []byte) []byte {
+	if !c.CompressesValues {
+		return value
+	}
+	if compressed := compression.CompressValue(value); compressed != nil {
+		return compressed
+	}
+	return value
 }
 
 // Restore creates a store that holds content at index 0. The store has no cluster ID, so the
@@ -61,8 +74,10 @@ func (s *Store) restoreContent(content Content) error {
 			return err
 		}
 		if revision.ValueSize != 0 {
+			stored := content.encodeValue(record.Value)
+			revision.SetSizes(len(record.Value), len(stored))
 			var group segment.ValueGroup
-			group.AddValue(record.Key, record.Version, record.Value)
+			group.AddValue(record.Key, record.Version, stored)
 			revision.Location = s.buffers.bufferValues(&group) // The store is not shared.
 		}
 		loader.AppendKey(record.Key, revision, record.Lease)

@@ -1,28 +1,18 @@
 // Package backup copies a running cluster's state at one cursor to a file, and
 // reads it back for a restore.
 //
-// Copying all values can take longer than a node retains history, so a backup
-// has two sections, both in key order:
-//
-//   - The base section has every record, read at whatever cursor the node had
-//     reached. Its first page's cursor is the base cursor.
-//   - The final section has every key at the backup's cursor, but only the values
-//     that are newer than the base cursor. An older value did not change while
-//     the base section was read, so it is there.
-//
-// The file is the line "tidemark backup 3" followed by frames:
+// The file is the line "tidemark backup 4" followed by frames:
 //
 //	size uint32 | checksum uint64 | message
 //
 // Integers are little-endian. A checksum is the XXH3 of the message, seeded with
-// the previous checksum, or for the first frame with the XXH3 of that line. A section is a sequence of api.ListResponse, of which
-// only the last has no next_key. One api.GetClusterStateResponse at the backup's
-// cursor follows. The file ends with the request IDs, as a sequence of
+// the previous checksum, or for the first frame with the XXH3 of that line.
+//
+// The messages are those of the node's api.BackupResponse stream, up to the one with an end, except that each
+// record of the tail has a message of its own. The request IDs follow, as a sequence of
 // api.ExportRequestIDsResponse of which only the last has no chunk.
 //
-// Version 2 lacks the request IDs, and version 1 also the cluster state. Their first seed is 0, so only
-// the number of sections shows that their first line is intact. A backup has the
-// format version of its cluster, so that the release that the cluster may return to can restore it.
+// read_sections.go describes versions 1 to 3.
 package backup
 
 import (
@@ -34,7 +24,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
@@ -161,15 +150,5 @@ func (r *frameReader) checkEndOfFile() error {
 		return fmt.Errorf("the backup is corrupt: by its format version it ends at byte %d, but more data follows", offset)
 	default:
 		return err
-	}
-}
-
-// readSection yields the pages of the section at the reader's position.
-func (r *frameReader) readSection(yield func(*api.ListResponse, error) bool) {
-	for {
-		page := &api.ListResponse{}
-		if err := r.readFrame(page); !yield(page, err) || err != nil || len(page.GetNextKey()) == 0 {
-			return
-		}
 	}
 }

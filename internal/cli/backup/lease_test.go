@@ -9,15 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/lease"
-	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
@@ -79,40 +78,25 @@ func TestBackupWithoutProofNeedsNoWriterForItsLeases(t *testing.T) {
 	require.Len(t, slices.Collect(lease.ListGranted(opened.Cluster.State)), 1)
 }
 
-// expiringNode takes one key for expired in the base section, and another one when the final section reads its value.
-type expiringNode struct {
-	api.TidemarkClient
-	afterBase, afterKeys func()
-}
-
-func (n expiringNode) List(ctx context.Context, request *api.ListRequest, options ...grpc.CallOption) (*api.ListResponse, error) {
-	response, err := n.TidemarkClient.List(ctx, request, options...)
-	if request.KeysOnly {
-		n.afterKeys()
-	} else {
-		response.Records = response.Records[1:]
-		n.afterBase()
+func TestBackupOutlastsTheQuorumOnlyIfItAcceptsALostProof(t *testing.T) {
+	for _, acceptsLostProof := range []bool{false, true} {
+		node := testnode.Start(t, testnode.Options{})
+		node.Put(t, "a", "allow")
+		request := service.BackupRequest{ReadOptions: service.ReadOptions{Linearizable: true, IgnoresStalenessBound: true}}
+		ctx, cancel := context.WithCancel(t.Context())
+		if acceptsLostProof {
+			request.ProofTimeout = time.Millisecond
+		}
+		state, err := node.Service.ExportBackup(ctx, request, func(*service.BackupPage) error {
+			node.Writer.SetPaused(true)
+			if !acceptsLostProof {
+				time.AfterFunc(100*time.Millisecond, cancel)
+			}
+			return nil
+		})
+		cancel()
+		node.Writer.SetPaused(false)
+		require.Equal(t, acceptsLostProof, err == nil, err)
+		require.Equal(t, acceptsLostProof, state.Header.IsStale())
 	}
-	return response, err
-}
-
-func TestKeysThatExpireDuringABackupAreLeftOutWhole(t *testing.T) {
-	node := testnode.Start(t, testnode.Options{})
-	putTemporary := func(key string, ttl time.Duration) {
-		node.Write(t, &txn.Operation{Key: []byte(key), Value: []byte("admin"), TtlMs: uint64(ttl.Milliseconds())})
-	}
-	putTemporary("a", 10*time.Hour)
-	version := node.Put(t, "c", "kept")
-	source := backup.Source{Timeout: time.Minute, Progress: func(int) {}, Node: expiringNode{
-		TidemarkClient: api.NewTidemarkClient(node.Connect(t, nil)),
-		afterBase:      func() { putTemporary("b", time.Hour) },
-		afterKeys:      func() { node.Writer.AdvanceTime(time.Hour) },
-	}}
-	var file bytes.Buffer
-	summary, err := source.Write(t.Context(), &file)
-	require.NoError(t, err)
-	records, err := readRecords(file.Bytes())
-	require.NoError(t, err)
-	require.Equal(t, []string{describeRecord("c", version, []byte("kept"))}, records)
-	require.Equal(t, 2, summary.RecordCount, "the final section names a and c, but not b")
 }

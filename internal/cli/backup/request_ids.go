@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/store/chunk"
@@ -21,8 +17,8 @@ func (s Source) writeRequestIDs(ctx context.Context, frames *frameWriter, header
 	request := &api.ExportRequestIDsRequest{Options: s.newReadOptions(header.ClusterId, !s.OmitsProof)}
 	request.Options.MinCursor = header.Cursor
 	responses, err := s.fetchRequestIDs(ctx, s.Node, request)
-	if s.canRetryWithoutProof(err) {
-		markUnproven(header)
+	if s.AcceptsLostProof && !s.OmitsProof && IsUnavailable(err) {
+		header.Stale, header.StaleReason = true, unprovenReason
 		request.Options.Linearizable = false
 		responses, err = s.fetchRequestIDs(ctx, s.Node, request)
 	}
@@ -58,25 +54,18 @@ func (s Source) fetchFromVoters(ctx context.Context, addresses []string, request
 func (s Source) fetchRequestIDs(ctx context.Context, node api.TidemarkClient, request *api.ExportRequestIDsRequest) (responses []*api.ExportRequestIDsResponse, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeout := time.AfterFunc(s.Timeout, cancel)
-	defer func() {
-		if !timeout.Stop() && status.Code(err) == codes.Canceled {
-			err = status.Errorf(codes.DeadlineExceeded, "the node sent no request IDs for %v", s.Timeout)
-		}
-	}()
-	stream, err := node.ExportRequestIDs(ctx, request)
+	stream, err := callWithTimeout(s.Timeout, cancel, func() (api.Tidemark_ExportRequestIDsClient, error) { return node.ExportRequestIDs(ctx, request) })
 	if err != nil {
 		return nil, err
 	}
 	for {
-		response, err := stream.Recv()
+		response, err := callWithTimeout(s.Timeout, cancel, stream.Recv)
 		if errors.Is(err, io.EOF) && len(responses) > 0 {
 			return responses, nil
 		} else if err != nil {
 			return nil, err
 		}
 		responses = append(responses, response)
-		timeout.Reset(s.Timeout)
 	}
 }
 

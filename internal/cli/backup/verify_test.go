@@ -8,6 +8,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 func newPage(cursor uint64, records ...*api.Record) *api.ListResponse {
@@ -31,7 +32,7 @@ func encodeBackup(t *testing.T, version uint32, base, final *api.ListResponse) [
 
 func TestChangedFormatVersionIsDetected(t *testing.T) {
 	page := newPage(5, newRecord("a", 2))
-	for version := uint32(batch.FormatVersion1); version <= batch.LatestFormatVersion; version++ {
+	for version := uint32(batch.FormatVersion1); version <= batch.FormatVersion3; version++ {
 		for changedVersion := uint32(batch.FormatVersion1); changedVersion <= batch.LatestFormatVersion; changedVersion++ {
 			file := encodeBackup(t, version, page, page)
 			copy(file, formatFileHeader(changedVersion))
@@ -54,7 +55,30 @@ func TestVerifyRefusesInconsistentContentWithValidChecksums(t *testing.T) {
 		`after key "b"`:      {newPage(4), newPage(5, newRecord("b", 5), newRecord("a", 5))},
 		"above its cursor":   {newPage(4), newPage(5, newRecord("a", 6))},
 	} {
-		file := encodeBackup(t, batch.LatestFormatVersion, test.base, test.final)
+		file := encodeBackup(t, batch.FormatVersion3, test.base, test.final)
 		require.ErrorContains(t, Verify(bytes.NewReader(file)), expectedMessage)
 	}
+}
+
+func TestVerifyChecksTheSnapshotAndTheTailAgainstTheDigest(t *testing.T) {
+	newStoredRecord := func(key, value string, version uint64) []*api.BackupRecord {
+		return []*api.BackupRecord{{Key: []byte(key), StoredValue: []byte(value), ValueSize: uint32(len(value)), Version: version, CreateVersion: version, PutCount: 1}}
+	}
+	snapshot := &api.BackupResponse{Snapshot: append(newStoredRecord("a", "allow", 2), newStoredRecord("b", "allow", 3)...)}
+	put, deletion := &api.BackupResponse{Tail: newStoredRecord("a", "deny", 5)}, &api.BackupResponse{Tail: newStoredRecord("b", "", 0)}
+	digest := kv.HashRecord([]byte("a"), kv.Metadata{}.ApplyPut(5, []byte("deny")))
+	verifyResponses := func(responses ...*api.BackupResponse) error {
+		var file bytes.Buffer
+		frames := newFrameWriter(&file, batch.FormatVersion4)
+		for _, response := range append(responses, &api.BackupResponse{Header: newPage(5).Header, End: &api.BackupEnd{RecordCount: 1, RecordDigest: digest}}) {
+			require.NoError(t, writeResponse(frames, response))
+		}
+		require.NoError(t, frames.writeFrame(&api.ExportRequestIDsResponse{}))
+		return Verify(bytes.NewReader(file.Bytes()))
+	}
+	require.NoError(t, verifyResponses(snapshot, put, deletion))
+	require.NoError(t, verifyResponses(put, snapshot, deletion))
+	require.ErrorContains(t, verifyResponses(snapshot, put), "but the cluster had 1")
+	require.ErrorContains(t, verifyResponses(snapshot, deletion), "but the cluster had 1")
+	require.ErrorContains(t, verifyResponses(snapshot, deletion, &api.BackupResponse{Tail: newStoredRecord("a", "DENY", 5)}), "but the cluster had 1")
 }

@@ -32,6 +32,8 @@ type Controller struct {
 	UnaryCalls, StreamingCalls *Pool
 	WaitingReads               *Pool
 	Watches                    *Pool
+	// Backups is small, because each one holds the keys that change while it runs.
+	Backups *Pool
 	// StartingCalls counts the calls that are read from a connection and wait for a CPU.
 	StartingCalls *Pool
 	// RequestMemory counts the large requests of the unary calls in progress, and the requests that are being decompressed.
@@ -69,6 +71,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	c.StreamingCalls = addScaledPool("streaming calls", limits.StreamingCallCount, 40_000)
 	c.WaitingReads = addScaledPool("waiting reads", limits.WaitingReadCount, 10_000)
 	c.Watches = addScaledPool("watches", limits.WatchCount, 100_000)
+	c.Backups = c.addPool("backups", 4)
 	c.RequestMemory = addScaledPool("bytes of requests", limits.RequestMemorySize, 128<<20)
 	c.responseMemory = addScaledPool("bytes of responses", limits.ResponseMemorySize, 128<<20)
 	c.PendingWrites = addScaledPool("bytes of pending writes", limits.PendingWriteSize, 128<<20)

@@ -2,26 +2,57 @@ package native
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
-// GetClusterState implements api.TidemarkServer. A cluster of format version 1 has no such state.
+// Backup implements api.TidemarkServer.
+func (s *Server) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
+	converted := service.BackupRequest{ReadOptions: convertReadOptions(request.Options), ProofTimeout: time.Duration(request.ProofTimeoutMs) * time.Millisecond}
+	state, err := s.service.ExportBackup(stream.Context(), converted, func(page *service.BackupPage) error { return stream.Send(convertBackupPage(page)) })
+	if err != nil {
+		return server.ConvertReadError(err)
+	}
+	head := state.Head
+	return stream.Send(&api.BackupResponse{Header: convertHeader(state.Header), End: &api.BackupEnd{
+		RecordCount: uint64(head.KeyCount), RecordDigest: head.Digest - head.State.GetDigest(),
+		State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion,
+	}})
+}
+
+func convertBackupPage(page *service.BackupPage) *api.BackupResponse {
+	records := make([]*api.BackupRecord, len(page.Records))
+	for i, record := range page.Records {
+		records[i] = &api.BackupRecord{
+			Key: record.Key, StoredValue: record.Value, ValueSize: uint32(record.ValueSize),
+			Version: record.Version, CreateVersion: record.CreateVersion, PutCount: record.PutCount, Lease: record.Lease,
+		}
+	}
+	if page.IsTail {
+		return &api.BackupResponse{Header: convertHeader(page.Header), Tail: records}
+	}
+	return &api.BackupResponse{Header: convertHeader(page.Header), Snapshot: records}
+}
+
+// GetClusterState implements api.TidemarkServer. It serves the previous release's backups while a cluster can return to that release.
+// That command takes Unimplemented for a cluster without such state, and would omit it.
 func (s *Server) GetClusterState(ctx context.Context, request *api.GetClusterStateRequest) (*api.GetClusterStateResponse, error) {
-	header, uptime, state, err := s.service.ExportClusterState(ctx, convertReadOptions(request.Options))
-	if errors.Is(err, forward.ErrNotUpgraded) {
-		return nil, status.Error(codes.Unimplemented, err.Error())
-	} else if err != nil {
+	state, err := s.service.ExportClusterState(ctx, convertReadOptions(request.Options))
+	if err != nil {
 		return nil, server.ConvertReadError(err)
 	}
-	return &api.GetClusterStateResponse{Header: convertHeader(header), State: state, UptimeNs: uint64(uptime), FormatVersion: s.service.GetFormatVersion()}, nil
+	head := state.Head
+	if head.GetFeatures().HasLineage {
+		return nil, status.Errorf(codes.FailedPrecondition, "this tidemark command cannot back up a cluster of format version %d; upgrade it", head.FormatVersion)
+	}
+	return &api.GetClusterStateResponse{Header: convertHeader(state.Header), State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion}, nil
 }
 
 // ExportRequestIDs implements api.TidemarkServer.

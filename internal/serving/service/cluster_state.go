@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -25,16 +24,21 @@ const (
 	leaseRoundingError lease.Milliseconds = 2
 )
 
-// ExportClusterState encodes the part of the newest cluster state that a backup
-// holds. It returns forward.ErrNotUpgraded in a cluster of format version 1.
-func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ Header, uptime time.Duration, encoded []byte, err error) {
-	if err := s.checkBackupAccess(ctx, options); err != nil {
-		return Header{}, 0, nil, err
+// ExportedState is what a backup holds besides its records and request IDs.
+type ExportedState struct {
+	Header Header
+	// Head is at Header.Cursor.
+	Head *store.Head
+	// Rows is the part of the cluster state that a backup holds, as the input of clusterstate.ParseChanges.
+	Rows []byte
+}
+
+// ExportClusterState returns the newest state.
+func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (_ ExportedState, err error) {
+	if _, err := s.checkBackupAccess(ctx, options); err != nil {
+		return ExportedState{}, err
 	}
 	header, head, provenAt := s.observeProvenHead()
-	if head.FormatVersion < batch.FormatVersion2 {
-		return Header{}, 0, nil, forward.ErrNotUpgraded
-	}
 	var leaseRows []clusterstate.Change
 	// A live node can lack a route to the writer, and these options are those of a backup that has failed to reach it.
 	isUnprovenBackup := options.IgnoresStalenessBound && !options.Linearizable
@@ -42,15 +46,16 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 		leaseRows, err = s.listExactLeaseRows(ctx, head.Cluster)
 	}
 	if err != nil {
-		return Header{}, 0, nil, fmt.Errorf("%w: ask the writer for the remaining time of each lease: %w", ErrUnavailable, err)
+		return ExportedState{}, fmt.Errorf("%w: ask the writer for the remaining time of each lease: %w", ErrUnavailable, err)
 	}
 	s.options.TTLClock.ObserveProof(provenAt, head)
+	var encoded []byte
 	for change := range s.advanceDowntime(head).ApplyChanges(leaseRows...).ListChanges() {
 		if !change.Table.HoldsMembers() { // A restored cluster has other nodes.
 			encoded = clusterstate.AppendChange(encoded, change)
 		}
 	}
-	return header, head.Uptime, encoded, nil
+	return ExportedState{Header: header, Head: head, Rows: encoded}, nil
 }
 
 // advanceDowntime returns the state of head with the time since that batch added to its downtime, so that the TTL clock
@@ -97,9 +102,8 @@ func (s *Service) listExactLeaseRows(ctx context.Context, cluster batch.Cluster)
 }
 
 // checkBackupAccess waits for options, and returns an error unless the caller may read every key on this node.
-func (s *Service) checkBackupAccess(ctx context.Context, options ReadOptions) error {
-	_, err := s.Read(ctx, options, func(view View) error { return view.checkRange(kv.NewPrefixRange(nil)) })
-	return err
+func (s *Service) checkBackupAccess(ctx context.Context, options ReadOptions) (Header, error) {
+	return s.Read(ctx, options, func(view View) error { return view.checkRange(kv.NewPrefixRange(nil)) })
 }
 
 // GetFormatVersion returns the cluster's format version.

@@ -8,7 +8,7 @@ import (
 // ExportRequestIDs returns the chunks of the request IDs that a backup at options.MinCursor holds.
 // A replica keeps no IDs, and returns the addresses of the voters instead.
 func (s *Service) ExportRequestIDs(ctx context.Context, options ReadOptions) (chunks iter.Seq[[]byte], voterAddresses []string, err error) {
-	if err := s.checkBackupAccess(ctx, options); err != nil {
+	if _, err := s.checkBackupAccess(ctx, options); err != nil {
 		return nil, nil, err
 	}
 	if s.options.Store.TracksRequests() {
