@@ -18,7 +18,6 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -189,11 +188,10 @@ func TestRestoreRunbookKeepsGrantsAndRevocations(t *testing.T) {
 	c.runScript(exitSuccess, "tidemark admin revoke tls/administrator-earlier.pem; tidemark admin permissions apply "+writeFile(t, "grants = []"))
 	c.runScript(exitSuccess, "tidemark backup - > backup; tidemark admin revoke tls/administrator-later.pem; cp tls/administrator-later.pem leaked.pem")
 	c.restoreVoters()
-	c.replica.expectedError = store.ErrClusterMismatch
 	c.startHosts(c.voters...)
 	earlier.requireDenied(editorKey, "is revoked")
 	later.requireDenied(editorKey, "admits only its reviewer")
-	testnode.WaitUntil(t, "the old replica stops", func() bool { return c.replica.node.GetService().CheckServing() != nil })
+	testnode.WaitUntil(t, "the old replica refuses reads", func() bool { return c.replica.node.GetService().CheckServing() != nil })
 	c.replica.stopNode()
 	require.NoError(t, os.RemoveAll(c.replica.settings.DataDirectory))
 

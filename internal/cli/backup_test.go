@@ -188,6 +188,25 @@ func TestBackupToStandardOutputCanBeRestored(t *testing.T) {
 	require.Contains(t, startRestoredShell(t, backupPath).runCommand("export", "", exitSuccess), "kept")
 }
 
+func TestBackupKeepsValuesCompressed(t *testing.T) {
+	original, value := startTestShell(t), strings.Repeat("allow,", 10_000)
+	original.runWrite("put a " + value)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	original.runCommand("backup "+backupPath, "", exitSuccess)
+	info, err := os.Stat(backupPath)
+	require.NoError(t, err)
+	require.Less(t, info.Size(), int64(len(value)/10))
+	require.Contains(t, startRestoredShell(t, backupPath).runCommand("get a", "", exitSuccess), value)
+}
+
+func TestDrillTakesOverNoReplicas(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	originalID := strings.Fields(startTestShell(t).runCommand("backup "+backupPath, "", exitSuccess))[1]
+	drill := startRestoredShell(t, backupPath, "--drill")
+	drill.runWrite("put a allow")
+	require.Contains(t, drill.runCommand("fleet rejoin "+originalID, "", exitFailure), "restored with --drill")
+}
+
 func TestBackupStreamMovesToAnotherEndpointOnlyBeforeItsFirstByte(t *testing.T) {
 	stream, unavailable := &backupStream{output: io.Discard}, status.Error(codes.Unavailable, "the node stopped")
 	require.True(t, backup.IsUnavailable(stream.writeOnce(func(io.Writer) error { return unavailable })))

@@ -8,6 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/lineage"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -149,7 +150,7 @@ func getHead(s *store.Store) consensus.Head {
 	head := s.GetHead()
 	return consensus.Head{
 		ClusterID: head.ClusterID, Position: head.Position, Membership: head.Membership,
-		Complete: head.IsComplete(), LacksRequests: head.LacksRequests,
+		Complete: head.IsComplete(), LacksRequests: head.LacksRequests, SourceID: lineage.GetSourceID(head.State),
 	}
 }
 

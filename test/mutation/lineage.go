@@ -58,4 +58,9 @@ var lineageMutations = []mutation{
 		[]edit{{"cli/backup/restore.go", "!isClockBehind && requestedCursor != 0", "false"}},
 		"cli/backup.TestStartCursorFlagReplacesOnlyAClockThatIsBehind",
 	},
+	{
+		"lineage: accept a voter of the backup's cluster before the first election",
+		[]edit{{"voter/consensus/log.go", "clusterID == l.sourceID", "false"}},
+		"voter/consensus.TestOldVoterDoesNotBlockARestoredCluster",
+	},
 }

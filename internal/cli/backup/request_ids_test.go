@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
+
+var errNoBarrier = errors.New("the node cannot pass a barrier")
 
 // requestIDExporter answers ExportRequestIDs with response.
 type requestIDExporter struct {

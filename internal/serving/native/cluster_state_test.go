@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -19,6 +21,9 @@ func TestBackupThatWouldOmitTheClusterStateIsRefused(t *testing.T) {
 	request := &api.ListRequest{KeysOnly: true, Limit: 4096, Options: &api.ReadOptions{ClusterId: base.Header.ClusterId, MinCursor: base.Header.Cursor}}
 	_, err = client.List(ctx, request)
 	require.ErrorContains(t, err, "would lack this cluster's grants")
+	// Later releases start with this one, and take Unimplemented for a cluster without such state.
+	_, err = client.GetClusterState(ctx, &api.GetClusterStateRequest{})
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 
 	request.Options.AtCursor = base.Header.Cursor
 	_, err = client.List(ctx, request)

@@ -15,11 +15,11 @@ import (
 
 func exportTTLClock(t *testing.T, node *testnode.Instance) lease.Reading {
 	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator})
-	_, uptime, encoded, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
+	exported, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
 	require.NoError(t, err)
-	changes, err := clusterstate.ParseChanges(encoded)
+	changes, err := clusterstate.ParseChanges(exported.Rows)
 	require.NoError(t, err)
-	return lease.GetDowntime(new(clusterstate.State).ApplyChanges(changes...)).ReadClock(uptime)
+	return lease.GetDowntime(new(clusterstate.State).ApplyChanges(changes...)).ReadClock(exported.Head.Uptime)
 }
 
 func TestBackupCountsTheTimeSinceTheLastBatchForTTLs(t *testing.T) {

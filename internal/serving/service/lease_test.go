@@ -117,10 +117,10 @@ func TestBackupHoldsTheRemainingTimeOfARenewedLease(t *testing.T) {
 		require.NoError(t, node.Service.Write(ctx, service.WriteRequest{Request: request}).Err)
 		node.Writer.AdvanceTime(23 * time.Second)
 	}
-	_, uptime, encoded, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
+	exported, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
 	require.NoError(t, err)
-	changes, err := clusterstate.ParseChanges(encoded)
+	changes, err := clusterstate.ParseChanges(exported.Rows)
 	require.NoError(t, err)
 	granted, _ := lease.FindGranted(new(clusterstate.State).ApplyChanges(changes...), leaseID)
-	require.Equal(t, 7*lease.Second+1, granted.MaxDeadline-lease.RoundDown(uptime))
+	require.Equal(t, 7*lease.Second+1, granted.MaxDeadline-lease.RoundDown(exported.Head.Uptime))
 }

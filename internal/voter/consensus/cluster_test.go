@@ -113,6 +113,7 @@ type testDisk struct {
 	store          []batch.Batch
 	// restored is the head of an empty store, if that is a backup.
 	restored batch.Position
+	sourceID batch.ClusterID
 	// lacksRequests is Head.LacksRequests. A catch-up clears it.
 	lacksRequests bool
 }
@@ -123,7 +124,7 @@ func (d testDisk) cloneDisk() testDisk {
 }
 
 func (d *testDisk) getHead() Head {
-	head := Head{Position: cmp.Or(d.restored, batch.Genesis), Complete: true, LacksRequests: d.lacksRequests}
+	head := Head{Position: cmp.Or(d.restored, batch.Genesis), SourceID: d.sourceID, Complete: true, LacksRequests: d.lacksRequests}
 	for _, b := range d.store {
 		head.ClusterID, head.Position = b.GetClusterID(), b.GetPosition()
 		if membership := b.GetMembership(); membership != nil {

@@ -17,6 +17,8 @@ func checkHistory(log *memoryLog, local, report *Report) (mustHalt bool, err err
 	saved := report.Watermark
 	hasConflict := log.conflictsWithSaved(saved) || log.conflictsWithSaved(report.Base)
 	switch {
+	case log.isForeign(report.ClusterID) && log.clusterID.IsZero():
+		return false, fmt.Errorf("voter %s still has the data of cluster %v, whose backup this voter holds; restore it too", report.Name, report.ClusterID)
 	case log.isForeign(report.ClusterID):
 		return false, fmt.Errorf("voter %s has cluster ID %v, expected %v", report.Name, report.ClusterID, local.ClusterID)
 	case isRestored(local.Last) && isRestored(report.Last) && local.Last.Digest != report.Last.Digest:

@@ -19,6 +19,8 @@ type memoryLog struct {
 	watermark batch.Position
 	// clusterID is zero until batch 1 is saved.
 	clusterID batch.ClusterID
+	// sourceID is Head.SourceID.
+	sourceID batch.ClusterID
 	// records holds the membership in force at the watermark, which is nil at
 	// index 0, and then each unsaved one.
 	records []membershipRecord
@@ -152,7 +154,10 @@ func (l *memoryLog) admitsIncarnation(incarnation batch.Incarnation, throughInde
 }
 
 func (l *memoryLog) isForeign(clusterID batch.ClusterID) bool {
-	return !clusterID.IsZero() && !l.clusterID.IsZero() && clusterID != l.clusterID
+	if l.clusterID.IsZero() {
+		return !clusterID.IsZero() && clusterID == l.sourceID
+	}
+	return !clusterID.IsZero() && clusterID != l.clusterID
 }
 
 func (l *memoryLog) appendBatch(b batch.Batch) {
@@ -213,6 +218,7 @@ func (l *memoryLog) adoptHead(head Head) (kept bool) {
 	if head.Position == l.watermark {
 		l.clusterID, l.records[0].Membership = head.ClusterID, head.Membership
 	}
+	l.sourceID = head.SourceID
 	return kept
 }
 

@@ -179,6 +179,8 @@ type Recovered struct {
 type Head struct {
 	ClusterID batch.ClusterID
 	Position  batch.Position
+	// SourceID is the cluster whose backup the store was restored from, or zero. That cluster is foreign even while ClusterID is zero.
+	SourceID batch.ClusterID
 	// Membership is nil at index 0.
 	Membership *batch.Membership
 	// Complete is false if the store lacks values.

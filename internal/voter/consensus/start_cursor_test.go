@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestRestoredClusterStartsAtTheMedianCursor(t *testing.T) {
@@ -41,18 +40,19 @@ func TestCrashAfterAdoptingALowerStartCursorLosesNoData(t *testing.T) {
 }
 
 func TestOldVoterDoesNotBlockARestoredCluster(t *testing.T) {
-	forceQuorum := func(runningNames string) error {
-		c := newCluster(t, 5)
-		c.stopVoters("ABCDE")
-		c.inFlight, c.mayDiverge = nil, true
-		for _, v := range c.getVoters("ABCD") {
-			v.disk = testDisk{Recovered: Recovered{Disk: c.newDiskID(), Base: batch.Genesis}, restored: batch.Position{Cursor: 500, Digest: 1}}
-		}
-		c.startVoters(runningNames)
-		return c.requestForcedQuorum("A")
+	c := newCluster(t, 5)
+	c.stopVoters("ABCDE")
+	c.inFlight, c.mayDiverge = nil, true
+	sourceID := c.getVoter("E").disk.getHead().ClusterID
+	for _, v := range c.getVoters("ABCD") {
+		v.disk = testDisk{Recovered: Recovered{Disk: c.newDiskID(), Base: batch.Genesis}, restored: batch.Position{Cursor: 500, Digest: 1}, sourceID: sourceID}
 	}
-	require.NoError(t, forceQuorum("ABCD"))
-	knownbug.ExpectFailure(t, "K319", forceQuorum("ABCDE"), "every voter is running")
+	c.startVoters("ABCDE")
+	c.advanceTime(3 * ElectionTimeout)
+	require.Contains(t, c.getMachine("A").GetStatus().StaleReason, "voter E still has the data of cluster "+sourceID.String())
+	require.NoError(t, c.requestForcedQuorum("A"))
+	c.waitForAdmission("ABCD")
+	require.NotEqual(t, sourceID, c.getVoter("A").disk.getHead().ClusterID)
 }
 
 func TestLateVoterWithAGreaterStartCursorJoinsTheRestoredCluster(t *testing.T) {
