@@ -11,10 +11,31 @@ at 100 MB/s takes five minutes, so a paged list at a fixed cursor fails exactly 
 | Pin the history for the length of the backup | Five minutes at peak pins 6M changes and 6 GB, for a client that may stall. Every pin must be bounded (I10) |
 | Run a replica into a directory, then stop it | Reuses the bootstrap, but needs a node certificate, and ties backups to the store's disk format |
 | List at the head, plus a watch from the first cursor | Correct, but the file grows with the write rate, the restore must merge unordered changes by key, and events lack etcd's `create_revision` |
-| **List at the head, then list keys at one cursor and fetch only the newer values** | Chosen |
+| List at the head, then list keys at one cursor and fetch only the newer values | The first three releases. The second pass could be trimmed too, which added a copy with a watch, and a third algorithm with an encrypted spool for pipes. Separate calls could reach different nodes, and see different TTL clocks. It had 17 bugs, and no digest |
+| A node streams the index at one cut, the values, and the saved batches | The first plan for the replacement. The cut needs a pin, the batches grow with the write rate even on one hot key, and they hold roster rows and refusals |
+| **A node streams a snapshot at its moving head, and a tail with the keys that changed** | Chosen |
 
-Only the second pass has to fit in the retained history. It carries the keys and at most one value for each changed key.
-Both passes are in key order, so the restore is a streaming merge with constant memory. It needs only the public API.
+The node follows its own journal, and keeps only the set of changed keys, so a slow receiver needs no retained history. At the end it chooses a cursor and sends those keys at it.
+If that cursor is trimmed, the keys that were sent stay sent, and the next attempt is shorter. A set of 64 MiB is sent between two pages, and one of 256 MiB fails the backup (I10).
+A restore merges in key order, and holds the tail's keys in memory. The records must add up to the writer's digest.
+
+Expired keys that the writer has not deleted are in the digest, so they are in the backup, and the restored cluster hides and deletes them.
+The file holds values as the node stores them. A restore must decode each one for its hash, and compresses it again, which also serves backups of versions 1 to 3.
+Each frame is tagged as snapshot or tail, so a later tail can extend a backup.
+
+The three algorithms and their spools had 704 lines. The new writer has 130, the node's side 370, and the new reader 135, beside the old reader, which stays. So the estimate of 500 fewer lines was wrong.
+
+| Deleted test | Successor |
+|---|---|
+| `TestBackupUnderWrites`, and the four tests of `watched_copy_test.go` | `TestBackupUnderWritesOutlastsTheRetainedHistory` |
+| `TestBackupThatMovesToALaggingNodeCanBeRestored`, `TestKeysThatExpireDuringABackupAreLeftOutWhole`, the test of the encrypted spool | None: one stream has one node, reads no TTL clock for its records, and needs no spool |
+| `TestBackupTakesNoClusterStateFromAPartitionedNode` | `TestBackupOutlastsTheQuorumOnlyIfItAcceptsALostProof` |
+| `TestTimeoutAppliesToEachResponseWithChangedValues` | `cli.TestBackupTriesTheNextEndpointIfRequestIDsTimeOut`, on the one remaining timeout |
+| `cli.TestBackupToAFileIsRepeatedAfterItsCursorIsTrimmed`, `TestBackupToStandardOutputContinuesAfterItsCursorIsTrimmed` | `TestBackupUnderWritesOutlastsTheRetainedHistory` |
+
+## Backups during an upgrade
+cfa861c's command takes `Unimplemented` from `GetClusterState` for a cluster without grants, so that method could not simply go. It answers in format 3, where an operator
+may need a file that the previous release restores, and fails in format 4, where that command would put the old layout under the new version number.
 
 ## Cursors after a restore
 The first plan was to start the new cluster at the backup's cursor N, and rely on the new cluster ID. But the etcd API
@@ -52,7 +73,3 @@ placeholder entry stands for all of them. Its removal is separate from the appro
 ## Backups by release 0.1.0
 That CLI reads only the records, sends no version, and uses the public `List` call. Requiring a new field would break every program that
 lists keys. The node therefore recognizes the first request of its final section, which no later CLI sends to a cluster with grants in its journal.
-
-## Known limit
-The API does not expose the state digest, so a backup is checked by its own checksums and not against the writer's
-digest. Each value was checked against its hash when the node read it.

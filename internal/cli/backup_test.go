@@ -201,7 +201,9 @@ func TestBackupKeepsValuesCompressed(t *testing.T) {
 
 func TestDrillTakesOverNoReplicas(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	originalID := strings.Fields(startTestShell(t).runCommand("backup "+backupPath, "", exitSuccess))[1]
+	original := startTestShell(t)
+	original.runWrite("put a deny")
+	originalID := strings.Fields(original.runCommand("backup "+backupPath, "", exitSuccess))[1]
 	drill := startRestoredShell(t, backupPath, "--drill")
 	drill.runWrite("put a allow")
 	require.Contains(t, drill.runCommand("fleet rejoin "+originalID, "", exitFailure), "restored with --drill")

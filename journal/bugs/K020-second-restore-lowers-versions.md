@@ -41,4 +41,11 @@ A third model reader checked a required `--start-cursor`, which only moves the s
 `TestCrashAfterAdoptingALowerStartCursorLosesNoData`, and `cli.TestOneFastClockDoesNotAdvanceARestoredCluster`. Each fails without the fix.
 The case with real processes and its control pass. So did six restores in a row with two of five voters an hour ahead, which were killed
 during the start in five of them, and later made the writer.
-`cli/backup.TestRestoreStartsAboveAnEarlierOneThatWasAheadOnMostVoters` shows what remains, as an expected failure.
+
+## Two more causes removed
+`restore` now ends no earlier than 10 s after it has read its clock. With clocks within 5 s of the time, a restore that begins afterwards reads a later time.
+It also refuses `--start-cursor` unless the clock is unset or behind the backup, so the flag cannot put a cluster with right clocks ahead.
+`TestStartCursorFlagReplacesOnlyAClockThatIsBehind` has a mutation, and `restoreVoters` in `test` checks the wait.
+
+A further model reader checked the argument for a wrong majority, and found no gap. One cost is new: an operator who knows of such a restore can no longer start above it with the flag,
+except from a backup of that cluster. The fault model has the remainder, and `TestStartCursorFollowsAClockThatIsAhead` asserts it.

@@ -1,7 +1,5 @@
 # K319: an old voter that boots during a restore blocks the first election
 
-**Open.**
-
 **Found by** an independent model tester of the operator's tools.
 
 **How it showed.** Four of five voters were restored, and the fifth booted on its old disk. There was no writer after 35 s, `force-quorum` answered "every voter is running", and no status named the old voter.
@@ -12,7 +10,8 @@
 and the cluster starts at the median. Voters above the median then rejected the new cluster, and were never admitted: all four cases of `TestRestoredClusterStartsAtTheMedianCursor` failed.
 An exact rule needs the backup's cluster ID in the election, which the restored log does not have.
 
-**Workaround.** Stop the old voter, restart the restored ones, and run `force-quorum`. With real processes the cluster then served the backup's data.
-Without the restart, `force-quorum` timed out in both of two runs. The cause of that was not determined.
+**Fix.** `restore` records the backup's cluster ID in the setting `restored-from`. A voter without a cluster ID rejects that cluster's reports and batches, and its status names the old voter.
 
-**Test.** `consensus.TestOldVoterDoesNotBlockARestoredCluster` is expected to fail. `TestLateVoterWithAGreaterStartCursorJoinsTheRestoredCluster` passes, and fails with the attempt.
+**Remainder.** A voter that holds another restore of the same backup has neither that ID nor any other mark: it is exactly what a late voter sees when the others have started without it (K97). The fault model says so.
+
+**Test.** `consensus.TestOldVoterDoesNotBlockARestoredCluster` fails under its mutation. `TestLateVoterWithAGreaterStartCursorJoinsTheRestoredCluster` asserts the remainder.

@@ -16,9 +16,9 @@ the probes that proved the replacement, and `WaitForRejoin` polled only the seed
   Next come a cluster at most of the voters' addresses, one without another name, and the one at more addresses.
 - Only a live voter lets a replica discard its data. A lost voter of an abandoned restore has no quorum.
 
-**Still open.** The replica chooses once. If an unrelated cluster or an abandoned restore is preferred, or proves the replacement before the restored cluster answers, the replica sees the command only at a seed
+**What stayed open.** The replica chooses once. If an unrelated cluster or an abandoned restore is preferred, or proves the replacement before the restored cluster answers, the replica sees the command only at a seed
 or at an address of the chosen cluster. Otherwise it keeps its data and refuses reads. Polling the old voters' addresses in `WaitForRejoin` fixed that, but caused wrong answers (K339) and was undone.
-Doing so only for a successor of another name would obey a drill beside a cluster that was restored under a new name. `replica.TestWaitForRejoinProbesTheOldVoterAddresses` is expected to fail.
+Doing so only for a successor of another name would obey a drill beside a cluster that was restored under a new name.
 
 **Cost.** A replica that obeys the `fleet rejoin` of a drill (K310) joins the drill, even if its seeds belong to the running cluster.
 No replica discards its data while the restored cluster lacks a quorum. A replica without `--cluster` that has not reached its own cluster since its start knows no name.
@@ -32,3 +32,6 @@ in `internal/replica`, and for the variant `TestSuccessorDoesNotDependOnProbeOrd
 
 **Real processes.** The case failed in 3 of 3 runs before the fix. After it the replica joins the restored cluster with one, three and four voters at new addresses, and the control passes.
 The variant refused reads in 2 of 4 runs without `selectSuccessor`, and in 0 of 4 with it. A stale voter of an abandoned restore at the first seed blocked the replica before the fix, and does not after it.
+
+**Final fix.** With [lineages](../lineage.md) the replica chooses no successor in advance. Each round probes every address, and a drill cannot allow a rejoin, so K339 does not return.
+`replica.TestOtherClustersDoNotHideFleetRejoin` fails under its mutation.

@@ -28,6 +28,8 @@ type BackupRequest struct {
 	ReadOptions
 	// ProofTimeout, if not 0, lets a backup end without proof if the node cannot repeat its barrier within that time.
 	ProofTimeout time.Duration
+	// MaxChangedKeysSize, if not 0, replaces the default limit on the memory of the keys that the tail has yet to send.
+	MaxChangedKeysSize int
 }
 
 // StoredRecord is a record whose Value is the Data of a compression.StoredValue that needs no dictionary.
@@ -70,7 +72,7 @@ func (s *Service) ExportBackup(ctx context.Context, request BackupRequest, sendP
 	defer grant.Release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	export := backupExport{service: s, request: request, changed: newChangedKeys(s.options.Store), sendPage: sendPage}
+	export := backupExport{service: s, request: request, changed: newChangedKeys(s.options.Store, request.MaxChangedKeysSize), sendPage: sendPage}
 	go export.changed.followJournal(ctx)
 	if err := export.sendSnapshot(ctx); err != nil {
 		return state, err

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -35,8 +36,9 @@ type changedKeys struct {
 	err error
 }
 
-func newChangedKeys(reader *store.Reader) *changedKeys {
-	return &changedKeys{reader: reader, maxSize: admission.ScaleLimit(maxChangedKeysSize), batchIndex: reader.GetHead().Index, cursors: map[string]uint64{}}
+func newChangedKeys(reader *store.Reader, maxSize int) *changedKeys {
+	maxSize = cmp.Or(maxSize, admission.ScaleLimit(maxChangedKeysSize))
+	return &changedKeys{reader: reader, maxSize: maxSize, batchIndex: reader.GetHead().Index, cursors: map[string]uint64{}}
 }
 
 func (c *changedKeys) followJournal(ctx context.Context) {
@@ -84,9 +86,10 @@ func (c *changedKeys) addBatch(saved batch.Batch) {
 
 // isLarge reports whether the keys should be sent before the snapshot continues.
 func (c *changedKeys) isLarge() bool {
+	err := c.readJournal()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.size > c.maxSize/4 || c.err != nil
+	return c.size > c.maxSize/4 || err != nil // listKeys reports err.
 }
 
 // listKeys returns the keys in order, with all that have changed up to the head at the time of the call.
