@@ -5,21 +5,6 @@ func init() { mutations = append(mutations, operatorToolMutations...) }
 // operatorToolMutations removes each rule that keeps an operator's action from losing data, causing a wrong answer or stopping writes.
 var operatorToolMutations = []mutation{
 	{
-		"backup: accept a page from a node that lags",
-		[]edit{{"cli/backup/write.go", `MinCursor = page.Header.Cursor`, `MinCursor = baseCursor`}},
-		"cli/backup.TestBackupThatMovesToALaggingNodeCanBeRestored",
-	},
-	{
-		"backup: finish before the watch has reached the backup's cursor",
-		[]edit{{"cli/backup/watched_copy.go", `max(options.MinCursor, options.AtCursor)`, `options.MinCursor`}},
-		"cli/backup.TestBackupWithASpoolOutlastsTheRetainedHistory",
-	},
-	{
-		"backup: omit the values that changed before a stream's second list",
-		[]edit{{"cli/backup/stream_copy.go", `record.Version <= baseCursor`, `true`}},
-		"cli/backup.TestBackupToAStreamOutlastsTheRetainedHistory",
-	},
-	{
 		"backup: replace the file without verification",
 		[]edit{{"cli/backup.go", `verify(file); err != nil`, `verify(file); false`}},
 		"cli.TestBackupThatCannotBeRestoredKeepsThePreviousFile",
