@@ -17,7 +17,7 @@ func (s Source) writeRequestIDs(ctx context.Context, frames *frameWriter, header
 	request := &api.ExportRequestIDsRequest{Options: s.newReadOptions(header.ClusterId, !s.OmitsProof)}
 	request.Options.MinCursor = header.Cursor
 	responses, err := s.fetchRequestIDs(ctx, s.Node, request)
-	if s.AcceptsLostProof && !s.OmitsProof && IsUnavailable(err) {
+	if s.AcceptsLostProof && request.Options.Linearizable && IsUnavailable(err) {
 		header.Stale, header.StaleReason = true, unprovenReason
 		request.Options.Linearizable = false
 		responses, err = s.fetchRequestIDs(ctx, s.Node, request)

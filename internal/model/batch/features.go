@@ -9,8 +9,8 @@ type Features struct {
 	HasJointMembership bool
 	// HasVersionedRows: each row of the cluster state has a version, on which a command can be conditional.
 	HasVersionedRows bool
-	// HasLineage: the cluster state has a lineage ID, which a restore keeps.
-	HasLineage bool
+	// HasStreamedBackups: every node has the method Backup, and refuses a backup by the previous release.
+	HasStreamedBackups bool
 	// HasChangeTimeBound: Cluster.MaxChangeTime is recorded.
 	HasChangeTimeBound bool
 	// HasHistorySpanNames: new history files are named by their spans. The previous release would never remove those.
@@ -26,7 +26,7 @@ func (c Cluster) GetFeatures() Features {
 		HasHashedReports:    isVersion4,
 		HasJointMembership:  isVersion4,
 		HasVersionedRows:    isVersion4,
-		HasLineage:          isVersion4,
+		HasStreamedBackups:  isVersion4,
 		HasHistorySpanNames: isVersion4,
 		HasChangeTimeBound:  isVersion4,
 		HasGrantRows:        isVersion4,

@@ -49,7 +49,7 @@ func (s *Server) GetClusterState(ctx context.Context, request *api.GetClusterSta
 		return nil, server.ConvertReadError(err)
 	}
 	head := state.Head
-	if head.GetFeatures().HasLineage {
+	if head.GetFeatures().HasStreamedBackups {
 		return nil, status.Errorf(codes.FailedPrecondition, "this tidemark command cannot back up a cluster of format version %d; upgrade it", head.FormatVersion)
 	}
 	return &api.GetClusterStateResponse{Header: convertHeader(state.Header), State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion}, nil
