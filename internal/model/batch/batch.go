@@ -5,7 +5,7 @@
 // conditions and expanded range deletes, so applying one needs no decision.
 //
 //	offset  size  field (integers are little-endian)
-//	     0    16  hash: XXH3-128 of all following bytes
+//	     0    16  checksum: XXH3-128 of all following bytes
 //	    16     4  size of the whole batch
 //	    20     4  format version
 //	    24    16  cluster ID
@@ -19,6 +19,7 @@
 //	   100     8  the writer's wall time, in Unix nanoseconds (from version 2 on)
 //	   108     8  uptime of the cluster, in nanoseconds (from version 2 on)
 //	   116     4  size of the cluster state changes, usually 0 (from version 2 on)
+//	   120    16  hash, which is independent of the values' encodings (from version 4 on; see hash.go)
 //
 // The membership record and the changes follow, then entries (see entry.go) up to the end.
 package batch
@@ -29,8 +30,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -59,6 +58,8 @@ const (
 	uptimeOffset         = 108
 	stateSizeOffset      = 116
 	version2HeaderSize   = 120
+	hashOffset           = 120
+	version4HeaderSize   = 136
 )
 
 var (
@@ -106,8 +107,8 @@ func Parse(data []byte) (Batch, error) {
 		return Batch{}, fmt.Errorf("%w: size is %d, but only %d bytes are present", ErrCorrupt, size, len(data))
 	}
 	b := newBatch(data[:size:size])
-	if actual := computeHash(b.data); actual != Hash(b.data) {
-		return Batch{}, fmt.Errorf("%w: hash is %v, expected %v", ErrCorrupt, actual, Hash(b.data))
+	if actual := computeChecksum(b.data); actual != Hash(b.data) {
+		return Batch{}, fmt.Errorf("%w: checksum is %v, expected %v", ErrCorrupt, actual, Hash(b.data))
 	}
 	if version := b.GetFormatVersion(); version < FormatVersion1 || version > LatestFormatVersion {
 		return Batch{}, fmt.Errorf("batch has format version %d, which is %w", version, wire.ErrUnsupported)
@@ -131,8 +132,6 @@ func ParseAll(data []byte) (batches []Batch, err error) {
 	}
 	return batches, nil
 }
-
-func computeHash(data []byte) Hash { return xxh3.Hash128(data[sizeOffset:]).Bytes() }
 
 // validateBody establishes what the accessors rely on: every field is in
 // bounds, and the entries that change data have consecutive cursors.
@@ -199,7 +198,7 @@ func (b Batch) GetPosition() Position {
 		Index:  b.GetIndex(),
 		Cursor: b.readUint64(cursorOffset),
 		Digest: b.readUint64(digestOffset),
-		Hash:   Hash(b.data),
+		Hash:   b.getHash(),
 	}
 }
 
@@ -244,10 +243,14 @@ func (b Batch) getEntriesOffset() int {
 }
 
 func getHeaderSize(formatVersion uint32) int {
-	if formatVersion < FormatVersion2 {
+	switch {
+	case formatVersion < FormatVersion2:
 		return HeaderSize
+	case formatVersion < FormatVersion4:
+		return version2HeaderSize
+	default:
+		return version4HeaderSize
 	}
-	return version2HeaderSize
 }
 
 func (b Batch) readUint32(offset int) uint32 { return binary.LittleEndian.Uint32(b.data[offset:]) }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -23,6 +25,8 @@ type Builder struct {
 	unixNanoseconds int64
 	// entries and stateChanges are reused for every batch; Seal copies them.
 	entries, stateChanges []byte
+	// hashInput is a buffer that Seal reuses.
+	hashInput []byte
 }
 
 // Change is a mutation to encode, with the metadata that it replaces.
@@ -178,7 +182,7 @@ func appendMutation(buffer []byte, change *Change) []byte {
 // Seal returns the open batch, with membership if that is not nil, and opens the next one.
 func (b *Builder) Seal(membership *Membership) Batch {
 	encodedMembership := membership.Encode()
-	var header [version2HeaderSize]byte
+	var header [version4HeaderSize]byte
 	binary.LittleEndian.PutUint64(header[timeOffset:], uint64(b.unixNanoseconds))
 	binary.LittleEndian.PutUint64(header[uptimeOffset:], uint64(b.cluster.Uptime))
 	binary.LittleEndian.PutUint32(header[stateSizeOffset:], uint32(len(b.stateChanges)))
@@ -196,10 +200,15 @@ func (b *Builder) Seal(membership *Membership) Batch {
 	binary.LittleEndian.PutUint64(data[cursorOffset:], b.cursor)
 	binary.LittleEndian.PutUint64(data[digestOffset:], b.digest)
 	binary.LittleEndian.PutUint32(data[membershipSizeOffset:], uint32(len(encodedMembership)))
-	hash := computeHash(data)
-	copy(data, hash[:])
-
 	sealed := newBatch(data)
+	if b.cluster.FormatVersion >= FormatVersion4 {
+		b.hashInput = sealed.appendHashInput(b.hashInput[:0])
+		hash := xxh3.Hash128(b.hashInput).Bytes()
+		copy(data[hashOffset:], hash[:])
+	}
+	checksum := computeChecksum(data)
+	copy(data, checksum[:])
+
 	b.cluster.recordChangeTime(sealed)
 	b.previous, b.entries, b.stateChanges = sealed.GetPosition(), b.entries[:0], b.stateChanges[:0]
 	return sealed
