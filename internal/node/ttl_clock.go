@@ -43,7 +43,9 @@ func (n *Node) sampleTTLClock(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, ttlClockInterval)
 		provenAt := n.getProofTime() // The head must not be older than the proof.
-		n.ttlClock.ObserveProof(provenAt, n.store.GetHead())
+		head := n.store.GetHead()
+		n.ttlClock.ObserveProof(provenAt, head)
+		n.ttlClock.ObserveHead(n.clock.GetElapsed(), head)
 		sample := n.ttlClock.GetSample()
 		if sample == saved {
 			continue

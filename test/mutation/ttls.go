@@ -19,7 +19,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: stop a cut-off node's clock at its last batch",
-		[]edit{{estimatorFile, "max(best.projectUptime(now), head.Uptime)", "head.Uptime"}},
+		[]edit{{estimatorFile, "max(s.projectUptime(now), head.Uptime)", "head.Uptime"}},
 		ttlSimulation,
 	},
 	{
@@ -42,12 +42,12 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: assume that no time has passed without a sample",
-		[]edit{{estimatorFile, "IsLowerBound: true", "IsLowerBound: false"}},
+		[]edit{{estimatorFile, ".Time, IsLowerBound: true", ".Time"}},
 		ttlSimulation,
 	},
 	{
 		"ttl: use the downtime of a head that is older than the sample",
-		[]edit{{estimatorFile, "if head.Index < best.Index", "if false"}},
+		[]edit{{estimatorFile, "if head.Index < s.Index", "if false"}},
 		"store/ttlclock.TestHeadThatIsOlderThanTheSampleGetsItsDowntime",
 	},
 	{
@@ -59,11 +59,6 @@ var ttlMutations = []mutation{
 		"ttl: read without the latest proof",
 		[]edit{{viewTimeFile, "ObserveProof(t.provenAt,", "ObserveProof(0,"}},
 		"serving/service.TestNewProofEndsTheDoubleCountingOfAnOutage",
-	},
-	{
-		"ttl: sample a batch of format version 1",
-		[]edit{{estimatorFile, "return s.Uptime != 0 || s.Downtime.Epoch != 0", "return true"}},
-		"store/ttlclock.TestSampleOfFormatVersion1DoesNotStopTheClockAfterAnUpgrade",
 	},
 	{
 		"ttl: back up without the latest proof",
@@ -81,8 +76,18 @@ var ttlMutations = []mutation{
 		"voter.TestVoterPublishesItsProofWithoutPolling",
 	},
 	{
+		"ttl: end a key by an upper bound that is far from the lower one",
+		[]edit{{estimatorFile, "upper.Time-lower < maxEarlyExpiry", "true"}},
+		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",
+	},
+	{
+		"ttl: count an outage of up to 30 s twice",
+		[]edit{{estimatorFile, "maxEarlyExpiry = lease.Second", "maxEarlyExpiry = 30 * lease.Second"}},
+		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",
+	},
+	{
 		"ttl: count a long outage twice",
-		[]edit{{estimatorFile, " || best.isOutdatedBy(now, head.Uptime, downtime)", ""}},
+		[]edit{{estimatorFile, " || sample.recountsOutage(now, head.Uptime, downtime)", ""}},
 		"store/ttlclock.TestLongOutageIsNotCountedTwice",
 	},
 	{
@@ -97,7 +102,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: count an outage twice after a sample from a gap",
-		[]edit{{estimatorFile, "limit < 0 || min(", "limit < 0 || !s.Downtime.HasGap && min("}},
+		[]edit{{estimatorFile, "limit <= 0 || min(", "limit <= 0 || !s.Downtime.HasGap && min("}},
 		"store/ttlclock.TestSampleFromAGapDoesNotCountALaterOutageTwice",
 	},
 	{

@@ -35,7 +35,7 @@ func IsFixed(id int64) bool { return FirstFixedID <= id && id <= GetFixedID(EndO
 // HasExpired reports whether id is that of a fixed lease that has ended when the TTL clock reads now.
 func HasExpired(id int64, now Milliseconds) bool { return FirstFixedID <= id && id <= GetFixedID(now) }
 
-// Downtime is a row of the cluster state from batch.FormatVersion3 on.
+// Downtime is a row of the cluster state.
 type Downtime struct {
 	// Total is at least the real time that the uptime has left out since the oldest key with a TTL was put, unless HasGap.
 	Total Milliseconds
@@ -67,7 +67,7 @@ func (d Downtime) FillGap(outage time.Duration) Downtime {
 	return Downtime{Total: d.Total + RoundUp(outage), Epoch: d.Epoch}
 }
 
-// uncountedOutage exceeds the growth of the downtime up to which ttlclock.Estimator trusts a sample of any age.
+// uncountedOutage exceeds the growth of the downtime up to which a node trusts a sample of any age, which is 30 s in release 0.3.0.
 const uncountedOutage = 31 * time.Second
 
 // DiscardGap returns d after an outage of unknown length. No key may have a TTL, so the clock can advance by any amount.
@@ -84,11 +84,21 @@ type Reading struct {
 	Time Milliseconds
 	// IsLowerBound is true if any further time may have passed. No key with a later deadline may then be used.
 	IsLowerBound bool
+	// Uncertainty is the most by which the clock may be ahead of Time, unless IsLowerBound. A writer's value has none.
+	Uncertainty Milliseconds
+}
+
+// GetUpperBound returns the latest time that the clock may have.
+func (r Reading) GetUpperBound() Milliseconds {
+	if r.IsLowerBound {
+		return EndOfTime
+	}
+	return r.Time + r.Uncertainty
 }
 
 // IsUndecided reports whether id is that of a fixed lease that may or may not have ended.
 func (r Reading) IsUndecided(id int64) bool {
-	return r.IsLowerBound && IsFixed(id) && !HasExpired(id, r.Time)
+	return HasExpired(id, r.GetUpperBound()) && !HasExpired(id, r.Time)
 }
 
 // AppendTo returns numbers with r at their end.

@@ -1,5 +1,5 @@
-// Package ttlclock lets a node bound the cluster's TTL clock from above with its own elapsed
-// time, so that it stops serving a key at its deadline, with or without a writer (I15).
+// Package ttlclock lets a node bound the cluster's TTL clock with its own elapsed time, so that it
+// stops serving a key at its deadline and not before, with or without a writer (I15).
 //
 // Suppose that a batch with uptime U was sealed at or after the local time P. At the local time T,
 //
@@ -8,6 +8,9 @@
 // has reached the deadline of every key in the store whose TTL has passed. For a key up to that
 // batch, this holds because the TTL clock never runs slower than real time. For a later key, it holds
 // because the uptime never runs faster, and the store has the downtime that the key's deadline includes.
+//
+// That upper bound counts an outage twice until the node has a later proof. So a node also keeps a lower
+// bound: the clock of a batch, plus the time since the node first had that batch.
 package ttlclock
 
 import (
@@ -22,8 +25,8 @@ import (
 const (
 	// driftDivisor allows for a local clock that is 0.1% slower than the writer's. NTP slews each by at most 0.05%.
 	driftDivisor = 1000
-	// maxRecountedDowntime bounds how early a key can end because an outage counts twice. It exceeds any ordinary failover.
-	maxRecountedDowntime = 30 * lease.Second
+	// maxEarlyExpiry is how far the bounds may differ for the upper one to end a key. It exceeds a round trip to the writer.
+	maxEarlyExpiry = lease.Second
 )
 
 // Sample says that the batch at Index, with Uptime and Downtime, was sealed at or after the local elapsed time ProvenAt.
@@ -39,25 +42,39 @@ func (s *Sample) belongsTo(clusterID batch.ClusterID) bool {
 	return s != nil && s.ClusterID == clusterID
 }
 
-// hasClock is false for a batch of format version 1. The uptime jumps at the upgrade, so such a sample bounds nothing.
-func (s *Sample) hasClock() bool { return s.Uptime != 0 || s.Downtime.Epoch != 0 }
-
 func (s *Sample) projectUptime(now time.Duration) time.Duration {
 	age := now - s.ProvenAt
 	return s.Uptime + age + age/driftDivisor
 }
 
-// isOutdatedBy reports whether s precedes a long outage, which both its age and downtime include.
+// recountsOutage reports whether s precedes an outage, which both its age and downtime include.
 // The filling of a gap adds only to downtime, and a stop of this node only to the age.
 // The allowance for drift during the uptime since s ends keys early too.
-func (s *Sample) isOutdatedBy(now, uptime time.Duration, downtime lease.Downtime) bool {
-	limit := maxRecountedDowntime - lease.RoundDown((uptime-s.Uptime)/driftDivisor)
-	return limit < 0 || min(downtime.Total-s.Downtime.Total, lease.RoundUp(s.projectUptime(now)-uptime)) > limit
+func (s *Sample) recountsOutage(now, uptime time.Duration, downtime lease.Downtime) bool {
+	limit := maxEarlyExpiry - lease.RoundDown((uptime-s.Uptime)/driftDivisor)
+	return limit <= 0 || min(downtime.Total-s.Downtime.Total, lease.RoundUp(s.projectUptime(now)-uptime)) >= limit
 }
 
-// Estimator keeps the sample that gives the tightest bound. The zero value has none. It is safe for concurrent use.
+// arrival says that a batch with uptime and downtime was sealed at or before the local elapsed time observedAt.
+type arrival struct {
+	clusterID          batch.ClusterID
+	observedAt, uptime time.Duration
+	downtime           lease.Downtime
+}
+
+// projectUptime returns a lower bound for the uptime that head's writer would have at now. a may be nil.
+func (a *arrival) projectUptime(now time.Duration, head *store.Head, downtime lease.Downtime) (_ time.Duration, isKnown bool) {
+	if a == nil || a.clusterID != head.ClusterID || a.downtime != downtime {
+		return 0, false
+	}
+	age := now - a.observedAt
+	return a.uptime + age - age/driftDivisor, true
+}
+
+// Estimator keeps the sample and the arrival that give the tightest bounds. The zero value has none. It is safe for concurrent use.
 type Estimator struct {
-	best atomic.Pointer[Sample]
+	best        atomic.Pointer[Sample]
+	bestArrival atomic.Pointer[arrival]
 	// restored is the sample of the previous process, or nil.
 	restored *Sample
 }
@@ -67,16 +84,16 @@ type Estimator struct {
 func (e *Estimator) ObserveProof(provenAt time.Duration, head *store.Head) {
 	downtime := lease.GetDowntime(head.State)
 	// The first batch of an epoch still lacks the time for which there was no writer.
-	lacksElectionTime := head.FormatVersion >= batch.FormatVersion3 && downtime.Epoch != head.Epoch
+	lacksElectionTime := downtime.Epoch != head.Epoch
 	sample := Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime}
-	if provenAt > 0 && !lacksElectionTime && sample.hasClock() {
+	if provenAt > 0 && !lacksElectionTime {
 		e.addSample(sample)
 	}
 }
 
 // RestoreSample continues with the sample of the previous process. It must precede every other call.
 func (e *Estimator) RestoreSample(sample *Sample) {
-	if sample != nil && sample.hasClock() {
+	if sample != nil {
 		e.restored = sample
 		e.best.Store(sample)
 	}
@@ -101,16 +118,55 @@ func (e *Estimator) GetSample() *Sample { return e.best.Load() }
 // HasSample reports whether the estimator has a sample of the cluster of head.
 func (e *Estimator) HasSample(head *store.Head) bool { return e.best.Load().belongsTo(head.ClusterID) }
 
-// Estimate returns the upper bound for the keys up to head, at the elapsed time now.
-// Without a usable sample, or during a gap in the downtime, there is only a lower bound.
+// ObserveHead takes note that the store had head at the elapsed time now.
+func (e *Estimator) ObserveHead(now time.Duration, head *store.Head) {
+	best, downtime := e.bestArrival.Load(), lease.GetDowntime(head.State)
+	uptime, isKnown := best.projectUptime(now, head, downtime)
+	if !isKnown || uptime < head.Uptime {
+		e.bestArrival.CompareAndSwap(best, &arrival{head.ClusterID, now, head.Uptime, downtime})
+	}
+}
+
+// Estimate returns the time with which a new writer or a backup continues the clock of head, at the elapsed time now.
+// That is the upper bound, unless there is none or it counts an outage twice. The result is then only a lower bound.
 func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.Reading {
-	best, downtime := e.best.Load(), lease.GetDowntime(head.State)
-	// A crash can bring back keys that were deleted before the sample. No gap is recorded for such keys, so the sample says nothing about them.
-	if !best.belongsTo(head.ClusterID) || best.isOutdatedBy(now, head.Uptime, downtime) || best == e.restored && head.Index < best.Index {
+	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
+	if sample == nil || sample.recountsOutage(now, head.Uptime, downtime) {
 		return lease.Reading{Time: downtime.ReadClock(head.Uptime).Time, IsLowerBound: true}
 	}
-	if head.Index < best.Index {
-		downtime = best.Downtime // The store has advanced since the caller read head.
+	return sample.projectClock(now, head, downtime)
+}
+
+// EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now.
+// It ends a key once the lower bound has reached its deadline, or an upper bound within maxEarlyExpiry of that.
+func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.Reading {
+	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
+	uptime, _ := e.bestArrival.Load().projectUptime(now, head, downtime)
+	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
+	if sample == nil {
+		return lease.Reading{Time: lower, IsLowerBound: true}
 	}
-	return downtime.ReadClock(max(best.projectUptime(now), head.Uptime))
+	upper := sample.projectClock(now, head, downtime)
+	if upper.Time-lower < maxEarlyExpiry {
+		return upper
+	}
+	return lease.Reading{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}
+}
+
+// findSample returns nil if no sample bounds the keys up to head.
+func (e *Estimator) findSample(head *store.Head) *Sample {
+	best := e.best.Load()
+	// A crash can bring back keys that were deleted before the sample. No gap is recorded for such keys, so the sample says nothing about them.
+	if !best.belongsTo(head.ClusterID) || best == e.restored && head.Index < best.Index {
+		return nil
+	}
+	return best
+}
+
+// projectClock returns the upper bound for the keys up to head, whose row is downtime.
+func (s *Sample) projectClock(now time.Duration, head *store.Head, downtime lease.Downtime) lease.Reading {
+	if head.Index < s.Index {
+		downtime = s.Downtime // The store has advanced since the caller read head.
+	}
+	return downtime.ReadClock(max(s.projectUptime(now), head.Uptime))
 }

@@ -40,7 +40,7 @@ func TestSampleFromBeforeALongAbsenceIsUnusable(t *testing.T) {
 	var estimator Estimator
 	downtime := lease.Downtime{Epoch: 2}
 	estimator.ObserveProof(time.Second, newHead(time.Second, downtime))
-	require.False(t, estimator.Estimate(time.Hour, newHead(time.Hour, downtime)).IsLowerBound)
+	require.False(t, estimator.Estimate(10*time.Minute, newHead(10*time.Minute, downtime)).IsLowerBound)
 	const absence = 24 * time.Hour
 	require.Equal(t, lease.Reading{Time: lease.RoundDown(absence), IsLowerBound: true}, estimator.Estimate(absence, newHead(absence, downtime)))
 }
@@ -56,22 +56,6 @@ func TestOnlyALowerBoundIsKnownWithoutAUsableProof(t *testing.T) {
 		var estimator Estimator
 		observe(&estimator)
 		require.Equal(t, lease.Reading{Time: 1000, IsLowerBound: true}, estimator.Estimate(time.Hour, head), name)
-	}
-}
-
-func TestSampleOfFormatVersion1DoesNotStopTheClockAfterAnUpgrade(t *testing.T) {
-	oldHead := &store.Head{ClusterID: batchtest.ClusterID, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}
-	upgradedHead := newHead(time.Hour, lease.Downtime{Epoch: 2})
-	for name, observe := range map[string]func(*Estimator){
-		"proof": func(e *Estimator) { e.ObserveProof(time.Second, oldHead) },
-		"file":  func(e *Estimator) { e.RestoreSample(&Sample{ClusterID: batchtest.ClusterID, ProvenAt: time.Second}) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			var estimator Estimator
-			observe(&estimator)
-			estimator.ObserveProof(2*time.Second, upgradedHead)
-			require.Equal(t, lease.Reading{Time: lease.RoundDown(time.Hour) + 10_010}, estimator.Estimate(12*time.Second, upgradedHead))
-		})
 	}
 }
 
@@ -159,4 +143,41 @@ func TestRepeatedProofAllocatesNothing(t *testing.T) {
 	head := newHead(time.Second, lease.Downtime{Epoch: 2})
 	require.Zero(t, testing.AllocsPerRun(100, func() { estimator.ObserveProof(time.Second, head) }))
 	require.True(t, estimator.HasSample(head))
+}
+
+func TestKeyThatFollowsAnOutageIsNeverEndedEarly(t *testing.T) {
+	const outage = 20 * time.Second
+	var estimator Estimator
+	before := newHead(5*time.Second, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(time.Second, before)
+	estimator.ObserveHead(time.Second, before)
+	now, resumed := 2*time.Second+outage, newHead(6*time.Second, lease.Downtime{Total: lease.RoundUp(outage), Epoch: 2})
+
+	bounds := estimator.EstimateBounds(now, resumed)
+	require.Equal(t, lease.Reading{Time: 26_000, Uncertainty: 20_021}, bounds)
+	require.True(t, bounds.IsUndecided(lease.GetFixedID(41_000)))
+	require.False(t, bounds.IsUndecided(lease.GetFixedID(47_000)))
+	require.Equal(t, lease.Reading{Time: 26_000, IsLowerBound: true}, estimator.Estimate(now, resumed), "a new writer")
+
+	estimator.ObserveProof(now-200*time.Millisecond, resumed)
+	require.Equal(t, lease.Reading{Time: 26_200}, estimator.EstimateBounds(now, resumed))
+}
+
+func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
+	var estimator Estimator
+	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(time.Second, head)
+	for _, observedAt := range []time.Duration{time.Second, time.Minute} {
+		estimator.ObserveHead(observedAt, head)
+	}
+	require.Equal(t, lease.Reading{Time: 105_100}, estimator.EstimateBounds(101*time.Second, head))
+	require.Equal(t, lease.Reading{Time: 1_004_000, Uncertainty: 2000}, estimator.EstimateBounds(1001*time.Second, head))
+}
+
+func TestProofFromLongBeforeItsBatchEndsNoKeyEarly(t *testing.T) {
+	var estimator Estimator
+	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(time.Second, head)
+	estimator.ObserveHead(11*time.Second, head)
+	require.Equal(t, lease.Reading{Time: 5000, Uncertainty: 10_010}, estimator.EstimateBounds(11*time.Second, head))
 }

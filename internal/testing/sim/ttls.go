@@ -47,6 +47,7 @@ func (p *process) loadTTLClock() {
 func (p *process) sampleTTLClock(provenAt time.Duration) {
 	head := p.store.GetHead()
 	p.ttlClock.ObserveProof(provenAt, head)
+	p.ttlClock.ObserveHead(p.GetElapsed(), head)
 	if provenAt > 0 && lease.GetDowntime(head.State).Epoch == head.Epoch && head.Index <= p.sim.journal.getLast().Index {
 		p.ttlProofTime = max(p.ttlProofTime, p.sim.now-(p.GetElapsed()-provenAt))
 	}
@@ -54,7 +55,7 @@ func (p *process) sampleTTLClock(provenAt time.Duration) {
 		p.ttlSample = new(*sample)
 		p.ttlSample.ProvenAt += p.sim.now - p.GetElapsed()
 	}
-	p.checkHiddenKeys(p.ttlClock.Estimate(p.GetElapsed(), head), p.sim.now)
+	p.checkHiddenKeys(p.ttlClock.EstimateBounds(p.GetElapsed(), head), p.sim.now)
 }
 
 // resumeTTLs is the administrator's command. No outage is longer than the whole run.
