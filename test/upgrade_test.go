@@ -5,20 +5,25 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/dev/topology"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
+// The commits of the releases with format versions 1, 2 and 3.
 const (
-	// releaseCommit is that of the previous release, which has format version 2.
-	releaseCommit = "f9fbdff"
-	// firstReleaseCommit is that of the release with format version 1.
-	firstReleaseCommit = "ad29ca4"
+	firstReleaseCommit    = "ad29ca4"
+	releaseCommit         = "f9fbdff"
+	previousReleaseCommit = "cfa861c"
 )
 
 func buildRelease(t *testing.T, commit string) string {
@@ -32,38 +37,56 @@ func buildRelease(t *testing.T, commit string) string {
 	return filepath.Join(directory, "tidemark")
 }
 
+// startReleaseCluster starts five voters and their replicas with TLS, on the release at commit.
+// After installThisRelease, each node that starts runs this release.
+func startReleaseCluster(t *testing.T, commit string) (s *scenario, installThisRelease func()) {
+	release, installed := buildRelease(t, commit), filepath.Join(t.TempDir(), "tidemark")
+	require.NoError(t, os.Symlink(release, installed))
+	s = startCluster(t, devcluster.Options{Executable: installed, UsesTLS: true, Topology: topology.GetDefault().KeepFirstVoters(5)})
+	return s, func() {
+		require.NoError(t, os.Remove(installed))
+		require.NoError(t, os.Symlink(executable, installed))
+	}
+}
+
+// listAdministratorArguments adds the administrator's certificate and an endpoint to commandLine.
+func (s *scenario) listAdministratorArguments(commandLine string) []string {
+	files, _ := s.cluster.GetCertificateFiles()
+	return slices.Concat(strings.Fields(commandLine), listTLSFlags(files), []string{"--endpoint", s.cluster.GetNodes()[0].Address, "--timeout", progressTimeout.String()})
+}
+
+// upgradeFormat runs admin upgrade, and requires that every node then has the latest format version and confirms.
+func (s *scenario) upgradeFormat() {
+	runCommand(s.t, exitSuccess, s.listAdministratorArguments("admin upgrade")...)
+	s.waitForStatus(s.listNodes(), func(status *api.NodeStatus) bool { return status.FormatVersion == batch.LatestFormatVersion })
+	var confirmation fleetOutput
+	runJSON(s.t, exitSuccess, &confirmation, s.listAdministratorArguments("fleet wait")...)
+	require.Len(s.t, s.listNodes(), confirmation.ConfirmedCount)
+}
+
 func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
-	release := buildRelease(t, releaseCommit)
+	t.Parallel()
 	for order, reorderNodes := range map[string]func([]string){"voters first": func([]string) {}, "replicas first": slices.Reverse[[]string]} {
 		t.Run(order, func(t *testing.T) {
-			installed := filepath.Join(t.TempDir(), "tidemark")
-			require.NoError(t, os.Symlink(release, installed))
-			s := startCluster(t, devcluster.Options{Executable: installed})
+			s, installThisRelease := startReleaseCluster(t, previousReleaseCommit)
 			workload := getDefaultWorkload()
-			workload.IsExclusive = false
+			workload.IsExclusive, workload.TTLClientCount = false, 3
 			s.startWorkload(workload)
 			stopClients := s.startFailoverClients()
 			names := s.listNodes()
 			reorderNodes(names)
-			upgradeArguments := []string{"admin", "upgrade", "--endpoint", s.getNode(names[0]).Address}
 
-			require.NoError(t, os.Remove(installed))
-			require.NoError(t, os.Symlink(executable, installed))
+			installThisRelease()
 			for i, name := range names {
 				if i == len(names)-1 {
-					_, stderr := runCommand(t, exitRefused, upgradeArguments...)
+					_, stderr := runCommand(t, exitRefused, s.listAdministratorArguments("admin upgrade")...)
 					require.Contains(t, stderr, name)
 				}
 				s.restartNodes(s.injectAction(devcluster.ActionStop, name)...)
 			}
 			s.waitUntilServing(s.addReplica("sa-east"))
 			require.NotEmpty(t, s.getStatus(names[0]).Warnings)
-			var result struct {
-				FormatVersion int `json:"format_version"`
-			}
-			runJSON(t, exitSuccess, &result, upgradeArguments...)
-			require.Equal(t, 3, result.FormatVersion)
-			require.Len(t, s.listNodes(), s.runFleetCommand(0, "fleet wait").ConfirmedCount)
+			s.upgradeFormat()
 
 			s.waitUntilServing(s.addReplica("sa-east"))
 			s.restartNodes(s.injectAction(devcluster.ActionStop, s.findWriter())...)
@@ -74,25 +97,34 @@ func TestRollingUpgradeLosesNothingAndFailsNoCall(t *testing.T) {
 	}
 }
 
-func TestFirstReleaseIsRefusedByNameAndUpgradesAfterAFullStop(t *testing.T) {
-	installed := filepath.Join(t.TempDir(), "tidemark")
-	require.NoError(t, os.Symlink(buildRelease(t, firstReleaseCommit), installed))
-	s := startCluster(t, devcluster.Options{Executable: installed})
-	s.startWorkload(getDefaultWorkload())
+func TestOldFormatIsRefusedWhileItRunsAndConvertsAfterAFullStop(t *testing.T) {
+	t.Parallel()
+	// A kill leaves batches of the old format in the logs only. In format version 2 it would also leave roster entries.
+	for commit, stopAction := range map[string]devcluster.Action{firstReleaseCommit: devcluster.ActionKill, releaseCommit: devcluster.ActionStop} {
+		t.Run(commit, func(t *testing.T) {
+			s, installThisRelease := startReleaseCluster(t, commit)
+			s.startWorkload(getDefaultWorkload())
 
-	require.NoError(t, os.Remove(installed))
-	require.NoError(t, os.Symlink(executable, installed))
-	joiners, err := s.cluster.AddReplicas("sa-east", 1)
-	require.NoError(t, err)
-	testnode.WaitUntil(t, "the new replica names the old release", func() bool { return s.countInLog(joiners[0].Name, "runs release 0.1.0") > 0 })
-	require.False(t, s.getStatus(joiners[0].Name).Serving)
+			follower := s.listVoters(s.findWriter())[0]
+			s.injectAction(devcluster.ActionStop, follower)
+			_, stderr := runCommand(t, exitFailure, "voter", "--config", s.cluster.GetConfigPath(follower))
+			require.Contains(t, stderr, peerpb.ConversionStep)
+			s.restartNodes(follower)
 
-	s.restartNodes(s.injectAction(devcluster.ActionStop, s.listNodes()...)...)
-	s.waitForWrites()
-	runCommand(t, exitSuccess, "admin", "upgrade", "--endpoint", s.getNode(s.findWriter()).Address)
-	require.Len(t, s.listNodes(), s.runFleetCommand(0, "fleet wait").ConfirmedCount)
-	s.waitForWrites()
-	s.checkPromises()
+			installThisRelease()
+			joiners, err := s.cluster.AddReplicas("sa-east", 1)
+			require.NoError(t, err)
+			testnode.WaitUntil(t, "the new replica names the upgrade step", func() bool { return s.countInLog(joiners[0].Name, peerpb.ConversionStep) > 0 })
+			require.False(t, s.getStatus(joiners[0].Name).Serving)
+
+			s.restartNodes(s.injectAction(stopAction, s.listNodes()...)...)
+			s.waitForWrites()
+			require.EqualValues(t, batch.MinRunningFormatVersion, s.getStatus(follower).FormatVersion)
+			s.upgradeFormat()
+			s.waitForWrites()
+			s.checkPromises()
+		})
+	}
 }
 
 // startFailoverClients runs a client with three endpoints on each node, until stop, which returns the first failure.
@@ -100,7 +132,7 @@ func (s *scenario) startFailoverClients() (stop func() error) {
 	load := &clientLoad{t: s.t}
 	addresses := devcluster.GetAddresses(s.cluster.GetNodes())
 	for i, name := range s.listNodes() {
-		c, err := client.New(client.Options{Endpoints: slices.Concat(addresses[i:], addresses)[:3]})
+		c, err := client.New(client.Options{Endpoints: slices.Concat(addresses[i:], addresses)[:3], TLS: s.getNetwork().TLS})
 		require.NoError(s.t, err)
 		s.t.Cleanup(func() { c.Close() })
 		load.startCaller(newGoRound(s.t.Context(), c, name+"/"))

@@ -24,15 +24,15 @@ func TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, cluster.Start())
 	original := newTestShell(t, cluster)
-	const earlierWrite, laterWrite = "put policy allow --request-id earlier", "put policy deny --request-id later"
-	earlierCursor := original.runWrite(earlierWrite)
+	// The archive has a write with the first ID, so the original cluster refuses this other one.
+	const earlierWrite, laterWrite = "put policy allow --request-id remembered", "put policy deny --request-id later"
 	testnode.WaitUntil(t, "every voter answers, and the cluster is upgraded", func() bool {
 		return Run(original.buildArguments("admin upgrade"), nil, io.Discard, io.Discard) == exitSuccess
 	})
 	laterCursor := original.runWrite(laterWrite)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	original.runCommand("backup "+backupPath, "", exitSuccess)
-	require.Equal(t, earlierCursor, original.runWrite(earlierWrite))
+	original.runCommand(earlierWrite, "", exitRefused)
 
 	restored := startRestoredShell(t, backupPath)
 	restored.runCommand(earlierWrite, "", exitUnknown)

@@ -215,6 +215,9 @@ func (n *Node) GetService() *service.Service { return n.service }
 // cluster's. It then hands over its duties, and releases the node's resources.
 // After "tidemark fleet rejoin", a replica of the replaced cluster returns a *RejoiningError.
 func (n *Node) Run(ctx context.Context) error {
+	if err := n.checkVoterReleases(ctx); err != nil {
+		return errors.Join(err, n.releaseResources())
+	}
 	servers, err := n.newServers()
 	if err != nil {
 		return errors.Join(err, n.releaseResources())
@@ -229,7 +232,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var servingTasks sync.WaitGroup
 	servingTasks.Go(func() { n.service.Run(serving) })
 	servingTasks.Go(func() { n.roster.KeepRegistered(serving) })
-	critical := append(servers.listTasks(), n.replica.Run)
+	critical := append(servers.listTasks(), n.requireConversion, n.replica.Run)
 	if n.voter != nil {
 		critical = append(critical, n.voter.Run)
 		tasks.Go(func() { n.runArchive(running) })

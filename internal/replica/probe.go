@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
@@ -48,7 +49,7 @@ func (n *Replicator) probeAnyCluster(ctx context.Context, pool *transport.Pool, 
 	if err != nil {
 		return nil, fmt.Errorf("%s: %s", peer.Address, rpc.DescribeError(err))
 	}
-	if status.MaxFormatVersion == 0 {
+	if status.MaxFormatVersion < batch.MinRunningFormatVersion {
 		return nil, peerpb.NewReleaseError("the node at " + peer.Address)
 	}
 	return status, nil

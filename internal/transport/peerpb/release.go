@@ -2,7 +2,10 @@ package peerpb
 
 import "fmt"
 
-// NewReleaseError returns the refusal of a peer that runs release 0.1.0. Its data still opens, but its protocols are not supported.
+// ConversionStep is the remedy for a cluster of format version 1 or 2.
+const ConversionStep = "stop all nodes, then start each on this release, which converts their data (docs/upgrading.md)"
+
+// NewReleaseError returns the refusal of a peer that cannot read batch.MinRunningFormatVersion. Its data still opens.
 func NewReleaseError(peer string) error {
-	return fmt.Errorf("%s runs release 0.1.0, which this release does not work with; upgrade the cluster to 0.2.0 first, or stop all nodes and upgrade them together", peer)
+	return fmt.Errorf("%s runs release 0.1.0 or 0.2.0, which this release does not work with; %s", peer, ConversionStep)
 }
