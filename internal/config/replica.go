@@ -40,7 +40,7 @@ func (r *Replica) Validate() error {
 			return fmt.Errorf("join %w", err)
 		}
 	}
-	if _, _, err := net.SplitHostPort(r.Advertise); r.Advertise != "" && err != nil {
+	if err := validateDialAddress(r.Advertise); r.Advertise != "" && err != nil {
 		return fmt.Errorf("advertise %w", err)
 	}
 	return r.Common.Validate()

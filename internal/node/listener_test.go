@@ -26,6 +26,13 @@ func TestAcceptedSocketHasUserTimeout(t *testing.T) {
 	milliseconds, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 	require.NoError(t, err)
 	require.EqualValues(t, userTimeout.Milliseconds(), milliseconds)
+
+	const minProbeCount = 5 // K372.
+	idleSeconds, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+	require.NoError(t, err)
+	intervalSeconds, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL)
+	require.NoError(t, err)
+	require.Less(t, time.Duration(idleSeconds+minProbeCount*intervalSeconds)*time.Second, userTimeout)
 }
 
 func TestAcceptedSocketQueuesLittleDataForASlowReader(t *testing.T) {

@@ -41,6 +41,8 @@ const (
 	httpMaxHeaderSize = 64 << 10
 	// userTimeout closes a connection whose other end takes no data, which frees what is queued for it.
 	userTimeout = 10 * time.Second
+	// Linux also ends the keepalive probes at userTimeout, so several must fit before it.
+	keepaliveIdleTime, keepaliveInterval = 3 * time.Second, time.Second
 	// maxUnsentSize is what a socket may hold beyond the data in flight. By default that is up to 4 MiB, and a write resumes only once a third
 	// is free. On a slow link the node would then see no progress for longer than its timeouts, and its pings would wait as long.
 	maxUnsentSize = 64 << 10
@@ -75,6 +77,7 @@ func (n *Node) openListener(address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{Control: func(network, address string, socket syscall.RawConn) error {
 		return errors.Join(setUserTimeout(socket), limitUnsentSize(socket), transport.GrowReceiveBuffer(network, address, socket))
 	}}
+	listenConfig.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepaliveIdleTime, Interval: keepaliveInterval}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP, the default, supports only some TCP options.
 	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
 	if err != nil {
