@@ -187,8 +187,14 @@ func TestRefusedEntryIsTheSameForEveryKeyAndValue(t *testing.T) {
 	first := newUpgradedWriter(t).orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/alice", "123456", 7)))
 	second := newUpgradedWriter(t).orderAttempt(billing, newTransactionWrite(newConditionalPut("pin/bob", "654321", 7)))
 	require.Equal(t, batch.OutcomeConditionFailed, first.Outcome)
-	second.Fingerprint = first.Fingerprint // See TestFingerprintOfARefusalDependsOnTheSecret.
-	require.Equal(t, first, second)
+	encodeWithoutFingerprint := func(entry batch.Entry) batch.Batch { // See TestFingerprintOfARefusalDependsOnTheSecret.
+		require.False(t, entry.HasMutations())
+		builder := batch.NewBuilder(batch.ClusterID{}, batch.Genesis, 1)
+		entry.Fingerprint = 0
+		builder.AppendEntry(entry, nil)
+		return builder.Seal(nil)
+	}
+	require.Equal(t, encodeWithoutFingerprint(first), encodeWithoutFingerprint(second))
 }
 
 func TestFormatVersion3KeepsOnlyTheShapeOfARefusal(t *testing.T) {
