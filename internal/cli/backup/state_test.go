@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
-	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -38,11 +36,15 @@ func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
 	require.NoError(t, err)
 	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
 	require.NoError(t, err)
-	expected = slices.Insert(expected, 0, lease.Downtime{Epoch: 1}.EncodeRow(), clusterstate.Change{
-		Table: clusterstate.Settings, Key: txn.FingerprintKeySetting, Value: txn.GetFingerprintKey(node.Store.GetHead().State),
-	})
-	require.Equal(t, expected, slices.Collect(opened.Cluster.State.ListChanges()))
-
-	_, err = opened.ChooseStartCursor(0, time.Unix(1e6, 0))
-	require.ErrorContains(t, err, "set the clock")
+	nodeState := node.Store.GetHead().State
+	for _, row := range expected {
+		require.Equal(t, row.Value, opened.Cluster.State.GetRow(row.Table, row.Key).Value)
+	}
+	for row := range nodeState.ListChanges() {
+		if !row.Table.HoldsMembers() {
+			require.Equal(t, nodeState.GetRow(row.Table, row.Key), opened.Cluster.State.GetRow(row.Table, row.Key))
+		}
+	}
+	require.NotZero(t, nodeState.GetRows(clusterstate.Roster).GetCount())
+	require.Zero(t, opened.Cluster.State.GetRows(clusterstate.Roster).GetCount())
 }

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -47,4 +48,23 @@ func TestBackupSendsALargeTailEarlyAndBoundsIt(t *testing.T) {
 	require.Equal(t, []bool{false, true, false, false, false}, isTail)
 	_, err = exportBackup(10)
 	require.ErrorIs(t, err, service.ErrOverloaded)
+}
+
+func TestBackupOfAnIncompleteNodeFetchesItsValuesOrFails(t *testing.T) {
+	j, valueCount := newJoiner(t), 0
+	countValues := func(page *service.BackupPage) error {
+		for _, record := range page.Records {
+			require.NotEmpty(t, record.Value)
+			valueCount++
+		}
+		return nil
+	}
+	j.onFetch = func() error { return errors.New("no peer answers") }
+	_, err := j.Service.ExportBackup(t.Context(), service.BackupRequest{}, countValues)
+	require.ErrorIs(t, err, service.ErrUnavailable)
+
+	j.onFetch = func() error { return nil }
+	_, err = j.Service.ExportBackup(t.Context(), service.BackupRequest{}, countValues)
+	require.NoError(t, err)
+	require.Equal(t, joinerKeyCount, valueCount)
 }
