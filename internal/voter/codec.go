@@ -21,6 +21,10 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 	for _, position := range [...]batch.Position{report.Base, report.Watermark, report.Last} {
 		positions = batch.AppendPosition(positions, position)
 	}
+	ackHash := report.AckHash[:]
+	if report.LacksHashes {
+		ackHash = nil
+	}
 	return &peerpb.VoterReport{
 		Name: report.Name, Address: report.Address, Incarnation: report.Incarnation[:], TimestampNs: int64(report.Timestamp),
 		EchoIncarnation: report.Echo.Incarnation[:], EchoTimestampNs: int64(report.Echo.Timestamp),
@@ -36,12 +40,14 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		DurableEpoch: report.Durable.Epoch, DurableIndex: report.Durable.Index,
 		DiskLatencyNs: int64(report.DiskLatency), Isolated: report.Isolated, RetiredVoter: report.RetiredVoter,
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
+		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
+		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter,
 	}
 }
 
 func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 	if len(m.Incarnation) != idSize || len(m.ClusterId) != idSize || len(m.Vote) != idSize || len(m.EchoIncarnation) != idSize ||
-		len(m.Positions) != positionsSize {
+		len(m.Positions) != positionsSize || len(m.AckHash) != 0 && len(m.AckHash) != len(batch.Hash{}) {
 		return nil, errors.New("report has an ID or a position of the wrong size")
 	}
 	if m.Name == "" || batch.Incarnation(m.Incarnation).IsZero() || m.Role > uint32(consensus.RoleWriter) {
@@ -50,13 +56,16 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 	if m.Disk == 0 && !m.Failed {
 		return nil, fmt.Errorf("voter %s reports no disk ID, so it runs release 0.1.0; upgrade it to release 0.2.0 first", m.Name)
 	}
+	var ackHash batch.Hash
+	copy(ackHash[:], m.AckHash)
 	positions := wire.NewDecoder(m.Positions, 0)
 	return &consensus.Report{
 		Name: m.Name, Address: m.Address, Incarnation: batch.Incarnation(m.Incarnation), Timestamp: time.Duration(m.TimestampNs),
 		Echo: consensus.Echo{
 			Incarnation: batch.Incarnation(m.EchoIncarnation), Timestamp: time.Duration(m.EchoTimestampNs),
-			RetiredDisk: batch.DiskID(m.RetiredDisk), IsDuplicate: m.EchoIsDuplicate,
+			RetiredDisk: batch.DiskID(m.RetiredDisk), IsDuplicate: m.EchoIsDuplicate, ProvenTimestamp: time.Duration(m.EchoProvenTimestampNs),
 		},
+		AckHash: ackHash, LacksHashes: len(m.AckHash) == 0, ForkEpoch: m.ForkEpoch, Branch: consensus.Branch(m.Branch), ChosenVoter: m.ChosenVoter,
 		Disk:      batch.DiskID(m.Disk),
 		ClusterID: batch.ClusterID(m.ClusterId), ReplacementCount: m.ReplacementCount,
 		Epoch: m.Epoch, Role: consensus.Role(m.Role), Vote: batch.Incarnation(m.Vote),
@@ -86,5 +95,5 @@ func decodeAppend(m *peerpb.VoterAppend) (consensus.Message, error) {
 	if b.GetEpoch() > m.Epoch && m.Epoch != consensus.NoWriterEpoch {
 		return nil, fmt.Errorf("the writer of epoch %d sent a batch of epoch %d", m.Epoch, b.GetEpoch())
 	}
-	return &consensus.Append{Epoch: m.Epoch, Batch: b}, nil
+	return &consensus.Append{Epoch: m.Epoch, Batch: b, IsSaved: m.IsSaved}, nil
 }

@@ -18,6 +18,9 @@ func TestReportSurvivesEncoding(t *testing.T) {
 		expected := rapid.Make[consensus.Report]().Draw(t, "report")
 		expected.Name, expected.Incarnation[0], expected.Role = expected.Name+"a", 1, expected.Role%(consensus.RoleWriter+1)
 		expected.Disk |= 1
+		if expected.LacksHashes {
+			expected.AckHash = batch.Hash{}
+		}
 		actual, err := decodeReport(encodeReport(&expected))
 		require.NoError(t, err)
 		require.Equal(t, &expected, actual)

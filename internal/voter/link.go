@@ -253,7 +253,7 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 		case message := <-l.appends:
 			// Any voter certificate passes the handshake, but a batch is only for the voter that has reported this address.
 			if checkVoterName(l.permissions, server, message.recipientName) == nil && l.permissions.CheckConsensusPeer(server) == nil {
-				err = sendInParts(stream, message.Epoch, message.Batch.Pack())
+				err = sendInParts(stream, message.Epoch, message.IsSaved, message.Batch.Pack())
 			}
 			l.queuedSize.Add(-int64(message.Batch.GetSize()))
 			if err != nil {

@@ -11,9 +11,9 @@ import (
 // On a link of 1 Mbit/s or more, each arrives before the writer takes the batch as lost.
 const maxPartSize = 64 << 10
 
-func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, packed []byte) error {
+func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, isSaved bool, packed []byte) error {
 	for part := range slices.Chunk(packed, maxPartSize) {
-		if err := stream.Send(&peerpb.VoterAppend{Epoch: epoch, Batch: part}); err != nil {
+		if err := stream.Send(&peerpb.VoterAppend{Epoch: epoch, IsSaved: isSaved, Batch: part}); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	}
 	journal := batchtest.NewJournal()
 	for _, sent := range []batch.Batch{journal.BuildBatch(writes...), journal.BuildBatch()} {
-		require.NoError(t, sendInParts(stream, 1, sent.GetBytes()))
+		require.NoError(t, sendInParts(stream, 1, false, sent.GetBytes()))
 		require.True(t, bytes.Equal(sent.GetBytes(), (<-collector.appends).GetBatch()))
 		require.EqualValues(t, 1, collector.partIndex.Load(), "only batch 1 has several parts")
 	}

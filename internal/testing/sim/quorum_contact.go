@@ -43,7 +43,9 @@ func (h *contactHistory) recordReport(report, own *consensus.Report) {
 	if sender.reportTime = h.runningTime; report.Timestamp < sender.report.Timestamp {
 		return
 	}
-	if report.Echo != sender.report.Echo && !report.Echo.IsDuplicate && own != nil && report.Echo.Incarnation == own.Incarnation {
+	previousEcho := sender.report.Echo
+	previousEcho.ProvenTimestamp = report.Echo.ProvenTimestamp
+	if report.Echo != previousEcho && !report.Echo.IsDuplicate && own != nil && report.Echo.Incarnation == own.Incarnation {
 		sender.echoTime = h.runningTime
 	}
 	if report.Last.Index > sender.report.Last.Index && report.Last.Epoch == report.Epoch && !report.CatchingUp {

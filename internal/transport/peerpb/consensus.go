@@ -8,12 +8,18 @@ import (
 )
 
 // appendEpochField is the number of VoterAppend.epoch. The batch is in payloadField.
-const appendEpochField = 2
+const (
+	appendEpochField   = 2
+	appendIsSavedField = 3
+)
 
 // MarshalBuffers implements rpc.BufferMarshaler. All followers share the bytes of a batch.
 func (m *VoterAppend) MarshalBuffers() mem.BufferSlice {
-	epoch := protowire.AppendVarint(protowire.AppendTag(nil, appendEpochField, protowire.VarintType), m.Epoch)
-	return marshalPayloads([][]byte{m.Batch}, epoch)
+	fields := protowire.AppendVarint(protowire.AppendTag(nil, appendEpochField, protowire.VarintType), m.Epoch)
+	if m.IsSaved {
+		fields = protowire.AppendVarint(protowire.AppendTag(fields, appendIsSavedField, protowire.VarintType), 1)
+	}
+	return marshalPayloads([][]byte{m.Batch}, fields)
 }
 
 // UnmarshalOwned implements rpc.OwningUnmarshaler.

@@ -67,8 +67,14 @@ type VoterReport struct {
 	WriterName    string `protobuf:"bytes,38,opt,name=writer_name,json=writerName,proto3" json:"writer_name,omitempty"`
 	WriterAddress string `protobuf:"bytes,39,opt,name=writer_address,json=writerAddress,proto3" json:"writer_address,omitempty"`
 	ArrivalCount  uint64 `protobuf:"varint,40,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A release of format version 3 neither sends nor reads the remaining fields. Later ones always send ack_hash.
+	AckHash               []byte `protobuf:"bytes,41,opt,name=ack_hash,json=ackHash,proto3" json:"ack_hash,omitempty"`
+	ForkEpoch             uint64 `protobuf:"varint,42,opt,name=fork_epoch,json=forkEpoch,proto3" json:"fork_epoch,omitempty"`
+	Branch                []byte `protobuf:"bytes,43,opt,name=branch,proto3" json:"branch,omitempty"`
+	EchoProvenTimestampNs int64  `protobuf:"varint,44,opt,name=echo_proven_timestamp_ns,json=echoProvenTimestampNs,proto3" json:"echo_proven_timestamp_ns,omitempty"`
+	ChosenVoter           string `protobuf:"bytes,45,opt,name=chosen_voter,json=chosenVoter,proto3" json:"chosen_voter,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -381,11 +387,47 @@ func (x *VoterReport) GetArrivalCount() uint64 {
 	return 0
 }
 
+func (x *VoterReport) GetAckHash() []byte {
+	if x != nil {
+		return x.AckHash
+	}
+	return nil
+}
+
+func (x *VoterReport) GetForkEpoch() uint64 {
+	if x != nil {
+		return x.ForkEpoch
+	}
+	return 0
+}
+
+func (x *VoterReport) GetBranch() []byte {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+func (x *VoterReport) GetEchoProvenTimestampNs() int64 {
+	if x != nil {
+		return x.EchoProvenTimestampNs
+	}
+	return 0
+}
+
+func (x *VoterReport) GetChosenVoter() string {
+	if x != nil {
+		return x.ChosenVoter
+	}
+	return ""
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	IsSaved       bool                   `protobuf:"varint,3,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +476,13 @@ func (x *VoterAppend) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *VoterAppend) GetIsSaved() bool {
+	if x != nil {
+		return x.IsSaved
+	}
+	return false
+}
+
 type StreamEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -474,8 +523,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xa0\n" +
-	"\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xce\v\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -520,10 +568,17 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\vwriter_name\x18& \x01(\tR\n" +
 	"writerName\x12%\n" +
 	"\x0ewriter_address\x18' \x01(\tR\rwriterAddress\x12#\n" +
-	"\rarrival_count\x18( \x01(\x04R\farrivalCount\"9\n" +
+	"\rarrival_count\x18( \x01(\x04R\farrivalCount\x12\x19\n" +
+	"\back_hash\x18) \x01(\fR\aackHash\x12\x1d\n" +
+	"\n" +
+	"fork_epoch\x18* \x01(\x04R\tforkEpoch\x12\x16\n" +
+	"\x06branch\x18+ \x01(\fR\x06branch\x127\n" +
+	"\x18echo_proven_timestamp_ns\x18, \x01(\x03R\x15echoProvenTimestampNs\x12!\n" +
+	"\fchosen_voter\x18- \x01(\tR\vchosenVoter\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\v\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bis_saved\x18\x03 \x01(\bR\aisSaved\"\v\n" +
 	"\tStreamEnd2\xa5\x01\n" +
 	"\tConsensus\x12K\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.VoterReport\x1a\x1b.tidemark.peer.v1.StreamEnd(\x01\x12K\n" +

@@ -37,11 +37,16 @@ func newCandidate(base *baseState, plan *coldStart, previous *Report) *candidate
 	return c
 }
 
+// hasVoteOf compares the logs again, because p may have voted for one that this voter had before it was reverted (I16).
 func (c *candidate) hasVoteOf(p *peer) bool {
-	return p.report.Epoch == c.state.Epoch && p.report.Vote == c.state.Incarnation
+	return p.report.Epoch == c.state.Epoch && p.report.Vote == c.state.Incarnation &&
+		c.peers.wouldVote(&p.report, c.log.getLast(), c.coldStart != nil)
 }
 
 func (c *candidate) hasWon() bool {
+	if !c.peers.holdsSavedBranch(&c.self.report, c.hasVoteOf) {
+		return false
+	}
 	if c.coldStart == nil {
 		return c.peers.hasAdmittedQuorum(c.hasVoteOf)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
@@ -72,7 +73,7 @@ func (s *peerSet) checkColdStart(isForced bool) error {
 	}
 	// After a forced cold start, a minority can be part of every quorum.
 	isSufficientMinority := isForced && !slices.ContainsFunc(s.log.records, func(record membershipRecord) bool {
-		return !record.needsOneOf(isIntactAndAvailable)
+		return !record.needsOneOf(isIntactAndAvailable) || record.needsSecondVoter(isIntactAndAvailable)
 	})
 	if !hasQuorum(voters, s.isIntactParticipant) && !isSufficientMinority {
 		return fmt.Errorf("%s must be running with intact data, but only these are: [%s]",
@@ -91,6 +92,17 @@ func (s *peerSet) checkColdStart(isForced bool) error {
 		return s.checkExcludedSlots()
 	}
 	return nil
+}
+
+// needsSecondVoter reports whether the record must tolerate a reverted voter (I16), and
+// one of its quorums includes fewer than two of the voters that satisfy isIncluded.
+func (r membershipRecord) needsSecondVoter(isIncluded func(batch.Voter) bool) bool {
+	if r.Membership == nil || !config.HasRollbackTolerance(len(listDecidingSlots(r.Voters))) {
+		return false
+	}
+	return slices.ContainsFunc(r.Voters, func(reverted batch.Voter) bool {
+		return !r.needsOneOf(func(voter batch.Voter) bool { return voter.Name != reverted.Name && isIncluded(voter) })
+	})
 }
 
 func describeQuorum(voters []batch.Voter) string {

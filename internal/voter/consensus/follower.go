@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -142,24 +141,22 @@ func (f *follower) isBacklogFull() bool {
 	return waitingSize > f.limits.WindowSize
 }
 
-// acceptBatch makes b part of the log, in place of any conflicting suffix. It
-// returns false if the log lacks b's predecessor.
+// acceptBatch makes b part of the log, in place of any conflicting suffix of earlier
+// epochs. It returns false if the log lacks b's predecessor, or is on another branch of the current epoch.
 func (f *follower) acceptBatch(b batch.Batch) bool {
 	index := b.GetIndex()
 	if index <= f.log.watermark.Index {
 		return true
 	}
 	previous, found := f.log.getPosition(index - 1)
-	if !found {
-		return false
-	}
-	if err := b.CheckFollows(previous); err != nil {
-		if previous == f.log.watermark && previous.Index > 0 {
-			f.output.Halt = fmt.Errorf("%w: %w; wipe this voter's data directory", ErrDiverged, err)
-		}
+	if !found || b.CheckFollows(previous) != nil {
 		return false
 	}
 	if !f.log.containsPosition(b.GetPosition()) {
+		// The writer was reverted. This voter may have acknowledged its own branch, so it must acknowledge no other (I16).
+		if index <= f.log.getLastIndex() && f.log.getLast().Epoch == f.state.Epoch {
+			return false
+		}
 		f.truncateLog(previous.Index)
 		f.log.appendBatch(b)
 	}

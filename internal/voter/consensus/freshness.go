@@ -21,6 +21,8 @@ const lostEchoTimeout = 3 * ReportInterval
 type freshness struct {
 	// provenTime is 0 until the first proof.
 	provenTime time.Duration
+	// provenEchoes are the echoes of the latest accepted proof.
+	provenEchoes []Echo
 	// pending holds the proofs of one epoch whose batches the store still lacks,
 	// oldest first. With only one, the measured lag would reach twice the real one.
 	pending []freshnessProof
@@ -37,7 +39,7 @@ type writerContact struct {
 }
 
 func (c *writerContact) observeReport(report *Report) {
-	if c.epoch != report.Epoch || c.echo != report.Echo {
+	if c.epoch != report.Epoch || !c.echo.namesSameReport(report.Echo) {
 		*c = writerContact{report.Epoch, report.Echo, report.Watermark.Index, report.Timestamp, report.Timestamp}
 	} else if c.watermarkIndex != report.Watermark.Index {
 		c.watermarkIndex, c.watermarkTimestamp = report.Watermark.Index, report.Timestamp
@@ -47,18 +49,42 @@ func (c *writerContact) observeReport(report *Report) {
 type freshnessProof struct {
 	index    uint64
 	headTime time.Duration
+	// echoes identify the reports that a writer had received at headTime.
+	echoes []Echo
 }
 
-// offerProof keeps about two proofs for each ReportInterval. A writer offers
-// each batch as it seals it: if that is saved, no later epoch had a writer yet.
-func (f *freshness) offerProof(epoch uint64, proof freshnessProof) {
+// offerProof keeps about two proofs for each ReportInterval. It returns nil for the others.
+func (f *freshness) offerProof(epoch uint64, proof freshnessProof) (kept *freshnessProof) {
 	if f.epoch != epoch {
 		f.pending, f.epoch = nil, epoch
 	}
 	count := len(f.pending)
 	if count < maxPendingProofs && proof.headTime > f.provenTime && (count == 0 || proof.headTime >= f.pending[count-1].headTime+ReportInterval/2) {
 		f.pending = append(f.pending, proof)
+		return &f.pending[count]
 	}
+	return nil
+}
+
+// offerSealedBatch offers a writer's batch as it is sealed: if that is saved, no later epoch had a writer yet.
+func (w *Writer) offerSealedBatch(index uint64) {
+	proof := w.freshness.offerProof(w.state.Epoch, freshnessProof{index: index, headTime: w.lastTick})
+	if proof == nil {
+		return
+	}
+	for _, p := range w.peers.all {
+		proof.echoes = append(proof.echoes, Echo{Incarnation: p.report.Incarnation, Timestamp: p.report.Timestamp})
+	}
+}
+
+// getProvenTimestamp returns Echo.ProvenTimestamp for a report to incarnation.
+func (f *freshness) getProvenTimestamp(incarnation batch.Incarnation) time.Duration {
+	for _, echo := range f.provenEchoes {
+		if echo.Incarnation == incarnation {
+			return echo.Timestamp
+		}
+	}
+	return 0
 }
 
 // observeApplied also accepts a proof that is too old for isFresh. Without
@@ -66,7 +92,7 @@ func (f *freshness) offerProof(epoch uint64, proof freshnessProof) {
 func (f *freshness) observeApplied(applied batch.Position) {
 	for len(f.pending) > 0 && applied.Index >= f.pending[0].index && applied.Epoch == f.epoch {
 		f.provenTime = max(f.provenTime, f.pending[0].headTime)
-		f.pending = f.pending[1:]
+		f.provenEchoes, f.pending = f.pending[0].echoes, f.pending[1:]
 	}
 }
 
@@ -95,14 +121,24 @@ func (m *StateMachine) GetOutboundLossDuration() time.Duration {
 }
 
 func (m *StateMachine) updateFreshness() {
-	// The echo dates the writer's report on this voter's clock. The writer may itself lag, or be deposed.
 	if writer := m.findWriter(); writer != nil && writer != m.self {
 		report := &writer.report
 		m.freshness.contact.observeReport(report)
-		if sendTime, found := m.reporter.getSendTime(report.Echo); found && report.Watermark.Epoch == m.state.Epoch {
-			m.freshness.offerProof(m.state.Epoch, freshnessProof{index: report.Watermark.Index, headTime: sendTime - report.Lag})
+		headTime, found := m.reporter.findHeadTime(report)
+		if found && report.Watermark.Epoch == m.state.Epoch {
+			m.freshness.offerProof(m.state.Epoch, freshnessProof{index: report.Watermark.Index, headTime: headTime})
 		}
 	}
 	applied, _ := m.log.getPosition(m.apply.index)
 	m.freshness.observeApplied(applied)
+}
+
+// findHeadTime returns a time at which no batch after the Watermark of a writer's report was saved. The writer
+// may lag or be deposed, and its clock may have been reverted, so that is when this voter sent a report that preceded such a batch.
+func (r *reporter) findHeadTime(report *Report) (headTime time.Duration, found bool) {
+	if report.LacksHashes {
+		sendTime, found := r.getSendTime(report.Echo)
+		return sendTime - report.Lag, found
+	}
+	return r.getSendTime(Echo{Incarnation: report.Echo.Incarnation, Timestamp: report.Echo.ProvenTimestamp})
 }

@@ -38,6 +38,8 @@ type StateMachine struct {
 	resumeRecord       ResumeRecord
 	forceQuorumEndTime time.Duration
 	restartTime        time.Duration
+	// chosenVoter is the argument of the last ForceQuorum.
+	chosenVoter string
 }
 
 // Output is the work that a StateMachine asks of its caller.
@@ -125,8 +127,8 @@ func (m *StateMachine) receiveReport(report *Report) {
 	if m.ObserveRetiredDisk(report.Echo.RetiredDisk) {
 		return
 	}
-	if report.Echo.Incarnation == m.state.Incarnation && report.Echo.Timestamp > m.self.report.Timestamp {
-		m.output.Halt = fmt.Errorf("%w: %s has a report that this voter does not remember sending", ErrReverted, report.Name)
+	if err := m.checkReverted(report); err != nil {
+		m.output.Halt = err
 		return
 	}
 	previousWriter := m.findWriter()
@@ -136,6 +138,9 @@ func (m *StateMachine) receiveReport(report *Report) {
 	}
 	if p == nil {
 		return
+	}
+	if err := m.writer.checkOwnEpoch(report); err != nil {
+		m.output.Halt = err
 	}
 	if p == previousWriter && report.Role != RoleWriter {
 		m.electionTime = m.now // The writer has stepped down or restarted.
@@ -162,6 +167,9 @@ func (m *StateMachine) receiveAppend(message *Append) {
 	case message.Epoch == m.state.Epoch:
 		m.followWriter()
 		m.follower.receiveBatch(message.Batch)
+		if message.IsSaved {
+			m.peers.savedBatches.addReference(message.Batch.GetIndex(), message.Batch.GetPosition().Hash)
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ func (r Role) isCandidate() bool { return r == RoleCandidate || r == RoleColdCan
 // vote request, vote, acknowledgement and admission request. Each report
 // supersedes the earlier ones, so nothing is ever retransmitted or queued.
 //
-// Safety depends only on Vote, Ack and Watermark. Those state facts
+// Safety depends only on Ack, Watermark, and Vote with the log that it comes with. Those state facts
 // that stay true, so an old report can delay progress but cannot mislead.
 type Report struct {
 	Name        string
@@ -63,6 +63,8 @@ type Report struct {
 	SeeksWriter bool
 	// ForcesQuorum is true for a while after an operator has allowed a cold start without every voter.
 	ForcesQuorum bool
+	// ChosenVoter, with ForcesQuorum, names the voter whose log the operator has chosen after a fork.
+	ChosenVoter string
 	// Handover is set by a writer that asks another voter to take over.
 	Handover Handover
 	// Writer is the sender's writer, if the recipient seeks one. The two may not know each other's addresses.
@@ -73,6 +75,15 @@ type Report struct {
 	// Ack, if not 0, is the index of a batch of Epoch. The sender is admitted,
 	// and has confirmed that batch and all before it.
 	Ack uint64
+	// AckHash is the hash of that batch.
+	AckHash batch.Hash
+	// LacksHashes is true if the sender runs a release of format version 3, which sends no AckHash, ForkEpoch,
+	// Branch, Echo.ProvenTimestamp or Append.IsSaved. Its indexes count unchecked, as they do in that release.
+	LacksHashes bool
+	// ForkEpoch, if not 0, is an epoch whose writer has sealed two batches at one index.
+	ForkEpoch uint64
+	// Branch is empty unless Last is of ForkEpoch.
+	Branch Branch
 	Progress
 	Health
 }
@@ -84,6 +95,8 @@ type Contact struct{ Name, Address string }
 type Echo struct {
 	Incarnation batch.Incarnation
 	Timestamp   time.Duration
+	// ProvenTimestamp, if not 0, was Timestamp when the sender sealed a batch that is now saved.
+	ProvenTimestamp time.Duration
 	// RetiredDisk is the recipient's disk if a saved record has retired it.
 	RetiredDisk batch.DiskID
 	// IsDuplicate is true if the sender ignores the recipient in favor of another process with its name.
@@ -93,6 +106,12 @@ type Echo struct {
 // accepts reports whether the sender takes incarnation for the recipient's current process.
 func (e Echo) accepts(incarnation batch.Incarnation) bool {
 	return e.Incarnation == incarnation && !e.IsDuplicate
+}
+
+// namesSameReport ignores ProvenTimestamp, which changes although no report has arrived.
+func (e Echo) namesSameReport(other Echo) bool {
+	e.ProvenTimestamp = other.ProvenTimestamp
+	return e == other
 }
 
 // Progress describes a voter's log. Base.Index <= Watermark.Index <= Last.Index.
@@ -164,6 +183,8 @@ const NoWriterEpoch = 0
 type Append struct {
 	Epoch uint64
 	Batch batch.Batch
+	// IsSaved spares a follower that is far behind the wait for a watermark which it can compare with its log.
+	IsSaved bool
 }
 
 func (*Report) isMessage() {}

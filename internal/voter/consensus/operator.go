@@ -38,9 +38,14 @@ func (e *LostDataError) Error() string {
 }
 
 // ForceQuorum lets the voters that are running hold a cold start without the others. It
-// returns their names and the next epoch. That is safe only if no running voter's disk was
-// restored from an older copy, and the others have not been forced to continue without these.
+// returns their names and the next epoch. That is safe only if the others have not been forced to continue without
+// these, and no running voter was restored from an older copy, or one if the membership tolerates that (I16).
 func (m *StateMachine) ForceQuorum() (absentNames []string, epoch uint64, err error) {
+	return m.ForceQuorumWithLogOf("")
+}
+
+// ForceQuorumWithLogOf is ForceQuorum after a fork that leaves several logs which may hold saved batches. That of chosenVoter continues.
+func (m *StateMachine) ForceQuorumWithLogOf(chosenVoter string) (absentNames []string, epoch uint64, err error) {
 	if writer := m.findPresentWriter(); writer != nil {
 		return nil, 0, fmt.Errorf("the cluster has a quorum: %s is the writer of epoch %d", writer.name, m.state.Epoch)
 	}
@@ -56,11 +61,14 @@ func (m *StateMachine) ForceQuorum() (absentNames []string, epoch uint64, err er
 	if err := m.peers.checkColdStart(true); err != nil {
 		return nil, 0, err
 	}
+	if err := m.peers.checkChosenVoter(chosenVoter); err != nil {
+		return nil, 0, err
+	}
 	absentNames = m.peers.listMissingVoters()
-	if len(absentNames) == 0 && m.peers.checkColdStart(false) == nil {
+	if chosenVoter == "" && len(absentNames) == 0 && m.peers.checkColdStart(false) == nil {
 		return nil, 0, errors.New("every voter is running, so they elect a writer without force")
 	}
-	m.forceQuorumEndTime = m.now + forceQuorumDuration
+	m.forceQuorumEndTime, m.chosenVoter = m.now+forceQuorumDuration, chosenVoter
 	return absentNames, m.state.Epoch + 1, nil
 }
 

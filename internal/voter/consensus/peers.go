@@ -13,6 +13,8 @@ type peer struct {
 	address string
 	// report is the latest accepted one. It is zero before the first.
 	report Report
+	// acks holds the acknowledgements of report's incarnation and epoch.
+	acks referenceQueue
 	// absentTime is when the peer counts as absent, unless it reports again.
 	absentTime time.Duration
 	// disconnectedTime is when the peer counts as not receiving this voter's reports, unless it echoes a later one.
@@ -48,6 +50,8 @@ type peerSet struct {
 	// all holds self, every member, and any other voter that is present.
 	all  []*peer
 	self *peer
+	// savedBatches holds the batches that writers have called saved.
+	savedBatches referenceQueue
 }
 
 func newPeerSet(options Options, log *memoryLog, now *time.Duration) peerSet {
@@ -130,7 +134,7 @@ func (s *peerSet) acceptReport(report *Report) (p *peer, halt error) {
 		p = &peer{name: report.Name}
 		s.all = append(s.all, p)
 	}
-	if report.Incarnation == p.report.Incarnation && report.Timestamp < p.report.Timestamp {
+	if report.Incarnation == p.report.Incarnation && (report.Timestamp < p.report.Timestamp || hasForgotten(report, &p.report)) {
 		return nil, nil
 	}
 	mustHalt, rejection := checkHistory(s.log, &s.self.report, report)
@@ -147,11 +151,12 @@ func (s *peerSet) acceptReport(report *Report) (p *peer, halt error) {
 		p.rejection, p.rejectedIndex = rejection, report.Watermark.Index
 		return nil, nil
 	default:
-		if report.Echo != p.report.Echo && report.Echo.accepts(s.self.report.Incarnation) {
+		if !report.Echo.namesSameReport(p.report.Echo) && report.Echo.accepts(s.self.report.Incarnation) {
 			p.echoSilence.recordMessage(0, *s.now, *s.now)
 			p.disconnectedTime = *s.now + p.echoSilence.extendTimeout(ElectionTimeout, maxEchoTimeout)
 		}
 		s.updateReservation(p, report)
+		s.recordReferences(p, report)
 		p.address, p.report, p.absentTime, p.rejection = report.Address, *report, *s.now+ElectionTimeout, nil
 		return p, nil
 	}

@@ -30,8 +30,12 @@ func (v *preVote) planElection() (plan *coldStart, canWin bool) {
 	if !v.isPreVoting(v.self) || !v.self.report.canWrite() || !v.peers.isVoting(v.self) {
 		return nil, false
 	}
-	if v.peers.isSelfCounted() && v.peers.hasAdmittedQuorum(func(p *peer) bool { return v.isSupporter(p, false) }) {
+	isSupporter := func(p *peer) bool { return v.isSupporter(p, false) }
+	if v.peers.isSelfCounted() && v.peers.hasAdmittedQuorum(isSupporter) && v.peers.holdsSavedBranch(&v.self.report, isSupporter) {
 		return nil, true
+	}
+	if !v.peers.holdsSavedBranch(&v.self.report, func(p *peer) bool { return v.isSupporter(p, true) }) {
+		return nil, false
 	}
 	plan = v.planColdStart()
 	return plan, plan != nil

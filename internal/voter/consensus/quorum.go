@@ -141,6 +141,10 @@ func (s *peerSet) wouldVote(voter *Report, last batch.Position, isColdStart bool
 	if isSameBackup(voter.Last, last) {
 		return true
 	}
+	// The shorter branch may be the saved one. The candidate decides that with holdsSavedBranch.
+	if voter.isForked() && voter.Last.Epoch == last.Epoch {
+		return true
+	}
 	// A voter that has lost data cannot be a candidate, so its unsaved batches must not block the others.
 	return isColdStart && !voter.Intact || comparePositions(last, voter.Last) >= 0
 }

@@ -9,8 +9,9 @@ import (
 // reporter sends this voter's report to the others.
 type reporter struct {
 	*baseState
-	sentReport Report
-	dueTime    time.Duration
+	sentReport     Report
+	dueTime        time.Duration
+	sentTimestamps sentTimestamps
 	// recoveredLast is the end of the log at its recovery.
 	recoveredLast batch.ID
 	// A timestamp is lastTick plus timestampOffset. Those up to resumedTimestamp are from another process's clock.
@@ -26,10 +27,17 @@ func (m *StateMachine) updateOwnReport() {
 	}
 	report.Epoch, report.Role, report.Vote = m.state.Epoch, m.getRole(), m.follower.getReportedVote()
 	report.SeeksWriter, report.ForcesQuorum = m.isSeekingWriter(), m.now < m.forceQuorumEndTime
+	previous := report.Progress
 	report.Progress = m.reporter.getProgress(&m.follower)
+	m.peers.updateFork(&previous)
 	report.Health = m.reporter.getHealth(m.writer != nil)
 	report.Ack = m.reporter.getAck()
-	report.Handover, report.RetiredVoter = Handover{}, ""
+	acknowledged, _ := m.log.getPosition(report.Ack)
+	report.AckHash = acknowledged.Hash
+	report.Handover, report.RetiredVoter, report.ChosenVoter = Handover{}, "", ""
+	if report.ForcesQuorum {
+		report.ChosenVoter = m.chosenVoter
+	}
 	if report.SeeksWriter {
 		report.RetiredVoter = m.peers.findRetiredVoter()
 	}
@@ -104,6 +112,7 @@ func (r *reporter) broadcastReport() {
 		return
 	}
 	r.self.report.Timestamp = max(r.self.report.Timestamp+1, r.lastTick+r.timestampOffset)
+	r.sentTimestamps.addTimestamp(r.self.report.Timestamp)
 	r.sentReport, r.dueTime = r.self.report, r.now+ReportInterval
 	if r.self.report.SeeksWriter {
 		for _, contact := range r.peers.listOtherContacts() {
@@ -132,6 +141,7 @@ func (r *reporter) broadcastReport() {
 func (r *reporter) sendReport(p *peer, address string, isDuplicate bool) {
 	report := r.self.report
 	report.Echo = Echo{Incarnation: p.report.Incarnation, Timestamp: p.report.Timestamp, IsDuplicate: isDuplicate}
+	report.Echo.ProvenTimestamp = r.freshness.getProvenTimestamp(p.report.Incarnation)
 	if r.log.getSavedRecord().IsRetired(p.report.Disk) {
 		report.Echo.RetiredDisk = p.report.Disk
 	}

@@ -1,14 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestRestartsAndSyncErrorsWithRegionDownNeedNoOperator(t *testing.T) {
@@ -140,22 +137,4 @@ func TestRevertedMachineHaltsWhenAPeerRemembersMore(t *testing.T) {
 	c.isQuiet = false
 	c.waitForAdmission("ABC")
 	c.waitForPublication("ABC", saved)
-}
-
-func TestRevertedMachineLosesNoBatchWhenNoPeerRemembersMore(t *testing.T) {
-	c := newQuietCluster(t, 3)
-	c.partitionNetwork("AB")
-	reverted := c.getVoter("B")
-	disk, record := reverted.disk.cloneDisk(), reverted.resumeRecord
-	saved := c.saveBatch("A")
-
-	c.mayDiverge, reverted.resumeRecord = true, record
-	c.partitionNetwork("BC")
-	c.restoreDisk("B", disk)
-	c.advanceTime(10 * time.Second)
-	var err error
-	if writer := c.findWriter("BC"); writer != nil && !containsBatch(writer.disk.store, saved) {
-		err = errors.New("the writer lacks a saved batch")
-	}
-	knownbug.ExpectFailure(t, "K4", err, "lacks a saved batch")
 }

@@ -58,7 +58,7 @@ func (w *Writer) shipBatches() {
 		}
 		for progress.sent < endIndex && w.log.getSize(progress.matched, progress.sent) < w.limits.WindowSize && w.reserveNextBatch(progress) {
 			progress.sent++
-			w.sendMessage(p.name, p.address, &Append{Epoch: w.state.Epoch, Batch: w.log.getBatch(progress.sent)})
+			w.sendMessage(p.name, p.address, &Append{Epoch: w.state.Epoch, Batch: w.log.getBatch(progress.sent), IsSaved: progress.sent <= w.log.watermark.Index})
 		}
 	}
 }

@@ -145,7 +145,7 @@ func (s *peerSet) explainMissingWriter() string {
 	// The record that retires a disk may be in one voter's log only.
 	retiredIndex := slices.IndexFunc(s.all, func(p *peer) bool { return s.isPresent(p) && p.report.RetiredVoter != "" })
 	disconnectedNames := listNames(s.getVotingSlots(), func(voter batch.Voter) bool { return !s.isConnected(s.findPeer(voter.Name)) })
-	coldStartErr := s.checkColdStart(false)
+	coldStartErr, forkErr := s.checkColdStart(false), s.checkFork()
 	switch {
 	case rejectedIndex >= 0:
 		return fmt.Sprintf("no writer: %v", s.all[rejectedIndex].rejection)
@@ -153,6 +153,8 @@ func (s *peerSet) explainMissingWriter() string {
 		return "no writer: voter " + s.all[retiredIndex].report.RetiredVoter + " is on a disk that was replaced; start it on the newer disk, or wipe its data directory"
 	case len(reservedNames) > 0:
 		return fmt.Sprintf("no writer: a cold start waits up to %v for the admitted process of %s to work again", s.reservationDuration, strings.Join(reservedNames, ", "))
+	case forkErr != nil:
+		return "no writer: " + forkErr.Error()
 	case len(missingNames) > 0:
 		return "no writer: missing voters " + strings.Join(missingNames, ", ")
 	case errors.Is(coldStartErr, errNeedsForce):

@@ -147,7 +147,7 @@ func (w *Writer) Propose(b batch.Batch) {
 func (w *Writer) appendBatch(b batch.Batch) {
 	w.log.appendBatch(b)
 	w.disk.authored = b.GetIndex()
-	w.freshness.offerProof(w.state.Epoch, freshnessProof{index: b.GetIndex(), headTime: w.lastTick})
+	w.offerSealedBatch(b.GetIndex())
 }
 
 // getUnsyncedBatches returns the batches of this epoch that have not left the writer.

@@ -1,0 +1,59 @@
+package main
+
+const (
+	echoFile = "voter/consensus/echo.go"
+	forkFile = "voter/consensus/fork.go"
+
+	undecidedForkTest = "voter/consensus.TestElectionAfterAForkWaitsForTheVoterThatDecidesIt"
+)
+
+func init() { mutations = append(mutations, revertMutations...) }
+
+// revertMutations remove the rules of I16.
+var revertMutations = []mutation{
+	{"count an acknowledgement of another branch",
+		[]edit{{"voter/consensus/watermark.go", "p == s.self || report.LacksHashes", "true"}},
+		"voter/consensus.TestAcknowledgementOfAnotherBranchSavesNothing"},
+	{"accept the watermark of another branch",
+		[]edit{{"voter/consensus/watermark.go", " && writer.report.LacksHashes", ""}},
+		"voter/consensus.TestWatermarkOfAnotherBranchSavesNothing"},
+	{"ignore the acknowledgements of format version 3",
+		[]edit{{"voter/consensus/watermark.go", "p == s.self || report.LacksHashes", "p == s.self"}},
+		"voter/consensus.TestVotersOfFormatVersion3StayInTheQuorumAndLive"},
+	{"change the branch within an epoch",
+		[]edit{{"voter/consensus/follower.go", "f.log.getLast().Epoch == f.state.Epoch", "false"}},
+		"voter/consensus.TestFollowerStaysOnItsBranchUntilTheNextEpoch"},
+	{"count a vote for another log of the candidate",
+		[]edit{{"voter/consensus/candidate.go", "c.peers.wouldVote(&p.report, c.log.getLast(), c.coldStart != nil)", "true"}},
+		"voter/consensus.TestVotesDoNotCountForTheShorterLogOfARevertedCandidate"},
+	{"refuse the vote to a shorter branch",
+		[]edit{{"voter/consensus/quorum.go", "voter.isForked() &&", "false &&"}},
+		"voter/consensus.TestShorterBranchWinsIfItMayBeSaved"},
+	{"take an absent voter to lack a branch",
+		[]edit{{forkFile, "		if voter.Name == record.GetWriter().Name || !isSupporter(p) ||", "		if voter.Name == record.GetWriter().Name ||"}},
+		undecidedForkTest},
+	{"believe the log of the reverted writer",
+		[]edit{{forkFile, "voter.Name == record.GetWriter().Name || ", ""}},
+		"voter/consensus.TestRevertedWriterDoesNotDecideItsFork"},
+	{"take all other branches for one",
+		[]edit{{forkFile, "p.report.getShortHash(index) == holder.getShortHash(index)", "true"}},
+		"voter/consensus.TestThreeBranchesNeedNoOperator"},
+	{"let an operator choose although the voters can decide",
+		[]edit{{forkFile, "case forkErr == nil:", "case false:"}},
+		"voter/consensus.TestOperatorCannotChooseAgainstTheSavedBranch"},
+	{"force a quorum that shares one voter with another",
+		[]edit{{coldStartFile, "voter.Name != reverted.Name && ", ""}},
+		"voter/consensus.TestForceQuorumNeedsTwoVotersOfEveryQuorum"},
+	{"believe the writer's clock",
+		[]edit{{"voter/consensus/freshness.go", "if report.LacksHashes {", "if true {"}},
+		"voter/consensus.TestRevertedWriterMakesNoFollowerLive"},
+	{"accept the echo of a timestamp that was skipped",
+		[]edit{{echoFile, "index > 0 && !found", "index < 0 && !found"}},
+		"voter/consensus.TestRevertedVoterHaltsAlthoughItsClockHasAdvanced"},
+	{"echo the reports of a voter that has forgotten",
+		[]edit{{"voter/consensus/peers.go", " || hasForgotten(report, &p.report)", ""}},
+		"voter/consensus.TestRevertedVoterHaltsAlthoughItsClockHasAdvanced"},
+	{"let a writer continue after its fork",
+		[]edit{{echoFile, "w == nil ||", "true ||"}},
+		"voter/consensus.TestRevertedWriterHaltsAtABatchThatItHasForgotten"},
+}
