@@ -230,8 +230,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	serving, stopService := context.WithCancelCause(running)
 	var servingTasks sync.WaitGroup
-	servingTasks.Go(func() { n.service.Run(serving) })
-	servingTasks.Go(func() { n.roster.KeepRegistered(serving) })
+	servingTasks.Go(func() { n.runService(serving) })
 	critical := append(servers.listTasks(), n.requireConversion, n.replica.Run)
 	if n.voter != nil {
 		critical = append(critical, n.voter.Run)
