@@ -66,6 +66,15 @@ A jump of one writer's monotonic clock would then make other nodes serve keys la
 Left as it is: a writer that has rebooted records a gap even if another voter still has a sample. A rebooted voter follows a writer before it is
 admitted, and so gets a sample first: 12 reboots in turn, half of them after a kill, suspended nothing.
 
+## Both bounds
+The limit of 30 s was a wrong answer by design: a ban of 15 s was absent right after its put (K364). A node now also has a lower bound, which needs no proof: the clock of
+a batch, plus the time since the node first had it. A read uses the upper bound if the two differ by under 1 s, and otherwise refuses the keys whose deadline lies between them.
+That also covers a proof that is much older than its batch, which a lower limit on the outage alone would not.
+
+A new writer cannot use that rule, because its lower bound does not survive a restart. It keeps the test of how much it would count twice, with a limit of 1 s.
+So two failovers without a proof between them now suspend the TTLs if the first outage took 1 s, where they used to shorten each TTL by that outage.
+Storing the uncertainty in the downtime row would avoid the suspension. It was not built: every later key would be refused before its deadline, until the last earlier key had ended.
+
 ## Edits
 `Get` followed by `PutIfVersion` made a temporary key permanent. Keeping the TTL in every put would have left imported keys to expire. A condition on
 the key's version marks an edit, so such a put keeps the TTL, and others need an option. The node that takes the request decides this, which a writer of 0.2.0 already understands.

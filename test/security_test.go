@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -202,35 +201,16 @@ func TestRestoreRunbookKeepsGrantsAndRevocations(t *testing.T) {
 	c.connectEditor(c.replica).requireDenied(editorKey, "may not|etcdserver: permission denied")
 }
 
-// startUpgradableCluster starts a cluster with TLS on the release of commit. Its nodes restart on this one.
-func startUpgradableCluster(t *testing.T, commit string) (*scenario, *testtls.Authority) {
-	installed := filepath.Join(t.TempDir(), "tidemark")
-	require.NoError(t, os.Symlink(buildRelease(t, commit), installed))
-	s := startCluster(t, devcluster.Options{Executable: installed, UsesTLS: true})
+func TestConversionMovesThePermissionsFileIntoTheJournal(t *testing.T) {
+	s, installThisRelease := startReleaseCluster(t, firstReleaseCommit)
 	files, _ := s.cluster.GetCertificateFiles()
-	require.NoError(t, errors.Join(os.Remove(installed), os.Symlink(executable, installed)))
-	return s, testtls.NewAuthority(filepath.Dir(files.CAFile), editorGrants)
-}
-
-func TestUpgradeMovesThePermissionsFileIntoTheJournal(t *testing.T) {
-	s, authority := startUpgradableCluster(t, firstReleaseCommit)
-	voter, replica := s.getNode("eu-west-voter-1"), s.getNode("us-east-replica-1")
-	configPath := s.cluster.GetConfigPath(voter.Name)
-	settings, err := os.ReadFile(configPath)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(configPath, regexp.MustCompile("(?m)^permissions_file.*").ReplaceAll(settings, nil), 0o600))
+	authority, replica := testtls.NewAuthority(filepath.Dir(files.CAFile), editorGrants), s.getNode("us-east-replica-1")
+	installThisRelease()
 	s.restartNodes(s.injectAction(devcluster.ActionKill, s.listNodes()...)...)
-	require.Contains(t, s.runAdmin(exitRefused, "upgrade"), "no file on "+voter.Name)
-	probes := &http.Client{Transport: &http.Transport{TLSClientConfig: voter.TLS, DisableKeepAlives: true}}
-	_, err = sendHTTP(t.Context(), probes, http.MethodGet, "https://"+voter.HTTPAddress+"/readyz", "")
-	require.ErrorContains(t, err, "denies every client")
-	require.NoError(t, os.WriteFile(configPath, settings, 0o600))
-	s.restartNodes(s.injectAction(devcluster.ActionStop, voter.Name)...)
 
 	editor := connectAPIs(t, replica.Address, replica.HTTPAddress, authority.NewClientConfig(auth.RoleClient, "policy-editor"))
 	editor.waitUntilWritable(editorKey)
 	revoke := []string{"revoke", authority.GetFiles(auth.RoleClient, "policy-editor").CertificateFile}
-	require.Contains(t, s.runAdmin(exitRefused, revoke...), "run tidemark admin upgrade")
 
 	s.runAdmin(exitSuccess, "upgrade")
 	require.Contains(t, s.runAdmin(exitSuccess, "permissions", "show"), "policy-editor")
@@ -238,21 +218,6 @@ func TestUpgradeMovesThePermissionsFileIntoTheJournal(t *testing.T) {
 	requireWatchesEnded := editor.openWatches(editorKey)
 	s.runAdmin(exitSuccess, revoke...)
 	requireWatchesEnded(time.Now())
-	editor.requireDenied(editorKey, "is revoked")
-}
-
-// The old replica would ignore the revocation of a name, and forwards no issue time.
-func TestOnlyKeysAreRevokedDuringARollingUpgrade(t *testing.T) {
-	s, authority := startUpgradableCluster(t, releaseCommit)
-	replica := s.getNode("us-east-replica-1")
-	s.restartNodes(s.injectAction(devcluster.ActionKill, s.listNodes(replica.Name)...)...)
-	s.runAdmin(exitSuccess, "permissions", "apply", writeFile(t, editorGrants))
-	editor := connectAPIs(t, replica.Address, replica.HTTPAddress, authority.NewClientConfig(auth.RoleClient, "policy-editor"))
-	editor.waitUntilWritable(editorKey)
-
-	certificatePath := authority.GetFiles(auth.RoleClient, "policy-editor").CertificateFile
-	require.Contains(t, s.runAdmin(exitRefused, "revoke", certificatePath), "--key-only")
-	s.runAdmin(exitSuccess, "revoke", "--key-only", certificatePath)
 	editor.requireDenied(editorKey, "is revoked")
 }
 

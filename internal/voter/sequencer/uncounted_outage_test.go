@@ -29,7 +29,7 @@ func TestSampleFromBeforeAnUncountedOutageIsUnusable(t *testing.T) {
 		require.False(t, writer.hasSavedGap())
 		head := writer.store.GetHead()
 		require.Equal(t, lease.Reading{Time: lease.ReadTTLClock(head.Cluster).Time, IsLowerBound: true}, estimator.Estimate(proofTime+outage, head))
-		require.False(t, estimator.Estimate(proofTime+5*time.Second, head).IsLowerBound, "the sample outlasts a short outage")
+		require.False(t, estimator.Estimate(proofTime+1500*time.Millisecond, head).IsLowerBound, "the sample outlasts an outage of under 1 s")
 
 		estimator.ObserveProof(proofTime+outage, head)
 		require.False(t, estimator.Estimate(proofTime+outage+time.Hour, head).IsLowerBound, "a later sample outlasts a partition")
