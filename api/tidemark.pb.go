@@ -43,6 +43,11 @@ const (
 	OperationType_OPERATION_TYPE_PUT_KEEPING_TTL OperationType = 6
 	// A put that always removes the key's TTL or etcd lease.
 	OperationType_OPERATION_TYPE_PUT_PERMANENT OperationType = 7
+	// Locks a prefix, which may be empty, for a migration. A transaction that would change a key under it is then refused
+	// with WRITE_CODE_PERMISSION_DENIED, unless it locks or unlocks the same prefix. The caller must be allowed to write the whole prefix.
+	OperationType_OPERATION_TYPE_LOCK_PREFIX OperationType = 8
+	// Removes the lock of a prefix, if it has one.
+	OperationType_OPERATION_TYPE_UNLOCK_PREFIX OperationType = 9
 )
 
 // Enum value maps for OperationType.
@@ -56,6 +61,8 @@ var (
 		5: "OPERATION_TYPE_INCREMENT",
 		6: "OPERATION_TYPE_PUT_KEEPING_TTL",
 		7: "OPERATION_TYPE_PUT_PERMANENT",
+		8: "OPERATION_TYPE_LOCK_PREFIX",
+		9: "OPERATION_TYPE_UNLOCK_PREFIX",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":     0,
@@ -66,6 +73,8 @@ var (
 		"OPERATION_TYPE_INCREMENT":       5,
 		"OPERATION_TYPE_PUT_KEEPING_TTL": 6,
 		"OPERATION_TYPE_PUT_PERMANENT":   7,
+		"OPERATION_TYPE_LOCK_PREFIX":     8,
+		"OPERATION_TYPE_UNLOCK_PREFIX":   9,
 	}
 )
 
@@ -3917,7 +3926,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch*\x89\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch*\xcb\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_PUT\x10\x01\x12\x19\n" +
@@ -3926,7 +3935,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x1bOPERATION_TYPE_PUT_WITH_TTL\x10\x04\x12\x1c\n" +
 	"\x18OPERATION_TYPE_INCREMENT\x10\x05\x12\"\n" +
 	"\x1eOPERATION_TYPE_PUT_KEEPING_TTL\x10\x06\x12 \n" +
-	"\x1cOPERATION_TYPE_PUT_PERMANENT\x10\a*F\n" +
+	"\x1cOPERATION_TYPE_PUT_PERMANENT\x10\a\x12\x1e\n" +
+	"\x1aOPERATION_TYPE_LOCK_PREFIX\x10\b\x12 \n" +
+	"\x1cOPERATION_TYPE_UNLOCK_PREFIX\x10\t*F\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x13\n" +

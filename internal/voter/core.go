@@ -48,6 +48,8 @@ type CoreOptions struct {
 	Now time.Duration
 	// GetWallTime dates the batches. No decision depends on it.
 	GetWallTime func() time.Time
+	// GetRefusalSecret is called when this voter becomes the writer. If it is nil, as in the simulator, the secret is zero.
+	GetRefusalSecret func() sequencer.RefusalSecret
 	// GetArchiveBacklog, if set, returns the store.Reader.GetBacklog that throttles writes. It must not block.
 	GetArchiveBacklog func() float64
 }
@@ -78,11 +80,12 @@ type Protocol interface {
 // Forward, CompleteApplyTask, CompleteCatchUp and those of Protocol.
 type Core struct {
 	Protocol
-	machine     *consensus.StateMachine
-	store       *store.Store
-	ttlClock    *ttlclock.Estimator
-	now         time.Duration
-	getWallTime func() time.Time
+	machine          *consensus.StateMachine
+	store            *store.Store
+	ttlClock         *ttlclock.Estimator
+	now              time.Duration
+	getRefusalSecret func() sequencer.RefusalSecret
+	getWallTime      func() time.Time
 	// getArchiveBacklog may be nil.
 	getArchiveBacklog func() float64
 
@@ -134,13 +137,14 @@ func NewCore(options CoreOptions) *Core {
 		Now:             options.Now,
 	})
 	return &Core{
-		Protocol:    machine,
-		machine:     machine,
-		store:       options.Store,
-		ttlClock:    options.TTLClock,
-		now:         options.Now,
-		getWallTime: options.GetWallTime,
-		flow:        newFlowController(),
+		Protocol:         machine,
+		machine:          machine,
+		store:            options.Store,
+		ttlClock:         options.TTLClock,
+		now:              options.Now,
+		getRefusalSecret: options.GetRefusalSecret,
+		getWallTime:      options.GetWallTime,
+		flow:             newFlowController(),
 
 		getArchiveBacklog: options.GetArchiveBacklog,
 	}
@@ -255,6 +259,9 @@ func (c *Core) Flush() Output {
 	if writer.IsWriting() && writer.GetEpoch() != c.sequencerEpoch {
 		head, epoch := c.store.GetHead(), writer.GetEpoch()
 		c.sequencer, c.sequencerEpoch = sequencer.New(c.store.Reader, head.ClusterID, epoch, head.Position), epoch
+		if c.getRefusalSecret != nil {
+			c.sequencer.SetRefusalSecret(c.getRefusalSecret())
+		}
 		c.sequencer.AdvanceTime(0, c.getWallTime())
 		c.sequencer.ResumeTTLClock(c.ttlClock.Estimate(c.now, head))
 		c.flow.recordSealed(head.Index, c.now)

@@ -28,6 +28,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // Options configures a Voter.
@@ -86,6 +87,8 @@ type Voter struct {
 	unsyncedSize atomic.Int64
 	// replacementCounts maps the name in a voter's certificate to the Report.ReplacementCount that it sent last.
 	replacementCounts sync.Map
+	// refusalSecret is never nil. issuedSecret is the one that the latest sequencer got, or nil.
+	refusalSecret, issuedSecret atomic.Pointer[sequencer.RefusalSecret]
 
 	// Each of these holds at most one request of the core.
 	diskTasks       chan *consensus.DiskTask
@@ -119,6 +122,7 @@ func New(options Options) (*Voter, error) {
 
 		storeSyncRequests: syncutil.NewWakeup(),
 	}
+	v.refusalSecret.Store(v.loadRefusalSecret())
 	if options.ResumeFile != nil {
 		v.resumeRecord = options.ResumeFile.readRecord()
 	}
@@ -153,7 +157,7 @@ func (v *Voter) replaceCore(disk *Disk, recovered consensus.Recovered) {
 	v.lock.Run(func() {
 		v.disk, v.core = disk, NewCore(CoreOptions{
 			Config: v.options.Config, Store: v.options.Store, TTLClock: v.options.TTLClock, Recovered: recovered, Limits: v.options.Limits,
-			ResumeRecord: v.resumeRecord, Incarnation: newRandomID(), NewClusterID: newRandomID(),
+			GetRefusalSecret: v.issueRefusalSecret, ResumeRecord: v.resumeRecord, Incarnation: newRandomID(), NewClusterID: newRandomID(),
 			Now: v.options.Clock.GetElapsed(), GetWallTime: v.options.Clock.GetWallTime, GetArchiveBacklog: v.options.GetArchiveBacklog,
 		})
 		incarnation = v.core.GetStatus().Incarnation
@@ -174,6 +178,7 @@ func newRandomID() (id [16]byte) {
 // Register adds the voter's services to server.
 func (v *Voter) Register(server *grpc.Server) {
 	peerpb.RegisterConsensusServer(server, consensusServer{voter: v})
+	peerpb.RegisterVoterSecretsServer(server, secretsServer{voter: v})
 	peerpb.RegisterForwardingServer(server, forwardingServer{voter: v})
 }
 
@@ -187,7 +192,7 @@ func (v *Voter) Run(ctx context.Context) error {
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runStoreSync, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runStoreSync, v.runSecretSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

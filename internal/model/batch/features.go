@@ -9,6 +9,10 @@ type Features struct {
 	HasJointMembership bool
 	// HasVersionedRows: each row of the cluster state has a version, on which a command can be conditional.
 	HasVersionedRows bool
+	// HasPrefixLocks: a transaction can lock a prefix against other writes.
+	HasPrefixLocks bool
+	// HasRefusalSecret: the fingerprint of a refused write is stored under a secret of the voters.
+	HasRefusalSecret bool
 	// HasStreamedBackups: every node has the method Backup, and refuses a backup by the previous release.
 	HasStreamedBackups bool
 	// HasChangeTimeBound: Cluster.MaxChangeTime is recorded.
@@ -25,6 +29,8 @@ func (c Cluster) GetFeatures() Features {
 	return Features{
 		HasHashedReports:    isVersion4,
 		HasJointMembership:  isVersion4,
+		HasPrefixLocks:      isVersion4,
+		HasRefusalSecret:    isVersion4,
 		HasVersionedRows:    isVersion4,
 		HasStreamedBackups:  isVersion4,
 		HasHistorySpanNames: isVersion4,

@@ -165,6 +165,10 @@ func convertOperation(operation *api.Operation) (*txn.Operation, error) {
 		return txn.NewIncrement(operation.Key, *cmp.Or(operation.By, new(int64(1)))), nil
 	case operation.Type == api.OperationType_OPERATION_TYPE_DELETE:
 		return txn.NewDelete(kv.Range{Key: operation.Key}), nil
+	case operation.Type == api.OperationType_OPERATION_TYPE_LOCK_PREFIX:
+		return &txn.Operation{Kind: txn.Kind_KIND_LOCK, Key: operation.Key, End: kv.NewPrefixRange(operation.Key).End}, nil
+	case operation.Type == api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX:
+		return &txn.Operation{Kind: txn.Kind_KIND_UNLOCK, Key: operation.Key, End: kv.NewPrefixRange(operation.Key).End}, nil
 	case operation.Type != api.OperationType_OPERATION_TYPE_DELETE_PREFIX:
 		return nil, fmt.Errorf("type %v is not a put, an increment or a delete", operation.Type)
 	case len(operation.Key) == 0:
@@ -210,6 +214,7 @@ var writeCodes = []struct {
 	{forward.ErrNotInteger, api.WriteCode_WRITE_CODE_NOT_INTEGER},
 	{forward.ErrOverflow, api.WriteCode_WRITE_CODE_OVERFLOW},
 	{auth.ErrPermissionDenied, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
+	{forward.ErrPrefixLocked, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
 	{forward.ErrForbidden, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},
 	{forward.ErrStorageFailed, api.WriteCode_WRITE_CODE_STORAGE_FAILED},
 	{forward.ErrWriterChanged, api.WriteCode_WRITE_CODE_WRITER_CHANGED},

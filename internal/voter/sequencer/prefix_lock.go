@@ -42,7 +42,7 @@ func (e *executor) takeLockOperations() (taken []*txn.Operation) {
 // A row's key and value are the Key and the End of its range, and no two ranges overlap.
 func (e *executor) executeLocks(operations []*txn.Operation) error {
 	cluster := e.builder.GetCluster()
-	if len(operations) > 0 && !cluster.GetFeatures().HasVersionedRows {
+	if len(operations) > 0 && !cluster.GetFeatures().HasPrefixLocks {
 		return errLocksNeedUpgrade
 	}
 	var locks []kv.Range

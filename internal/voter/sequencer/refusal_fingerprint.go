@@ -47,7 +47,7 @@ func (s *Sequencer) SetRefusalSecret(secret RefusalSecret) { s.refusalSecret = s
 // publishRefusalSecret sets s.secretRow, and changes the row unless it already names s.refusalSecret.
 func (s *Sequencer) publishRefusalSecret() {
 	cluster := s.builder.GetCluster()
-	if s.secretRow.generation > 0 || !cluster.GetFeatures().HasVersionedRows {
+	if s.secretRow.generation > 0 || !cluster.GetFeatures().HasRefusalSecret {
 		return
 	}
 	s.secretRow = decodeSecretRow(cluster.State)
