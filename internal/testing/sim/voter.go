@@ -122,6 +122,7 @@ func (p *process) flushCore() {
 	p.reportStaleReason(v.core.GetStaleReason())
 	for _, b := range output.Applied {
 		p.observeApplied(b)
+		p.stopIfOutgoing(b.GetMembership())
 	}
 	if len(output.ApplyTask) > 0 {
 		p.scheduleApplyTask(output.ApplyTask)

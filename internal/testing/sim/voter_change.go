@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -106,7 +107,7 @@ func (s *simulation) requestVoterChange(abandonTime time.Duration) {
 		requested = c.oldVoters
 	}
 	isComplete := false
-	if writer := s.findWriter(); writer != nil && s.now >= writer.pausedUntil && writer.store.GetHead().Position == s.journal.getLast() {
+	if writer := s.findWriter(); writer != nil && s.now >= writer.pausedUntil && s.hasLatestRecord(writer) {
 		writer.runStep(func() {
 			if c.isAbandoning && isJoint(listLoggedVoters(writer)) {
 				return
@@ -143,6 +144,21 @@ func (s *simulation) completeVoterChange(voters []*machine) {
 		}
 	}
 	c.oldVoters, c.newVoters = nil, nil
+}
+
+func (s *simulation) hasLatestRecord(p *process) bool {
+	head := p.store.GetHead()
+	return head.Epoch == s.journal.getLast().Epoch && bytes.Equal(head.Membership.Encode(), s.journal.membership.Encode())
+}
+
+// stopIfOutgoing does what a node does once it has left the roster, which can take long.
+func (p *process) stopIfOutgoing(record *batch.Membership) {
+	isOwnOutgoingSlot := func(voter batch.Voter) bool {
+		return voter.Transition == batch.TransitionOutgoing && voter.Incarnation == p.voter.report.Incarnation
+	}
+	if record != nil && slices.ContainsFunc(record.Voters, isOwnOutgoingSlot) {
+		p.scheduleStep(drawElement(p.sim.random, 0, 0, p.sim.drawFaultDuration()), func() { p.voter.core.Stop() })
+	}
 }
 
 func hasExactly(record *batch.Membership, voters []*machine) bool {
