@@ -35,7 +35,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X29 | A failed voter delays healthy replicas above 15 MB/s | Not changed. It costs one round trip and no correctness. I11 now says so |
 | X30 | `request_id_expired` stays unknown | The invariant was overstated; see X3 |
 | X31 | Writes in flight at a failover | The table was wrong, and now names all three outcomes. Refusing a write that the new writer holds would break P2 |
-| X32 | etcd clients work unchanged | 97% of the upstream tests pass, and the README links to the differences. K119 is in the known issues |
+| X32 | etcd clients work unchanged | 97% of the upstream tests pass, and the README links to the differences. K119 is one of them |
 | X33 | Admission after a restart | The comment and the alert were wrong, and are corrected |
 | X34 | `force-quorum` needs a voter with data | Fixed (K165) |
 | X35 | Compose restarts a replaced voter | Fixed (K170) |

@@ -361,3 +361,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K360](K360-history-since-reports-a-purge.md): after a purge, every `history --since` reports a truncated history
 - [K361](K361-revert-counts-deleted-keys.md): `revert` counts keys that were created and deleted again
 - [K362](K362-purge-removes-an-unread-history-file.md): after any purge, a read error removes the oldest history file for good
+- [K363](K363-archives-fall-behind.md): under large overwrites, saved changes reach no voter's archive
+- [K375](K375-lagging-watch-is-live.md): a watch that is far behind is not marked stale
+- [K410](K410-large-delete-outruns-the-archive.md): a delete of two million keys can be trimmed before any voter archives it
