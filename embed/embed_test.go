@@ -17,9 +17,9 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -294,7 +294,7 @@ func TestWatchResumesAfterTheReplicaWasFenced(t *testing.T) {
 	})
 	testnode.WaitUntil(t, "the replica is fenced", func() bool {
 		_, err := replica.Get(ctx, "absent", nil)
-		return errors.Is(err, service.ErrFenced)
+		return errors.Is(err, servingstate.ErrStalenessBound)
 	})
 	watches = append(watches, startWatch())
 	for _, pullUpdate := range watches {

@@ -32,12 +32,8 @@ func TestDivergedVoterServesNoStaleReadAfterARestart(t *testing.T) {
 	for _, settings := range c.voters {
 		require.NoError(t, os.CopyFS(settings.DataDirectory+"-copy", os.DirFS(settings.DataDirectory)))
 	}
-	c.voters[2].ServeStale = true
 	diverged := *c.voters[2]
 	startVoters()
-	stopVoters()
-	c.startVoter(2)
-	waitUntilServing(t, c.nodes[2])
 	stopVoters()
 	for index, settings := range c.voters[:2] {
 		settings.DataDirectory += "-copy"

@@ -23,7 +23,6 @@ type Environment struct {
 	// WrapPacketConn, if set, is applied to every UDP socket that the node opens.
 	WrapPacketConn func(net.PacketConn) net.PacketConn
 	// ResumeDirectory, if set, is a tmpfs that lets a voter keep its incarnation across a restart of the process.
-	// It also holds the mark that forbids a stale start from a read-only disk.
 	ResumeDirectory string
 	// AdminHandlers maps further path patterns of the HTTP listener to their handlers. With TLS, they need the administrator role.
 	AdminHandlers map[string]http.Handler

@@ -22,7 +22,6 @@ func TestExpiredRelayRegistersAgainWithoutAPathToTheWriter(t *testing.T) {
 	c.environment.Dialer = partition
 	c.environment.WrapPacketConn = func(socket net.PacketConn) net.PacketConn { return partitionedSocket{socket, partition} }
 	settings := c.newStaleReplicaSettings() // The only replica of a region is its relay.
-	settings.ServeStale = false
 	relay := c.runNode(node.OpenReplica(settings, c.environment))
 	waitUntilServing(t, relay)
 	fleet := peerpb.NewFleetClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[0].Listen))

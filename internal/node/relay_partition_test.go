@@ -63,7 +63,6 @@ func TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter(t *testing.
 	c.environment.Dialer = partition
 	c.environment.WrapPacketConn = func(socket net.PacketConn) net.PacketConn { return partitionedSocket{socket, partition} }
 	settings := c.newStaleReplicaSettings() // The only replica of a region is its relay.
-	settings.ServeStale = false
 	waitUntilServing(t, c.runNode(node.OpenReplica(settings, c.environment)))
 	relayClient, voterClient := c.connectClient("billing", settings.Listen), c.connectClient("billing", c.voters[0].Listen)
 

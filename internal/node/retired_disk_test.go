@@ -2,8 +2,6 @@ package node_test
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,13 +17,6 @@ func TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart(t *testing.T) {
 	c := startRestartableCluster(t, 3)
 	require.NoError(t, c.stops[2]())
 	replaced := c.voters[2]
-	replaced.ServeStale = true
-	c.startVoter(2)
-	testnode.WaitUntil(t, "the voter may start stale", func() bool {
-		_, err := os.Stat(filepath.Join(replaced.DataDirectory, "confirmed-index"))
-		return err == nil
-	})
-	require.NoError(t, c.stops[2]())
 	c.replaceSlot(2)
 
 	disk, environment := faultfs.NewOS(1), c.environment

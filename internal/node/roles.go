@@ -66,8 +66,6 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			Logger:      n.logger,
 			Limits:      limits,
 			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
-
-			ObserveProcess: n.roster.RecordVoterProcess,
 		})
 	}
 	if err != nil {

@@ -31,6 +31,7 @@ func (n *Node) newRosterEntry() (roster.Entry, error) {
 	if err := errors.Join(hostErr, addressErr, directoryErr); err != nil {
 		return roster.Entry{}, err
 	}
+	n.removeStaleStartFile()
 	_, storeErr := n.fs.ListDirectory(filepath.Join(n.settings.DataDirectory, StoreDirectoryName))
 	location, err := roster.OpenLocation(roster.LocationOptions{
 		HostName: hostName, AdvertisedHost: advertisedHost, LogicalPath: directory,
@@ -41,9 +42,17 @@ func (n *Node) newRosterEntry() (roster.Entry, error) {
 		RosterEntry: &peerpb.RosterEntry{
 			MemberId: rand.Uint64() | 1,
 			Name:     strings.ToValidUTF8(n.identity.Name, "?"), Region: n.identity.Region, Address: n.identity.Address,
-			IsVoter: n.identity.IsVoter, ServesStale: n.settings.ServeStale, ListenerId: computeListenerID(n.listener.Addr().String(), n.identity.Address, hostName, directory),
+			IsVoter: n.identity.IsVoter, ListenerId: computeListenerID(n.listener.Addr().String(), n.identity.Address, hostName, directory),
 		},
 	}, err
+}
+
+// removeStaleStartFile removes the file with which an earlier release starts under --serve-stale. After a downgrade it would
+// let that release answer from before what this process confirms. A node must start on a read-only disk, so errors are ignored.
+func (n *Node) removeStaleStartFile() {
+	if n.fs.Remove(filepath.Join(n.settings.DataDirectory, "confirmed-index")) == nil {
+		_ = n.fs.SyncDirectory(n.settings.DataDirectory)
+	}
 }
 
 // computeListenerID returns peerpb.RosterEntry.ListenerId. Without /proc that is 0, and a predecessor's entry must expire.
@@ -57,14 +66,12 @@ func computeListenerID(boundAddress, advertisedAddress, hostName, dataDirectory 
 	return xxh3.HashString(strings.Join([]string{string(bootID), namespace, boundAddress, advertisedAddress, hostName, dataDirectory}, "\x00"))
 }
 
-func (n *Node) newRosterAgent(entry roster.Entry) (*roster.Agent, error) {
+func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 	return roster.NewAgent(roster.Options{
 		MemberOptions: roster.MemberOptions{
-			Entry: entry, Clock: n.environment.Clock, GetProofTime: n.getProofTime, GetOwner: n.getRosterOwner,
-			FS: n.environment.FS, DataDirectory: n.settings.DataDirectory, MarkDirectory: n.environment.ResumeDirectory,
-			IsRevoked: func() bool { return n.permissions.CheckOwnCertificate() != nil },
+			Entry: entry, GetSafeTime: n.getProofTime, GetOwner: n.getRosterOwner,
 		},
-		Store: n.store, ObserveStateChanges: n.countPolicyBatch,
+		Store: n.store, Clock: n.environment.Clock, ObserveStateChanges: n.countPolicyBatch,
 		Authenticate: func(ctx context.Context) (identity.Client, error) {
 			caller := auth.GetClient(ctx)
 			return caller, n.permissions.CheckCertificate(caller)
@@ -75,12 +82,6 @@ func (n *Node) newRosterAgent(entry roster.Entry) (*roster.Agent, error) {
 		Network:     n.newNetwork(auth.RoleVoter, auth.RoleReplica),
 		Logger:      n.logger,
 	})
-}
-
-func (n *Node) forbidStaleStart() {
-	if err := n.roster.ForbidStaleStart(); err != nil {
-		n.logger.Error("erase the data directory before the next start, which would serve from it", "error", err)
-	}
 }
 
 func (n *Node) getRosterOwner() string {
@@ -98,15 +99,15 @@ func (n *Node) getProofTime() time.Duration {
 }
 
 func (n *Node) listRosterWarnings() (warnings []string) {
-	head := n.store.GetHead()
-	if n.roster.IsFenced(head) {
-		return []string{fmt.Sprintf("fenced: the node refuses reads, because it may be more than %v behind", n.roster.GetBound(head))}
+	serving := n.service.GetServingState()
+	if serving.ExceedsStalenessBound {
+		return []string{fmt.Sprintf("fenced: the node refuses reads, because it may be more than %v behind", serving.StalenessBound)}
 	}
-	for _, prefix := range n.roster.ListFencedPrefixes(head) {
+	for _, prefix := range serving.ExceededPrefixes {
 		warnings = append(warnings, fmt.Sprintf("fenced: the node refuses reads of prefix %q, because it may be behind that prefix's bound", prefix.Key))
 	}
 	slices.Sort(warnings)
-	return slices.Compact(warnings)
+	return warnings
 }
 
 func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (reportIndex uint64, err error) {

@@ -41,7 +41,6 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	"/tidemark.peer.v1.Admin/":                      {auth.RoleAdministrator},
 	"/tidemark.peer.v1.FleetAdmin/":                 {auth.RoleAdministrator},
 	peerpb.Fleet_SendReports_FullMethodName:         nodeRoles,
-	peerpb.Fleet_AnnounceNode_FullMethodName:        nodeRoles,
 	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
 	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// A remover probes to find a voter.

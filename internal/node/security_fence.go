@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/serving/auth"
-	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -28,13 +28,13 @@ var copyMethods = []string{
 // checkFence returns an error if method would give caller the data of a fenced node.
 // A voter exempts the other voters, which must catch up to regain the quorum that ends the fence. They never copy from a replica.
 func (n *Node) checkFence(caller identity.Client, method string) error {
-	if n.identity.IsVoter && caller.Role == identity.RoleVoter || !slices.Contains(copyMethods, method) || !n.roster.IsFenced(n.store.GetHead()) {
+	if n.identity.IsVoter && caller.Role == identity.RoleVoter || !slices.Contains(copyMethods, method) || !n.service.GetServingState().ExceedsStalenessBound {
 		return nil
 	}
 	return n.checkRecoveryAccess(caller)
 }
 
-// checkRecoveryAccess returns service.ErrFenced unless the recovery file has the key of caller.
+// checkRecoveryAccess returns servingstate.ErrStalenessBound unless the recovery file has the key of caller.
 // No revocation waits for a fenced node, so its own policy does not show that caller is still valid.
 func (n *Node) checkRecoveryAccess(caller identity.Client) error {
 	if n.permissions == nil || !n.permissions.GetPolicy().IsInJournal {
@@ -43,10 +43,10 @@ func (n *Node) checkRecoveryAccess(caller identity.Client) error {
 	path := filepath.Join(n.settings.DataDirectory, RecoveryFileName)
 	certificates, err := auth.LoadChain(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; %w", service.ErrFenced, err)
+		return fmt.Errorf("%w; %w", servingstate.ErrStalenessBound, err)
 	}
 	if slices.ContainsFunc(certificates, func(listed *x509.Certificate) bool { return auth.ParseClient(listed).Certificate == caller.Certificate }) {
 		return nil
 	}
-	return fmt.Errorf("%w, so it cannot know whether %v is revoked; to recover its data, add that certificate to %s on the node", service.ErrFenced, caller, path)
+	return fmt.Errorf("%w, so it cannot know whether %v is revoked; to recover its data, add that certificate to %s on the node", servingstate.ErrStalenessBound, caller, path)
 }

@@ -34,15 +34,7 @@ func (n *Node) queryOwnRevocation(ctx context.Context) {
 		own := n.credentials.GetClient()
 		if n.isDeniedAsRevoked(ctx, voters[rand.N(len(voters))].Address, own) {
 			n.permissions.MarkOwnRevoked(own)
-			n.persistOwnRevocation()
 		}
-	}
-}
-
-// persistOwnRevocation keeps the next process from serving stale reads with the revoked certificate.
-func (n *Node) persistOwnRevocation() {
-	if err := n.roster.SyncStore(); err != nil {
-		n.logger.Error("cannot record the revocation of this node's certificate; a restart with --serve-stale would serve reads", "error", err)
 	}
 }
 

@@ -271,7 +271,7 @@ func (n *testNode) applyBatch(b batch.Batch) error {
 
 func (n *testNode) getHead() *store.Head { return n.options.Store.GetHead() }
 
-func (n *testNode) getLiveness() liveness.State { return n.options.Liveness.GetState() }
+func (n *testNode) getLiveness() liveness.State { return *n.options.Liveness.GetState() }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()

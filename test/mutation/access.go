@@ -260,29 +260,19 @@ var accessMutations = []mutation{
 		"node.TestReplacedVoterWithARevokedCertificateStops",
 	},
 	{
-		"access: forget the own revocation in a restart",
-		[]edit{{"replica/roster/member.go", "m.options.IsRevoked != nil && m.options.IsRevoked()", "false"}},
-		"node.TestRevokedReplicaServesNoStaleReadAfterARestart",
-	},
-	{
 		"access: let any replica copy a fenced node",
 		[]edit{{"node/security_fence.go", "return n.checkRecoveryAccess(caller)", "return nil"}},
 		"node.TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile",
 	},
 	{
 		"access: let any administrator copy a fenced node",
-		[]edit{{"serving/service/fleet.go", "s.options.CheckRecoveryAccess != nil", "false"}},
+		[]edit{{availabilityFile, "s.options.CheckRecoveryAccess != nil", "false"}},
 		"cli.TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator",
 	},
 	{
 		"access: refuse a concurrent revocation",
 		[]edit{{"voter/admin/revoke.go", "!errors.Is(err, s.convertError(errConcurrentChange))", "true"}},
 		"node.TestConcurrentRevocationsThatLeaveAQuorumAreAllSaved",
-	},
-	{
-		"access: identify a known node by its address",
-		[]edit{{"replica/roster/known_nodes.go", "known.Name == node.Name && ", ""}},
-		"replica/roster.TestUpgradeKnowsANodeAtTheAddressOfAForgottenOne",
 	},
 	{
 		"access: share one timeout among the probes of a removal",
@@ -321,7 +311,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: register only through the writer",
-		[]edit{{"replica/roster/registration.go", "a.hasRegistered()", "false"}},
+		[]edit{{"replica/roster/registration.go", "a.GetRegistration().WasListed", "false"}},
 		"node.TestExpiredRelayRegistersAgainWithoutAPathToTheWriter",
 	},
 }

@@ -14,9 +14,4 @@ var divergenceMutations = []mutation{
 		[]edit{{"voter/consensus/reporter.go", "report.Base, _ = r.log.getPosition(p.rejectedIndex)", ""}},
 		"voter/consensus.TestDivergedVoterHaltsOnContactWithTheWriter",
 	},
-	{
-		"divergence: allow a stale start of a diverged voter",
-		[]edit{{"node/node.go", " || errors.Is(err, consensus.ErrDiverged)", ""}},
-		"node.TestDivergedVoterServesNoStaleReadAfterARestart",
-	},
 }

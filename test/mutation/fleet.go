@@ -1,14 +1,17 @@
 package main
 
 const (
-	memberFile        = "replica/roster/member.go"
-	memberUpdatesFile = "replica/roster/member_updates.go"
-	confirmationFile  = "replica/roster/confirmation.go"
-	evictionFile      = "replica/roster/eviction.go"
-	positionsFile     = "replica/roster/positions.go"
-	removalFile       = "replica/roster/removal.go"
-	fleetServiceFile  = "serving/service/fleet.go"
-	fleetSimulation   = "testing/sim.TestFleetSeeds"
+	memberFile         = "replica/roster/member.go"
+	memberUpdatesFile  = "replica/roster/member_updates.go"
+	confirmationFile   = "replica/roster/confirmation.go"
+	evictionFile       = "replica/roster/eviction.go"
+	positionsFile      = "replica/roster/positions.go"
+	removalFile        = "replica/roster/removal.go"
+	fleetServiceFile   = "serving/service/fleet.go"
+	memberRowsFile     = "replica/roster/member_rows.go"
+	servingMachineFile = "model/servingstate/machine.go"
+	availabilityFile   = "serving/service/availability.go"
+	fleetSimulation    = "testing/sim.TestFleetSeeds"
 )
 
 func init() { mutations = append(mutations, fleetMutations...) }
@@ -27,7 +30,7 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: serve without an entry in the roster",
-		[]edit{{memberFile, "return state.isOwn || inheritsEntry ||", "return true || inheritsEntry ||"}},
+		[]edit{{servingMachineFile, "case s.registration.IsListed:", "case true:"}},
 		fleetSimulation,
 	},
 	{
@@ -57,43 +60,18 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: raise the bound before the entry has it",
-		[]edit{{memberFile, "min(cmp.Or(entryBound, settingBound), cmp.Or(settingBound, entryBound))", "settingBound + 0*entryBound"}},
+		[]edit{{memberRowsFile, "min(cmp.Or(entryBound, settingBound), cmp.Or(settingBound, entryBound))", "settingBound + 0*entryBound"}},
 		fleetSimulation,
 	},
 	{
 		"fleet: serve past the bound",
-		[]edit{{memberFile, "return bound != 0 && m.isProofOlder(bound)", "return bound != 0 && m.isProofOlder(3*bound)"}},
+		[]edit{{servingMachineFile, "exceedsBound(s.StalenessBound)", "exceedsBound(3*s.StalenessBound)"}},
 		fleetSimulation,
 	},
 	{
 		"fleet: take the start of a process as a proof",
-		[]edit{{memberFile, "!m.getState(m.options.Store.GetHead()).isRegistered", "false"}},
+		[]edit{{memberFile, "if isRegistered {", "if isRegistered || true {"}},
 		"replica/roster.TestUnregisteredProcessHasNoProof",
-	},
-	{
-		"fleet: confirm unsynced batches while serving stale",
-		[]edit{{memberFile, "return m.synced", "return head.Position"}},
-		fleetSimulation,
-	},
-	{
-		"fleet: remove a stopped member that serves stale",
-		[]edit{{memberUpdatesFile, "!state.isOwn || m.options.Entry.ServesStale", "!state.isOwn"}},
-		"replica/roster.TestOnlyAMemberThatServesStaleKeepsItsEntryWhenItStops",
-	},
-	{
-		"fleet: serve stale from a disk that has lost data",
-		[]edit{{memberFile, " && m.inheritedIndex != 0 && head.Index >= m.inheritedIndex", ""}},
-		"replica/roster.TestStaleStartNeedsTheConfirmedIndexOfItsPredecessor",
-	},
-	{
-		"fleet: keep the confirmed index of a predecessor that served stale",
-		[]edit{{memberFile, "return m, m.confirmedIndexFile.removeFile()", "return m, nil"}},
-		"replica/roster.TestStaleStartNeedsTheConfirmedIndexOfItsPredecessor",
-	},
-	{
-		"fleet: serve stale from a disk that may have missed the upgrade",
-		[]edit{{memberFile, "m.options.Entry.ServesStale && head.FormatVersion >= batch.FormatVersion2", "m.options.Entry.ServesStale"}},
-		"replica/roster.TestDiskOfFormatVersion1DoesNotServeBeforeABarrier",
 	},
 	{
 		"fleet: assume equal clock rates in a confirmation",
@@ -145,17 +123,17 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: take proofs during an eviction",
-		[]edit{{memberFile, "!m.getState(m.options.Store.GetHead()).isRegistered", "!m.getState(m.options.Store.GetHead()).isOwn"}},
+		[]edit{{memberFile, "if isRegistered {", "if isRegistered || m.GetRegistration().IsListed {"}},
 		fleetSimulation,
 	},
 	{
 		"fleet: call an evicted member live",
-		[]edit{{memberFile, "entry.GetEvictionId() != 0 }", "entry.GetEvictionId() == 2 }"}},
+		[]edit{{memberRowsFile, "entry.GetEvictionId() != 0", "entry.GetEvictionId() == 2"}},
 		fleetSimulation,
 	},
 	{
 		"fleet: call a marked member live beyond the end of its eviction",
-		[]edit{{memberFile, "isProofOlder(staleMarkTimeout)", "isProofOlder(10 * staleMarkTimeout)"}},
+		[]edit{{servingMachineFile, "exceedsBound(EvictionTimeout)", "exceedsBound(10*EvictionTimeout)"}},
 		fleetSimulation,
 	},
 	{
@@ -180,7 +158,7 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: serve a prefix past its bound",
-		[]edit{{memberFile, "m.isProofOlder(time.Duration(bound.MaxStalenessNanos))", "false"}},
+		[]edit{{servingMachineFile, "exceedsBound(bound.StalenessBound)", "false"}},
 		fleetSimulation,
 	},
 	{
@@ -225,12 +203,12 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: count a report for the members of another certificate",
-		[]edit{{positionsFile, "if head.FormatVersion < batch.FormatVersion3 {", "if head.FormatVersion <= batch.LatestFormatVersion {"}},
+		[]edit{{positionsFile, "records := t.records[owner]\n", "records := map[uint64]*record{}\nfor _, owned := range t.records {\nfor id, r := range owned {\nrecords[id] = r\n}\n}\n"}},
 		fleetSimulation,
 	},
 	{
 		"fleet: merge the reports of another certificate",
-		[]edit{{positionsFile, "return getOwner(head, parentOwner) == getOwner(head, childOwner)", "return true"}},
+		[]edit{{positionsFile, "return parentOwner == childOwner", "return true"}},
 		fleetSimulation,
 	},
 	{
@@ -244,33 +222,28 @@ var fleetMutations = []mutation{
 		"voter/sequencer.TestReplicaChangesOnlyItsOwnRosterEntries",
 	},
 	{
-		"fleet: measure a bound on the wall clock",
-		[]edit{{memberFile, "int64(m.options.Clock.GetElapsed() - age)", "m.options.Clock.GetWallTime().UnixNano() - int64(age)"}},
-		"replica/roster.TestWallClockStepDoesNotAffectFencing",
-	},
-	{
 		"fleet: report a node as serving before it is listed",
-		[]edit{{fleetServiceFile, "!s.wasListed.Load() || !s.options.Liveness", "!s.options.Liveness"}},
+		[]edit{{servingMachineFile, "s.registration.WasListed && ", ""}},
 		"serving/service.TestNodeAnswersOnlyWhileTheRosterListsIt",
 	},
 	{
 		"fleet: answer a read after the entry is gone",
-		[]edit{{fleetServiceFile, "s.options.Roster.IsListed(head) && !s.options", "!s.options"}},
+		[]edit{{"model/servingstate/state.go", " && !s.IsAwaitingRegistration", ""}},
 		"serving/service.TestNodeAnswersOnlyWhileTheRosterListsIt",
 	},
 	{
 		"fleet: continue the watches of a fenced node",
-		[]edit{{fleetServiceFile, "case s.options.Roster.IsFenced(head):", "case false:"}},
+		[]edit{{servingMachineFile, "case s.ExceedsStalenessBound:", "case false:"}},
 		"serving/service.TestFencedNodeAnswersOnlyAnAdministratorWhoIgnoresTheBound",
 	},
 	{
 		"fleet: let any client read from a fenced node",
-		[]edit{{fleetServiceFile, "options.IgnoresStalenessBound && s.isAdministrator(ctx)", "options.IgnoresStalenessBound"}},
+		[]edit{{availabilityFile, "options.IgnoresStalenessBound && s.isAdministrator(ctx)", "options.IgnoresStalenessBound"}},
 		"serving/service.TestFencedNodeAnswersOnlyAnAdministratorWhoIgnoresTheBound",
 	},
 	{
 		"fleet: answer a read of a fenced prefix",
-		[]edit{{"serving/service/view.go", "v.fenced.checkRange(keys)", "nil"}},
+		[]edit{{"serving/service/view.go", "v.bounds.CheckRange(keys)", "nil"}},
 		"serving/service.TestNodeRefusesOnlyThePrefixWhoseBoundHasPassed",
 	},
 	{
@@ -280,12 +253,12 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: continue a watch of a fenced prefix",
-		[]edit{{"serving/service/watch.go", "w.service.listFencedPrefixes().checkRange(w.keys)", "nil"}},
+		[]edit{{"serving/service/watch.go", "serving.CheckRange(w.keys)", "nil"}},
 		"serving/service.TestNodeRefusesOnlyThePrefixWhoseBoundHasPassed",
 	},
 	{
 		"fleet: answer without the stale mark during an eviction",
-		[]edit{{"serving/service/status.go", "state.Reason = evictedReason", "_ = evictedReason"}},
+		[]edit{{servingMachineFile, "s.StaleReason, s.outageStart = evictedReason, safeTime", "s.outageStart = safeTime"}},
 		"serving/service.TestLiveNodeMarksReadsStaleOnceItsEvictionHasBegun",
 	},
 	{
@@ -299,19 +272,9 @@ var fleetMutations = []mutation{
 		"replica/roster.TestMemberThatReportsOnlyToAnotherVoterIsNotRemoved",
 	},
 	{
-		"fleet: let a copy of a data directory replace the entry of its original",
-		[]edit{{"replica/roster/confirmed_index.go", "err == nil && f.decodeIndex(data) == 0", "err == nil && len(data) < 0"}},
-		"replica/roster.TestCopyOfADataDirectoryLeavesTheEntryOfItsOriginal",
-	},
-	{
 		"fleet: take a process's own row for a predecessor's",
 		[]edit{{"replica/roster/member_updates.go", " && entry.GetProcessID() != own.MemberId", ""}},
 		"replica/roster.TestReturnToTheUsualLocationCompletesNoConfirmation",
-	},
-	{
-		"fleet: start stale from a read-only disk that was retired",
-		[]edit{{"replica/roster/member.go", "if m.staleStartMark.isSet() {", "if false {"}},
-		"replica/roster.TestReadOnlyDiskServesNoStaleStartBeforeAReboot",
 	},
 	{
 		"fleet: remove a former row although the current one is gone",
@@ -319,39 +282,19 @@ var fleetMutations = []mutation{
 		"replica/roster.TestRevertedRenameOfALaggingMemberKeepsAnEntry",
 	},
 	{
-		"fleet: replace the invalid index of a copy whose directory ID is not stored",
-		[]edit{{"replica/roster/member.go", " && !m.keepsInvalidIndex", ""}},
-		"replica/roster.TestCopyThatCannotStoreItsDirectoryIDNeverTakesTheEntryOfItsOriginal",
-	},
-	{
-		"fleet: take an unmounted volume for a removed index",
-		[]edit{{"replica/roster/confirmed_index.go", "_, err = f.fs.ListDirectory", "_, _ = f.fs.ListDirectory"}},
-		"replica/roster.TestMemberRetiredOnAnUnmountedVolumeServesNoStaleStart",
-	},
-	{
 		"fleet: remove a member that answers a probe",
 		[]edit{{"replica/roster/running.go", "hasAnswered[key] = true", "hasAnswered[key] = false"}},
 		"replica/roster.TestSilentMemberThatAnswersAProbeIsNotRemoved",
 	},
 	{
-		"fleet: serve without a bound while no upgrade would find the node",
-		[]edit{{"replica/roster/member.go", "lacksRoster(head) && !m.isAnnounced.Load()", "false"}},
-		"replica/roster.TestNodeOfFormatVersion1IsKnownToTheUpgradeOrFenced",
-	},
-	{
 		"fleet: leave a registration whose outcome is unknown",
-		[]edit{{"replica/roster/registration.go", "a.unresolvedRegistration == nil ||", "true ||"}},
+		[]edit{{"replica/roster/registration.go", "a.unresolvedRegistration == nil {", "true {"}},
 		"replica/roster.TestStopRemovesAnEntryThatTheStoreHasNotReceived",
 	},
 	{
 		"fleet: overlook a voter process without a slot",
 		[]edit{{"voter/access.go", "v.options.ObserveProcess != nil", "false"}},
 		"voter.TestRefusedVoterOfTheFirstReleaseIsObserved",
-	},
-	{
-		"fleet: serve stale from the disk of a replaced cluster",
-		[]edit{{"replica/roster/member.go", "m.isReplaced = true", "m.isReplaced = false"}},
-		"replica/roster.TestDiskOfAReplacedClusterServesNoStaleStart",
 	},
 	{
 		"fleet: confirm without writing the open log segment",

@@ -321,7 +321,7 @@ var mutations = []mutation{
 	},
 	{
 		"serve before the first barrier",
-		[]edit{{"serving/service/service.go", "if s.barriers.hasPassed() || s.options.ServeStale && s.getClusterID() != \"\" {", "if s.getClusterID() != \"\" {"}},
+		[]edit{{servingMachineFile, "case !s.lifecycle.hasPassedBarrier:", "case false:"}},
 		"serving/service.TestNodeAnswersOnlyAfterABarrier",
 	},
 	{

@@ -115,11 +115,6 @@ var operatorToolMutations = []mutation{
 		"serving/service.TestBackupCountsTheTimeSinceTheLastBatchForTTLs",
 	},
 	{
-		"fleet: accept a copy of the confirmed index",
-		[]edit{{"replica/roster/confirmed_index.go", `if len(data) == 24 &&`, `if false &&`}},
-		"replica/roster.TestFileLevelCopyOfADataDirectoryServesNoStaleStart",
-	},
-	{
 		"tls: load a key that cannot sign a handshake",
 		[]edit{{"serving/auth/credentials.go", `err = checkSigningKey(&certificate)`, ``}},
 		"serving/auth.TestKeyThatCannotSignAHandshakeIsRefused",

@@ -61,13 +61,13 @@ func newLiveReplica(t *testing.T) *testReplica {
 
 func TestSilenceMakesNodeStaleWithoutAnyCall(t *testing.T) {
 	r := newTestReplica()
-	require.Equal(t, State{Reason: startingReason}, r.GetState())
+	require.Equal(t, &State{Reason: startingReason}, r.GetState())
 	r.applyHeartbeats(time.Second, nil)
 	changed := r.GetChangeChannel()
 	r.clock.Advance(SilenceTimeout - 1)
 	require.True(t, r.GetState().Live)
 	r.clock.Advance(1)
-	require.Equal(t, State{Reason: silenceReason, StaleCount: 1, LastStaleReason: silenceReason, LastLiveTime: time.Hour + time.Second}, r.GetState())
+	require.Equal(t, &State{Reason: silenceReason, StaleCount: 1, LastStaleReason: silenceReason, LastLiveTime: time.Hour + time.Second}, r.GetState())
 	<-changed
 
 	r.applyHeartbeats(recoveryDelay, nil)
@@ -81,7 +81,7 @@ func TestOnlyAnUnplannedEpochCountsAsStale(t *testing.T) {
 	for _, cause := range []batch.EpochCause{{Planned: true}, {Reason: "sync failed"}} {
 		r.ObserveBatch(r.journal.StartEpoch(&batch.Membership{Voters: []batch.Voter{{}}, EpochCause: &cause}))
 	}
-	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "the writer failed: sync failed", LastLiveTime: time.Hour + time.Second}, r.GetState())
+	require.Equal(t, &State{Live: true, StaleCount: 1, LastStaleReason: "the writer failed: sync failed", LastLiveTime: time.Hour + time.Second}, r.GetState())
 }
 
 func TestReportedFailoverPrecedesTheBacklog(t *testing.T) {
@@ -112,7 +112,7 @@ func TestNodeIsStaleUntilEveryFaultIsCleared(t *testing.T) {
 	r.ClearFault("a")
 	require.Equal(t, "second", r.GetState().Reason)
 	r.ClearFault("b")
-	require.Equal(t, State{Live: true, StaleCount: 1, LastStaleReason: "second", LastLiveTime: time.Hour + time.Second}, r.GetState())
+	require.Equal(t, &State{Live: true, StaleCount: 1, LastStaleReason: "second", LastLiveTime: time.Hour + time.Second}, r.GetState())
 }
 
 // Schedule 10: a 14 MB/s link carries a 20 MB/s stream.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
@@ -34,20 +35,8 @@ const (
 	silenceReason  = "no saved batch for 1s: the writer, its quorum or this node's upstream is unavailable"
 )
 
-// State is a node's liveness.
-type State struct {
-	Live bool
-	// Reason says why the node is stale. It is empty if Live.
-	Reason string
-	// StaleCount counts transitions from live to stale, and LastStaleReason is
-	// the reason of the latest. A subscriber that sees the count change has
-	// missed a stale period, however short, and must still report it.
-	StaleCount      uint64
-	LastStaleReason string
-	// LastLiveTime is the elapsed time of the last batch before the latest of those transitions,
-	// or of the last proof of being current if that had expired, or of the start of a fault if that is earlier.
-	LastLiveTime time.Duration
-}
+// State is a node's liveness. It is immutable.
+type State = servingstate.Liveness
 
 // Tracker derives a node's State from the batches that it applies and the
 // faults that its components report. It is safe for concurrent use, and only
@@ -82,12 +71,12 @@ func NewTracker(clock clock.Clock) *Tracker {
 }
 
 // GetState returns the current state. It takes no lock while the state is unchanged.
-func (t *Tracker) GetState() State {
+func (t *Tracker) GetState() *State {
 	// A process that resumes from a pause can serve a read before Run wakes up.
 	if t.state.Load().Live && t.clock.GetElapsed() >= time.Duration(t.staleAt.Load()) {
 		t.CheckTimeouts()
 	}
-	return *t.state.Load()
+	return t.state.Load()
 }
 
 // GetChangeChannel returns a channel that is closed at the next change of state. Call it before GetState.

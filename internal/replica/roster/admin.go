@@ -33,14 +33,9 @@ type adminServer struct {
 	agent *Agent
 }
 
-// checkNode returns an error unless the node is a voter of a cluster that has at least formatVersion.
-func (s adminServer) checkNode(formatVersion uint32) error {
-	options := s.agent.options
-	switch {
-	case !options.Entry.IsVoter:
-		return status.Errorf(codes.Unavailable, "%s is not a voter", options.Entry.Name)
-	case options.Store.GetHead().FormatVersion < formatVersion:
-		return status.Errorf(codes.FailedPrecondition, "the request needs format version %d; run tidemark admin upgrade", formatVersion)
+func (s adminServer) checkIsVoter() error {
+	if entry := s.agent.options.Entry; !entry.IsVoter {
+		return status.Errorf(codes.Unavailable, "%s is not a voter", entry.Name)
 	}
 	return nil
 }
@@ -80,7 +75,7 @@ func computeSettingVersion(state *clusterstate.State, key string) []byte {
 }
 
 func (s adminServer) GetSettingVersions(ctx context.Context, _ *peerpb.GetSettingVersionsRequest) (*peerpb.SettingVersions, error) {
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	state, err := s.readLatestState(ctx)
@@ -115,7 +110,7 @@ func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate
 // ListProcessIDs returns the condition for a RemoveMembers with the same selection. It omits
 // the processes that a successful attempt would keep, so that a delayed one cannot remove them.
 func (s adminServer) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	index, err := s.agent.PassBarrier(ctx)
@@ -163,7 +158,7 @@ func (s adminServer) RemoveMembers(ctx context.Context, request *peerpb.RemoveMe
 	if request.SilentForNanos < 0 || len(request.Names) == 0 && request.SilentForNanos == 0 {
 		return nil, status.Errorf(codes.InvalidArgument, "silent_for is %v, expected a positive duration, or 0 with names", time.Duration(request.SilentForNanos))
 	}
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	a := s.agent
@@ -199,14 +194,14 @@ func (s adminServer) SetMemberTimeout(ctx context.Context, request *peerpb.SetMe
 	if err := ValidateMemberTimeout(timeout); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()), request.ExpectedVersion)
 }
 
 func (s adminServer) AllowRejoin(ctx context.Context, request *peerpb.AllowRejoinRequest) (*peerpb.AllowRejoinResponse, error) {
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	own := s.agent.options.Store.GetHead().ClusterID
@@ -229,14 +224,14 @@ func (s adminServer) SetMaxStaleness(ctx context.Context, request *peerpb.SetMax
 	if err := ValidateMaxStaleness(bound); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := s.checkNode(batch.FormatVersion2); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	return s.saveBound(ctx, NewMaxStalenessUpdate(bound, rand.Uint64()), request.ExpectedVersion)
 }
 
 func (s adminServer) SetPrefixStaleness(ctx context.Context, request *peerpb.SetPrefixStalenessRequest) (*peerpb.SetMaxStalenessResponse, error) {
-	if err := s.checkNode(batch.FormatVersion3); err != nil {
+	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
 	bound := &peerpb.PrefixBound{Prefix: request.Prefix, MaxStalenessNanos: request.MaxStalenessNanos}

@@ -41,8 +41,6 @@ var (
 	ErrRefused = errors.New("the change was refused")
 	// ErrUnreachable is wrapped by the error of a Request that no writer has answered.
 	ErrUnreachable = errors.New("no writer has answered")
-	// ErrInactive is the error of a cluster that has no roster yet.
-	ErrInactive = errors.New("the roster needs format version 2; run tidemark admin upgrade")
 )
 
 // Options configures an Agent.
@@ -50,6 +48,7 @@ type Options struct {
 	MemberOptions
 	// Store replaces MemberOptions.Store.
 	Store *store.Store
+	Clock clock.Clock
 	// Authenticate returns the caller of a gRPC method, or an error if its certificate no longer counts.
 	Authenticate func(context.Context) (identity.Client, error)
 	// GetServer returns the identity of the gRPC peer in a context, which is a server.
@@ -74,7 +73,6 @@ type Agent struct {
 	// entryChanged wakes KeepRegistered, and registered wakes the reads that wait for it.
 	entryChanged syncutil.Wakeup
 	registered   syncutil.Signal
-	syncNeeded   syncutil.Wakeup
 	// removalNeeded wakes runFormerRemovals.
 	removalNeeded syncutil.Wakeup
 
@@ -93,8 +91,6 @@ type Agent struct {
 	// lateResultMutex precedes mutex for the result of a long wait. Thousands of those can end at once, at
 	// a timeout or an expiry, and each scans the roster. Only one then queues ahead of other callers (I12).
 	lateResultMutex sync.Mutex
-	// knownNodesMutex serializes the updates of that file.
-	knownNodesMutex sync.Mutex
 
 	// unresolvedRegistration is the latest registration, if its outcome is unknown. KeepRegistered leaves it for Deregister.
 	unresolvedRegistration *peerpb.StateUpdate
@@ -106,15 +102,11 @@ type reportRequest struct {
 }
 
 // NewAgent returns an agent that does nothing until Register, Run and KeepRegistered.
-func NewAgent(options Options) (*Agent, error) {
+func NewAgent(options Options) *Agent {
 	options.MemberOptions.Store = options.Store
-	member, err := NewMember(options.MemberOptions)
-	if err != nil {
-		return nil, err
-	}
 	a := &Agent{
-		Member: member, options: options, aggregator: NewAggregator(options.Entry.MemberId),
-		stateChanged: syncutil.NewWakeup(), entryChanged: syncutil.NewWakeup(), syncNeeded: syncutil.NewWakeup(), removalNeeded: syncutil.NewWakeup(),
+		Member: NewMember(options.MemberOptions), options: options, aggregator: NewAggregator(options.Entry.MemberId),
+		stateChanged: syncutil.NewWakeup(), entryChanged: syncutil.NewWakeup(), removalNeeded: syncutil.NewWakeup(),
 		links:  linkSet{network: options.Network, links: map[string]*link{}},
 		waits:  waitSet{added: syncutil.NewWakeup(), groups: map[*slot]*waitGroup{}},
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -122,13 +114,12 @@ func NewAgent(options Options) (*Agent, error) {
 	a.mergeTimer = time.AfterFunc(time.Hour, func() { a.updateAggregator(func(time.Duration) {}) })
 	a.mergeTimer.Stop()
 	options.Store.SetStateObserver(a.observeStateChanges)
-	return a, nil
+	return a
 }
 
 // Run reports and serves confirmations until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { a.runSyncs(ctx) })
 	tasks.Go(func() { a.superviseWaits(ctx) })
 	if a.options.Entry.IsVoter {
 		tasks.Go(func() { a.requestHeartbeats(ctx) })
@@ -169,12 +160,11 @@ func (a *Agent) answerRequests() {
 	a.requests = nil
 	a.requestsMutex.Unlock()
 
-	a.ObserveProof(a.options.GetProofTime()) // IsEvicted needs a recent proof, and none counts after the mark.
+	a.AdvanceSafeTime(a.options.GetSafeTime()) // A marked node stays live only with a recent safe time, and none counts after the mark.
 	head := a.options.Store.GetHead()
-	position := a.GetConfirmedPosition(head)
 	location, isRegistered := a.GetLocation(head)
 	a.updateAggregator(func(now time.Duration) {
-		if a.IsMarked(head) {
+		if a.rows.resolveRows(head).IsMarkedForEviction {
 			a.links.observeEviction(now)
 		}
 		for _, request := range requests {
@@ -187,12 +177,10 @@ func (a *Agent) answerRequests() {
 			}
 			if request.recipient == AllVoters {
 				a.positions.ObserveHeartbeat(now)
-			} else if position.Index < request.index {
-				a.syncNeeded.Notify()
 			}
 		}
 		if isRegistered {
-			a.aggregator.SetPosition(position, now)
+			a.aggregator.SetPosition(head.Position, now)
 		}
 		// Any other node need not decode the roster.
 		if a.options.Entry.IsVoter || !a.waits.isEmpty() || len(a.positions.earlyReports) > 0 {

@@ -68,20 +68,16 @@ func (v *testVoter) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.NodeSt
 }
 
 func (v *testVoter) newAgent(entry *peerpb.RosterEntry, saveRequest func(context.Context, Request) (uint64, error)) *Agent {
-	disk := faultfs.NewMemory(0)
-	require.NoError(v.t, disk.CreateDirectory("data"))
-	agent, err := NewAgent(Options{
+	return NewAgent(Options{
 		MemberOptions: MemberOptions{
-			Entry: Entry{Location(entry.Name), entry}, Clock: &v.clock, FS: disk, DataDirectory: "data",
-			GetProofTime: func() time.Duration { return 0 }, GetOwner: func() string { return "" },
+			Entry:       Entry{Location(entry.Name), entry},
+			GetSafeTime: func() time.Duration { return 0 }, GetOwner: func() string { return "" },
 		},
-		Store: v.store, SaveRequest: saveRequest, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
+		Store: v.store, Clock: &v.clock, SaveRequest: saveRequest, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
 		Authenticate: func(context.Context) (identity.Client, error) { return testAdministrator, nil },
 		GetServer:    func(context.Context) identity.Client { return identity.Client{} },
 		GetParents:   func() ([]*peerpb.Peer, bool) { return nil, false },
 	})
-	require.NoError(v.t, err)
-	return agent
 }
 
 // orderRequest returns the batch that saves request.
@@ -134,15 +130,6 @@ func (v *testVoter) runWithHeartbeats(onHeartbeat func(), call func(context.Cont
 		}
 	})
 	return call(ctx)
-}
-
-func (v *testVoter) listKnownNames() (names []string) {
-	known, err := v.admin.RecordKnownNodes(v.t.Context(), &peerpb.RecordKnownNodesRequest{})
-	require.NoError(v.t, err)
-	for _, node := range known.Nodes {
-		names = append(names, node.Name)
-	}
-	return names
 }
 
 func TestMemberThatLagsButReportsIsNotRemoved(t *testing.T) {
@@ -257,43 +244,6 @@ func TestStopRemovesAnEntryThatTheStoreHasNotReceived(t *testing.T) {
 	require.Zero(t, v.journal.GetCluster().State.GetRows(clusterstate.Roster).GetCount())
 }
 
-func TestNodeOfFormatVersion1IsKnownToTheUpgradeOrFenced(t *testing.T) {
-	v := startTestVoter(t, batchtest.NewVersion1Journal())
-	replica := v.newAgent(&peerpb.RosterEntry{MemberId: 3, Name: "replica", Address: "replica.invalid:1"}, v.saveRequest)
-	require.False(t, replica.IsFenced(v.store.GetHead()))
-	v.clock.Advance(SilenceTimeout * 99 / 100)
-	require.True(t, replica.IsFenced(v.store.GetHead()))
-
-	running, stop := context.WithCancel(t.Context())
-	var registration sync.WaitGroup
-	registration.Go(func() { replica.KeepRegistered(running) })
-	require.Eventually(t, func() bool { return !replica.IsFenced(v.store.GetHead()) }, testTimeout, time.Millisecond)
-	stop()
-	registration.Wait()
-	require.Equal(t, []string{"replica"}, v.listKnownNames())
-	require.Eventually(t, func() bool {
-		replica.Deregister(t.Context())
-		return len(v.listKnownNames()) == 0
-	}, testTimeout, time.Millisecond)
-}
-
-func TestPlaceholderOutlastsTheBoundOfAnUnannouncedNode(t *testing.T) {
-	j := newTestJournal(t)
-	j.applyUpdate(peerpb.NewStateUpdate(peerpb.NewPlaceholderRow(peerpb.UpgradePlaceholderName)))
-	removal := Removal{RemoveMembersRequest: &peerpb.RemoveMembersRequest{Names: []string{peerpb.UpgradePlaceholderName}}, Liveness: j.startConfirmation()}
-	_, isDecided := removal.findReportingMembers(unannouncedBound * 101 / 100)
-	require.False(t, isDecided)
-	_, isDecided = removal.findReportingMembers(SilenceTimeout + 1)
-	require.True(t, isDecided)
-}
-
-func TestUpgradeKnowsAVoterProcessWithoutASlot(t *testing.T) {
-	v := startTestVoter(t, batchtest.NewVersion1Journal())
-	v.admin.agent.RecordVoterProcess(&peerpb.Peer{Name: "voter", Address: v.address})
-	v.admin.agent.RecordVoterProcess(&peerpb.Peer{Name: "replaced", Address: "replaced.invalid:1"})
-	require.Equal(t, []string{"replaced"}, v.listKnownNames())
-}
-
 func TestSecondRejoinKeepsTheFirst(t *testing.T) {
 	v, ids := startTestVoter(t, batchtest.NewJournal()), []string{batch.ClusterID{0xfe}.String(), batch.ClusterID{0xff}.String()}
 	for _, id := range ids {
@@ -301,17 +251,6 @@ func TestSecondRejoinKeepsTheFirst(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, ids, ListRejoiningClusterIDs(v.store.GetHead().State))
-}
-
-func TestUpgradeKnowsANodeAtTheAddressOfAForgottenOne(t *testing.T) {
-	v := startTestVoter(t, batchtest.NewVersion1Journal())
-	for _, name := range []string{"crashed", "successor", "successor"} {
-		_, err := fleetServer{agent: v.admin.agent}.AnnounceNode(t.Context(), &peerpb.AnnounceNodeRequest{Node: &peerpb.Peer{Name: name, Address: "replica.invalid:1"}})
-		require.NoError(t, err)
-	}
-	_, err := v.admin.RecordKnownNodes(t.Context(), &peerpb.RecordKnownNodesRequest{RemovedNames: []string{"crashed"}})
-	require.NoError(t, err)
-	require.Equal(t, []string{"successor"}, v.listKnownNames())
 }
 
 func TestMemberIsProbedAfterOtherProbesHaveTimedOut(t *testing.T) {

@@ -62,7 +62,7 @@ func (a *Aggregator) ObserveRequest(location Location, index uint64, now time.Du
 	a.markNews(now)
 }
 
-// SetPosition records the result of Member.GetConfirmedPosition.
+// SetPosition records the position of the node's own store.
 func (a *Aggregator) SetPosition(position batch.Position, now time.Duration) {
 	if a.own.Index == 0 && position.Index > 0 || a.own.Index < min(position.Index, a.requestIndex) {
 		a.markNews(now)

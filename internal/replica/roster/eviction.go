@@ -7,16 +7,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
 	// minMissedCount is the number of unanswered heartbeats from which a member has been silent for SilenceTimeout.
 	minMissedCount = 4
-	// staleMarkTimeout exceeds the age of the proof at which a node marks its reads stale (I9).
-	staleMarkTimeout = 3 * time.Second
 	// clockRateTolerance is the inverse of the share by which a member's clock may run slower than this node's.
 	clockRateTolerance = 100
 	// maxUpdateEntryCount keeps an update of entries with the most prefixes within the size limit.
@@ -27,7 +25,7 @@ const (
 // key that has one of these bounds, and marks any other read stale.
 func getFencingTimeout(bound time.Duration, prefixBounds []*peerpb.PrefixBound) time.Duration {
 	if bound == 0 {
-		bound = staleMarkTimeout
+		bound = servingstate.EvictionTimeout
 		for _, prefix := range prefixBounds {
 			bound = max(bound, time.Duration(prefix.MaxStalenessNanos))
 		}
@@ -81,8 +79,7 @@ func (t *PositionTable) isEvictionDue(s *slot, memberTimeout time.Duration) bool
 	case s.MaxStalenessNanos != 0:
 		return true
 	}
-	canExpire := memberTimeout != 0 && t.head.FormatVersion >= batch.FormatVersion3
-	return canExpire && missedCount >= int((memberTimeout-s.getFencingTimeout())/heartbeatInterval)
+	return memberTimeout != 0 && missedCount >= int((memberTimeout-s.getFencingTimeout())/heartbeatInterval)
 }
 
 // newEvictedEntry marks entry. The ID is random so that a delayed completion of

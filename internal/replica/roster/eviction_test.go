@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/dev/faultfs"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -33,7 +31,7 @@ func TestSilentMemberExpiresWithinTheTimeoutAndStaysInEveryResult(t *testing.T) 
 	require.Equal(t, []string{"silent"}, j.getResult(earlier).Unconfirmed)
 	j.runWriter(2*heartbeatInterval, running)
 	j.requireRowCounts(1, 1)
-	require.True(t, silent.IsListed(j.head) && silent.IsEvicted(j.head), "it serves, marked stale")
+	require.True(t, silent.GetRegistration().IsListed && !getServingState(silent, &j.clock).IsLive(), "it serves, marked stale")
 
 	later := j.startConfirmation()
 	j.registerMember(silent) // It may be cut off again before it has applied this.
@@ -41,7 +39,7 @@ func TestSilentMemberExpiresWithinTheTimeoutAndStaysInEveryResult(t *testing.T) 
 	expected := Result{ConfirmedCount: 1, ExpiredCount: 1, Expired: []string{"silent"}, Regions: []RegionResult{{Region: testRegion, ExpiredCount: 1}}}
 	require.Equal(t, expected, j.getResult(earlier))
 	require.Equal(t, expected, j.getResult(later))
-	require.False(t, silent.IsEvicted(j.head))
+	require.True(t, getServingState(silent, &j.clock).IsLive())
 	j.requireRowCounts(2, 0)
 }
 
@@ -70,7 +68,7 @@ func TestMemberWithABoundIsFencedForGood(t *testing.T) {
 	j.requireRowCounts(0, 0)
 	require.Equal(t, Result{}, j.getResult(j.startConfirmation()))
 	j.setBound(0)
-	require.False(t, member.IsListed(j.head))
+	require.False(t, member.GetRegistration().IsListed)
 }
 
 func TestMemberTakesNoProofOnceItsEvictionHasBegun(t *testing.T) {
@@ -78,13 +76,13 @@ func TestMemberTakesNoProofOnceItsEvictionHasBegun(t *testing.T) {
 	j.setPrefixBound("access/", 20*time.Second)
 	member := j.registerMember(j.newMember("a"))
 	for rosterCount := 1; rosterCount > 0; rosterCount, _ = j.getRowCounts() {
-		j.proofTime = j.clock.GetElapsed() // It receives the journal, but neither reports nor registers.
-		member.ObserveProof(j.proofTime)
+		j.safeTime = j.clock.GetElapsed() // It receives the journal, but neither reports nor registers.
+		member.AdvanceSafeTime(j.safeTime)
 		j.runWriter(evictionInterval)
 	}
-	require.Contains(t, member.ListFencedPrefixes(j.head), kv.NewPrefixRange([]byte("access/")))
-	require.False(t, member.IsFenced(j.head))
-	require.Empty(t, j.registerMember(member).ListFencedPrefixes(j.head))
+	require.Contains(t, getServingState(member, &j.clock).ExceededPrefixes, kv.NewPrefixRange([]byte("access/")))
+	require.False(t, getServingState(member, &j.clock).ExceedsStalenessBound)
+	require.Empty(t, getServingState(j.registerMember(member), &j.clock).ExceededPrefixes)
 }
 
 func TestEvictionAllowsForASlowClock(t *testing.T) {
@@ -110,7 +108,7 @@ func TestDelayedEvictionSparesAMemberThatHasRegisteredAgain(t *testing.T) {
 	require.False(t, j.applyUpdate(delayed[0]))
 
 	j.runWriter(minMissedCount * heartbeatInterval)
-	require.True(t, member.IsEvicted(j.head))
+	require.False(t, getServingState(member, &j.clock).IsLive())
 	require.False(t, j.applyUpdate(delayed[0]), "the second eviction has only just begun")
 	require.Empty(t, j.planEvictions())
 }
@@ -131,10 +129,6 @@ func TestSomeEntriesNeverExpire(t *testing.T) {
 		"placeholder": func(j *testJournal) { j.applyUpdate(peerpb.NewStateUpdate(peerpb.NewPlaceholderRow("a"))) },
 		"no timeout": func(j *testJournal) {
 			j.applyUpdate(NewMemberTimeoutUpdate(0, 1))
-			j.registerMember(j.newMember("a"))
-		},
-		"format version 2": func(j *testJournal) {
-			j.head.FormatVersion = batch.FormatVersion2
 			j.registerMember(j.newMember("a"))
 		},
 	} {
@@ -220,7 +214,7 @@ func TestRemovalSelectsOnlyWhatItMay(t *testing.T) {
 	j.applyUpdate(peerpb.NewStateUpdate(peerpb.NewPlaceholderRow("placeholder")))
 	j.registerMember(j.newMember("early"))
 	late := j.registerMember(j.newMember("late"))
-	stale := j.registerMember(j.startMember("stale", faultfs.NewMemory(0), true))
+	stale := j.registerMember(j.newServeStaleMember("stale"))
 	j.runWriter(time.Minute, late, stale)
 	j.runWriter(5 * time.Second)
 	for _, test := range []struct {
@@ -250,7 +244,7 @@ func TestRemovalSelectsOnlyWhatItMay(t *testing.T) {
 func TestRemovalKeepsTheEntryOfAStoppedCopy(t *testing.T) {
 	j := newTestJournal(t)
 	registerDirectory := func(location Location) *Member {
-		member := j.startMember(location, faultfs.NewMemory(0), true)
+		member := j.newServeStaleMember(location)
 		member.options.Entry.Name = "node"
 		return j.registerMember(member)
 	}

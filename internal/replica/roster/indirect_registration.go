@@ -12,20 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // indirectRegistrationTimeout covers the handshakes with a voter in any region, and a commit.
 const indirectRegistrationTimeout = 3 * time.Second
-
-// hasRegistered is false for a node that is starting, which needs the writer for its first barrier anyway.
-func (m *Member) hasRegistered() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.wasRegistered
-}
 
 // registerThroughFollower sends the registration that is still needed, if any, to one random voter other than the writer.
 // Its success is no proof, because the store need not have applied the registration.
@@ -39,9 +31,6 @@ func (a *Agent) registerThroughFollower(ctx context.Context) error {
 	if a.options.Entry.IsVoter || len(followers) == 0 {
 		return ErrUnreachable
 	}
-	if err := a.SyncStore(); err != nil {
-		return err
-	}
 	a.unresolvedRegistration = registration // Even a saved one may not be in the store yet.
 	ctx, cancel := context.WithTimeout(ctx, indirectRegistrationTimeout)
 	defer cancel()
@@ -54,7 +43,7 @@ func (a *Agent) registerThroughFollower(ctx context.Context) error {
 // ForwardRegistration applies the writer's rule for a replica's updates itself, because the writer trusts a voter with every entry.
 func (s fleetServer) ForwardRegistration(ctx context.Context, request *peerpb.ForwardRegistrationRequest) (*peerpb.ForwardRegistrationResponse, error) {
 	a, head, submitted := s.agent, s.agent.options.Store.GetHead(), request.Update
-	if err := (adminServer{agent: a}).checkNode(batch.FormatVersion2); err != nil {
+	if err := (adminServer{agent: a}).checkIsVoter(); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(request.ClusterId, head.ClusterID[:]) {
@@ -74,9 +63,7 @@ func (s fleetServer) ForwardRegistration(ctx context.Context, request *peerpb.Fo
 	pinned := update{head.State, submitted}
 	for _, change := range peerpb.DecodeStateRows(submitted.Changes) {
 		pinned.expectRow(clusterstate.Roster, change.Key)
-		if head.FormatVersion >= batch.FormatVersion3 {
-			pinned.expectRow(clusterstate.ExpiredMembers, change.Key)
-		}
+		pinned.expectRow(clusterstate.ExpiredMembers, change.Key)
 	}
 	_, err = a.options.SaveRequest(ctx, Request{StateUpdate: submitted, Client: caller})
 	return &peerpb.ForwardRegistrationResponse{}, convertSaveError(err)
@@ -92,4 +79,14 @@ func validateRegistration(registration *peerpb.StateUpdate) error {
 		}
 	}
 	return registration.Validate()
+}
+
+// callNode gives call a connection of its own to address.
+func (a *Agent) callNode(address string, call func(*grpc.ClientConn) error) error {
+	connection, err := a.options.Network.Connect(address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return call(connection)
 }

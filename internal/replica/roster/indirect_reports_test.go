@@ -33,7 +33,7 @@ func TestMemberThatReportsOnlyToAFollowerIsNeitherEvictedNorConfirmed(t *testing
 		j.applyUpdate(peerpb.NewStateUpdate())
 		confirmation := j.startConfirmation()
 		j.runWriterAndFollower(3*DefaultMemberTimeout, new(PositionTable), member)
-		require.False(t, member.IsMarked(j.head))
+		require.False(t, member.GetRegistration().IsMarkedForEviction)
 		require.Equal(t, []string{"relay"}, j.getResult(confirmation).Unconfirmed)
 	}
 }

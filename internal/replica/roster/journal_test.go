@@ -8,10 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -25,9 +24,9 @@ type testJournal struct {
 	head      *store.Head
 	positions PositionTable
 	random    *rand.Rand
-	// proofTime is that of every member, and owner that of the next one.
-	proofTime time.Duration
-	owner     string
+	// safeTime is that of every member, and owner that of the next one.
+	safeTime time.Duration
+	owner    string
 }
 
 func newTestJournal(t testing.TB) *testJournal {
@@ -35,8 +34,7 @@ func newTestJournal(t testing.TB) *testJournal {
 	return &testJournal{t: t, head: head, random: rand.New(rand.NewPCG(1, 0))}
 }
 
-func (j *testJournal) GetHead() *store.Head                    { return j.head }
-func (j *testJournal) SyncKeepingLog() (batch.Position, error) { return j.head.Position, nil }
+func (j *testJournal) GetHead() *store.Head { return j.head }
 
 func (j *testJournal) applyUpdate(update *peerpb.StateUpdate) (isApplied bool) {
 	require.NoError(j.t, update.Validate())
@@ -68,24 +66,34 @@ func (j *testJournal) setPrefixBound(prefix string, bound time.Duration) {
 }
 
 func (j *testJournal) newMember(location Location) *Member {
-	return j.startMember(location, faultfs.NewMemory(0), false)
+	owner := j.owner
+	return NewMember(MemberOptions{
+		Entry: Entry{location, &peerpb.RosterEntry{MemberId: j.random.Uint64() | 1, Name: string(location), Region: testRegion}},
+		Store: j, GetSafeTime: func() time.Duration { return j.safeTime }, GetOwner: func() string { return owner },
+	})
 }
 
-func (j *testJournal) startMember(location Location, disk vfs.FS, servesStale bool) *Member {
-	require.NoError(j.t, disk.CreateDirectory("data"))
-	owner := j.owner
-	member, err := NewMember(MemberOptions{
-		Entry: Entry{location, &peerpb.RosterEntry{MemberId: j.random.Uint64() | 1, Name: string(location), Region: testRegion, ServesStale: servesStale}},
-		Clock: &j.clock, Store: j, FS: disk, DataDirectory: "data",
-		GetProofTime: func() time.Duration { return j.proofTime }, GetOwner: func() string { return owner },
-	})
-	require.NoError(j.t, err)
+// newServeStaleMember returns a member with the entry of an earlier release that has --serve-stale.
+func (j *testJournal) newServeStaleMember(location Location) *Member {
+	member := j.newMember(location)
+	member.options.Entry.ServesStale = true
 	return member
+}
+
+type alwaysLive struct{}
+
+func (alwaysLive) GetState() *servingstate.Liveness { return &servingstate.Liveness{Live: true} }
+
+// getServingState returns the state of a live node that has passed its barrier.
+func getServingState(member *Member, clock clock.Clock) *servingstate.State {
+	machine := servingstate.NewMachine(servingstate.Sources{Clock: clock, Liveness: alwaysLive{}, Member: member})
+	machine.ObserveBarrier(0)
+	return machine.GetState()
 }
 
 func (j *testJournal) registerMember(member *Member) *Member {
 	require.True(j.t, j.applyUpdate(member.NewRegistration(j.head)))
-	require.True(j.t, member.IsListed(j.head))
+	require.True(j.t, member.GetRegistration().IsListed)
 	return member
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -45,7 +46,7 @@ func (v *testVoter) deliverHeartbeat(agent *Agent) {
 }
 
 func (v *testVoter) beginEviction(agent *Agent) {
-	state := agent.getState(v.store.GetHead())
+	state := agent.rows.resolveRows(v.store.GetHead())
 	change := newUpdate(v.store.GetHead().State)
 	change.setEntry(clusterstate.Roster, state.location, newEvictedEntry(state.entry, agent.random))
 	_, err := v.saveRequest(v.t.Context(), Request{StateUpdate: change.StateUpdate})
@@ -86,13 +87,13 @@ func TestChildThatWasPausedKeepsReportingToItsParent(t *testing.T) {
 func TestChildStaysLiveAfterItsMarkUntilItsProofExpires(t *testing.T) {
 	v := startTestVoter(t, batchtest.NewJournal())
 	child := v.startChildOfIsolatedRelay()
-	child.options.GetProofTime, child.Member.options.GetProofTime = v.clock.GetElapsed, v.clock.GetElapsed
+	child.options.GetSafeTime, child.Member.options.GetSafeTime = v.clock.GetElapsed, v.clock.GetElapsed
 	v.deliverHeartbeat(child)
 	v.beginEviction(child)
-	for range staleMarkTimeout / heartbeatInterval {
+	for range servingstate.EvictionTimeout / heartbeatInterval {
 		v.deliverHeartbeat(child)
-		require.False(t, child.IsEvicted(v.store.GetHead()))
+		require.True(t, getServingState(child.Member, &v.clock).IsLive())
 	}
 	v.clock.Advance(time.Nanosecond)
-	require.True(t, child.IsEvicted(v.store.GetHead()), "a proof after the mark must not count")
+	require.False(t, getServingState(child.Member, &v.clock).IsLive(), "a proof after the mark must not count")
 }

@@ -33,17 +33,10 @@ type LocationOptions struct {
 
 // OpenLocation returns the location of the process. Containers can share a host name and a path, so a new data
 // directory gets a random ID. One that has a store but no ID is from release 0.2.0, and keeps the location of its entry.
-// A copy of a directory that serves stale gets a new ID too: the original can still start stale, so its entry must stay.
 func OpenLocation(options LocationOptions) (Location, error) {
 	path := filepath.Join(options.DataDirectory, "directory-id")
 	directoryID, err := vfs.ReadFile(options.FS, path)
-	switch confirmedIndex := (confirmedIndexFile{options.FS, options.DataDirectory}); {
-	case confirmedIndex.isInvalid():
-		directoryID = []byte(options.NewDirectoryID)
-		// On a full or read-only disk the invalid file stays, so the next process takes a new ID too.
-		if vfs.ReplaceFile(options.FS, path, directoryID) == nil {
-			_ = confirmedIndex.forceRemoveFile()
-		}
+	switch {
 	case errors.Is(err, fs.ErrNotExist) && !options.HasStore:
 		directoryID = []byte(options.NewDirectoryID)
 		// A node starts on a full disk too. Its next process then has another location, and this one's entry expires.

@@ -6,24 +6,22 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// NewRegistration returns the update that gives the process a current entry, or nil if it
-// has one. It may be submitted only after SyncStore.
+// NewRegistration returns the update that gives the process a current entry, or nil if it has one.
 //
 // It fails if the entry or a bound changes first. A delayed registration therefore
 // cannot replace a successor, or promise a bound that the node has since given up.
 func (m *Member) NewRegistration(head *store.Head) *peerpb.StateUpdate {
-	if m.getState(head).owner != m.options.GetOwner() {
-		m.cached.Store(nil) // The node has a certificate with another name, whose reports do not count for its entry.
+	if m.rows.resolveRows(head).owner != m.options.GetOwner() {
+		m.rows.cached.Store(nil) // The node has a certificate with another name, whose reports do not count for its entry.
 	}
-	state := m.getState(head)
+	state := m.rows.resolveRows(head)
 	isCurrent := state.isRegistered && state.settings.isAdoptedBy(state.entry) && state.entry.Owner == state.owner && state.location == state.targetLocation
-	if head.FormatVersion < batch.FormatVersion2 || isCurrent {
+	if isCurrent {
 		return nil
 	}
 	entry := proto.CloneOf(m.options.Entry.RosterEntry)
@@ -32,9 +30,7 @@ func (m *Member) NewRegistration(head *store.Head) *peerpb.StateUpdate {
 
 	change := newUpdate(head.State)
 	change.setEntry(clusterstate.Roster, state.targetLocation, entry)
-	if head.FormatVersion >= batch.FormatVersion3 {
-		change.removeEntry(clusterstate.ExpiredMembers, state.targetLocation)
-	}
+	change.removeEntry(clusterstate.ExpiredMembers, state.targetLocation)
 	change.expectRow(clusterstate.Settings, maxStalenessKey)
 	change.expectRow(clusterstate.Settings, prefixBoundsKey)
 	if entry.ListenerId != 0 {
@@ -53,7 +49,7 @@ func removePredecessors(change update, own Entry) {
 				continue
 			}
 			entry := peerpb.DecodeRosterEntry(value)
-			// The earlier directory of a member that serves stale may still exist elsewhere.
+			// The earlier directory of a member of an earlier release with --serve-stale may still exist elsewhere.
 			// A row of the process itself accounts for its reads until it has applied the registration.
 			if entry.ListenerId == own.ListenerId && entry.IsWritableBy(own.Owner) && !entry.ServesStale && entry.GetProcessID() != own.MemberId {
 				change.removeEntry(table, Location(key))
@@ -63,20 +59,19 @@ func removePredecessors(change update, own Entry) {
 }
 
 // NewDeregistration returns the update that removes a process which has stopped serving.
-// It returns nil if there is no row, or if a later process could serve from this disk.
+// It returns nil if there is no row.
 func (m *Member) NewDeregistration(head *store.Head) *peerpb.StateUpdate {
-	state := m.getState(head)
-	if !state.isOwn || m.options.Entry.ServesStale {
+	state := m.rows.resolveRows(head)
+	if !state.IsListed {
 		return nil
 	}
 	return newRowRemoval(head.State, state.location)
 }
 
 // listFormerRemovals returns a request for each row that the process's current entry has superseded.
-// They may be submitted only after SyncStore, because confirmations that wait for such a row then end.
 // With mayServe, each fails if the current entry changes first: a removal that head does not show yet may have taken it.
 func (m *Member) listFormerRemovals(head *store.Head, mayServe bool) (requests []Request) {
-	state := m.getState(head)
+	state := m.rows.resolveRows(head)
 	for _, entry := range state.formerEntries {
 		removal := update{head.State, newRowRemoval(head.State, entry.Location)}
 		for _, table := range clusterstate.MemberTables {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -32,7 +31,7 @@ type PositionTable struct {
 	// members is sorted by region and name. It is replaced, and never modified, so that a confirmation can keep it.
 	members []member
 	slots   map[Location]*slot
-	// records is keyed by getOwner, then by process ID.
+	// records is keyed by owner, then by process ID.
 	records map[string]map[uint64]*record
 	expired *expiredTable
 
@@ -59,7 +58,7 @@ type slot struct {
 // record holds what one process has reported.
 type record struct {
 	index, cursor uint64
-	// servesStale is that field of the entry. Such a member advances only when a confirmation makes it sync.
+	// servesStale is that field of an earlier release's entry. Such a member advances only when a confirmation makes it sync.
 	servesStale bool
 	// These date the last advance. A report is no evidence, since a parent repeats that of a child which is paused.
 	activeTime           time.Duration
@@ -78,20 +77,9 @@ type earlyReport struct {
 	deadline time.Duration
 }
 
-// getOwner returns the key for the entries of owner, which are the ones that it may report for.
-// Nodes of release 0.2.0 name no owner and merge the reports of any child, so this needs format version 3.
-func getOwner(head *store.Head, owner string) string {
-	if head.FormatVersion < batch.FormatVersion3 {
-		return ""
-	}
-	return owner
-}
-
 // MayMergeReports reports whether a parent may merge the reports of a child into its own, given their owners.
 // If it merged those of another certificate, that one could report for the parent's members.
-func MayMergeReports(head *store.Head, parentOwner, childOwner string) bool {
-	return getOwner(head, parentOwner) == getOwner(head, childOwner)
-}
+func MayMergeReports(parentOwner, childOwner string) bool { return parentOwner == childOwner }
 
 // ObserveHead must be called with heads in order, and with a time that was read after head.
 func (t *PositionTable) ObserveHead(head *store.Head, now time.Duration) {
@@ -100,7 +88,7 @@ func (t *PositionTable) ObserveHead(head *store.Head, now time.Duration) {
 		return
 	}
 	t.head = head
-	if previous == nil || previous.FormatVersion != head.FormatVersion || previous.State.GetRows(clusterstate.Roster) != head.State.GetRows(clusterstate.Roster) {
+	if previous == nil || previous.State.GetRows(clusterstate.Roster) != head.State.GetRows(clusterstate.Roster) {
 		t.updateSlots(previous, now)
 	}
 	t.earlyReports = slices.DeleteFunc(t.earlyReports, func(early earlyReport) bool {
@@ -155,7 +143,7 @@ func (s *slot) setValue(value string, now time.Duration) {
 
 // attachRecord gives current the record of its process. A placeholder gets one that no report reaches.
 func (t *PositionTable) attachRecord(current *slot, previousRecords map[string]map[uint64]*record) {
-	owner, processID := getOwner(t.head, current.Owner), current.GetProcessID()
+	owner, processID := current.Owner, current.GetProcessID()
 	if current.IsPlaceholder() {
 		current.record = cmp.Or(current.record, new(record))
 		return
@@ -200,7 +188,7 @@ func (t *PositionTable) ObserveReport(report *peerpb.FleetReport, owner string, 
 // recordPosition credits no member with a batch that this node does not have, which may not exist yet.
 func (t *PositionTable) recordPosition(owner string, position *peerpb.ConfirmedPosition, now time.Duration) {
 	index, cursor := min(position.Index, t.head.Index), min(position.Cursor, t.head.Cursor)
-	records := t.records[getOwner(t.head, owner)]
+	records := t.records[owner]
 	for ids := position.MemberIds; len(ids) >= memberIDSize; ids = ids[memberIDSize:] {
 		switch reported := records[binary.LittleEndian.Uint64(ids)]; {
 		case reported == nil:

@@ -21,10 +21,8 @@ const (
 	maxRemovalBackoff = 5 * time.Minute
 	// renewalSpacing, times the size of the roster, spreads the registrations that follow a change of the bound.
 	renewalSpacing = time.Millisecond
-	// minSyncInterval bounds the disk writes that confirmations cause.
-	minSyncInterval = 200 * time.Millisecond
-	// liveProofAge is the bound of I9: the proof of a live node is never older.
-	liveProofAge = 2 * time.Second
+	// maxLiveStaleness is the bound of I9: the safe time of a live node is never older.
+	maxLiveStaleness = 2 * time.Second
 )
 
 // KeepRegistered gives the process an entry, and keeps that current until ctx ends.
@@ -32,12 +30,11 @@ const (
 func (a *Agent) KeepRegistered(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { a.keepAnnounced(ctx) })
 	tasks.Go(func() { a.runFormerRemovals(ctx) })
 	for ctx.Err() == nil {
 		changed, head := a.options.Store.GetChangeChannel(), a.options.Store.GetHead()
-		bound := a.getShortestBound(head)
-		if len(a.getState(head).formerEntries) > 0 {
+		bound := a.rows.resolveRows(head).GetShortestBound()
+		if len(a.rows.resolveRows(head).formerEntries) > 0 {
 			a.removalNeeded.Notify()
 		}
 		switch {
@@ -47,7 +44,7 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		case a.NewRegistration(head) != nil:
-			if state := a.getState(head); state.isRegistered && state.entry.Owner == state.owner {
+			if state := a.rows.resolveRows(head); state.isRegistered && state.entry.Owner == state.owner {
 				clock.Sleep(ctx, rand.N(renewalSpacing*time.Duration(head.State.GetRows(clusterstate.Roster).GetCount())))
 			}
 			if err := a.submitRegistration(ctx); err != nil {
@@ -55,9 +52,9 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 				clock.Sleep(ctx, clock.AddJitter(retryInterval))
 			}
 			a.registered.Broadcast()
-		case bound != 0 && bound < liveProofAge:
-			if a.isProofOlder(bound / 2) {
-				_ = a.submitRequest(ctx, Request{}) // Without a new proof the node becomes fenced.
+		case bound != 0 && bound < maxLiveStaleness:
+			if a.GetSafeTime() < a.options.Clock.GetElapsed()-bound/2 {
+				_ = a.submitRequest(ctx, Request{}) // Without a later safe time the node exceeds its bound.
 			}
 			clock.Sleep(ctx, retryInterval)
 		default:
@@ -83,9 +80,6 @@ func (a *Agent) removeFormerEntries(ctx context.Context, mayServe bool) error {
 	if len(requests) == 0 {
 		return nil
 	}
-	if err := a.SyncStore(); err != nil {
-		return err
-	}
 	var removals errgroup.Group
 	for _, request := range requests {
 		removals.Go(func() error { return a.submitRequest(ctx, request) })
@@ -93,7 +87,7 @@ func (a *Agent) removeFormerEntries(ctx context.Context, mayServe bool) error {
 	return removals.Wait()
 }
 
-// GetRegistrationChannel returns a channel that is closed when the result of IsListed may have changed.
+// GetRegistrationChannel returns a channel that is closed when the result of GetRegistration may have changed.
 func (a *Agent) GetRegistrationChannel() <-chan struct{} { return a.registered.GetChannel() }
 
 func (a *Agent) submitRegistration(ctx context.Context) error {
@@ -102,10 +96,6 @@ func (a *Agent) submitRegistration(ctx context.Context) error {
 	if update == nil || ctx.Err() != nil {
 		return nil
 	}
-	if err := a.SyncStore(); err != nil {
-		return err
-	}
-	defer a.syncNeeded.Notify() // The next process can serve stale only from a disk that holds the entry.
 	// An abandoned registration could be saved after the deregistration has found no entry.
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
@@ -114,18 +104,19 @@ func (a *Agent) submitRegistration(ctx context.Context) error {
 	if a.unresolvedRegistration = nil; err != nil && !errors.Is(err, ErrRefused) {
 		a.unresolvedRegistration = update
 	}
-	if errors.Is(err, ErrUnreachable) && ctx.Err() == nil && a.hasRegistered() {
+	// A node that was never listed is starting, and needs the writer for its first barrier anyway.
+	if errors.Is(err, ErrUnreachable) && ctx.Err() == nil && a.GetRegistration().WasListed {
 		return a.registerThroughFollower(extended)
 	}
 	return err
 }
 
-// submitRequest also takes a saved request as a proof: the store then has every batch from before its submission.
+// submitRequest also advances the safe time with a saved request: the store then has every batch from before its submission.
 func (a *Agent) submitRequest(ctx context.Context, request Request) error {
 	submitTime := a.options.Clock.GetElapsed()
 	_, err := a.options.SaveRequest(ctx, request)
 	if err == nil {
-		a.ObserveProof(submitTime)
+		a.AdvanceSafeTime(submitTime)
 	}
 	return err
 }
@@ -137,9 +128,6 @@ const deregistrationTimeout = 2 * time.Second
 func (a *Agent) Deregister(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, deregistrationTimeout)
 	defer cancel()
-	if lacksRoster(a.options.Store.GetHead()) {
-		a.announceToVoters(ctx, true)
-	}
 	// A node that receives no batch is cut off, or the whole cluster is stopping.
 	startIndex := a.options.Store.GetHead().Index
 	defer time.AfterFunc(liveness.SilenceTimeout, func() {
@@ -149,7 +137,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 	}).Stop()
 	var removals errgroup.Group
 	removals.Go(func() error { return a.removeOwnEntry(ctx) })
-	removals.Go(func() error { return a.removeFormerEntries(ctx, a.options.Entry.ServesStale) })
+	removals.Go(func() error { return a.removeFormerEntries(ctx, false) })
 	removals.Go(func() error { return a.revertUnresolvedRegistration(ctx) })
 	if err := removals.Wait(); err != nil {
 		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again or expires", "error", err)
@@ -163,7 +151,7 @@ func (a *Agent) removeOwnEntry(ctx context.Context) error {
 		if update == nil {
 			return nil
 		}
-		if err := a.submitRequest(ctx, Request{StateUpdate: update, Owner: a.getState(head).entry.GetOwner()}); err == nil || ctx.Err() != nil {
+		if err := a.submitRequest(ctx, Request{StateUpdate: update, Owner: a.rows.resolveRows(head).entry.GetOwner()}); err == nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -171,7 +159,7 @@ func (a *Agent) removeOwnEntry(ctx context.Context) error {
 
 // revertUnresolvedRegistration removes an entry that the store does not show, because the node lags or has no upstream yet.
 func (a *Agent) revertUnresolvedRegistration(ctx context.Context) error {
-	if a.unresolvedRegistration == nil || a.options.Entry.ServesStale {
+	if a.unresolvedRegistration == nil {
 		return nil
 	}
 	changes := peerpb.DecodeStateRows(a.unresolvedRegistration.Changes)
@@ -184,14 +172,4 @@ func (a *Agent) revertUnresolvedRegistration(ctx context.Context) error {
 		return a.removeOwnEntry(ctx) // A change of the writer may have refused it, and the store has then caught up.
 	}
 	return err
-}
-
-func (a *Agent) runSyncs(ctx context.Context) {
-	for a.syncNeeded.Wait(ctx) {
-		if err := a.SyncStore(); err != nil {
-			a.options.Logger.Warn("the node cannot confirm, because its store cannot sync", "error", err)
-		}
-		a.stateChanged.Notify()
-		clock.Sleep(ctx, minSyncInterval)
-	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -22,7 +21,7 @@ func (j *testJournal) applyAs(owner string, update *peerpb.StateUpdate) {
 func (j *testJournal) renameMember(member *Member, owner string) {
 	member.options.GetOwner = func() string { return owner }
 	registration := member.NewRegistration(j.head)
-	require.True(j.t, member.IsListed(j.head), "the earlier entry must account for reads until the registration")
+	require.True(j.t, member.GetRegistration().IsListed, "the earlier entry must account for reads until the registration")
 	j.applyAs(owner, registration)
 }
 
@@ -30,14 +29,14 @@ func (j *testJournal) removeFormerEntries(member *Member) {
 	for _, request := range member.listFormerRemovals(j.head, true) {
 		j.applyAs(request.Owner, request.StateUpdate)
 	}
-	require.True(j.t, member.IsListed(j.head))
+	require.True(j.t, member.GetRegistration().IsListed)
 }
 
 func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 	for _, owners := range [][]string{{"replica b"}, {"replica b", "replica c"}, {"replica b", "replica a"}} {
-		j, disk := newTestJournal(t), faultfs.NewMemory(0)
+		j := newTestJournal(t)
 		j.owner = "replica a"
-		member := j.registerMember(j.startMember("renamed", disk, true))
+		member := j.registerMember(j.newMember("renamed"))
 		for _, j.owner = range owners[:len(owners)-1] {
 			j.renameMember(member, j.owner)
 		}
@@ -52,25 +51,25 @@ func TestMemberWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 		}
 		require.Nil(t, member.NewRegistration(j.head))
 		require.Equal(t, j.owner, findEntry(j.head.State, clusterstate.Roster, "renamed").GetOwner())
-		require.NoError(t, member.SyncStore())
-		require.True(t, j.startMember("renamed", disk, true).IsListed(j.head), "the next process must inherit the entry")
+		j.registerMember(j.newMember("renamed")) // The next process replaces the entry.
+		j.requireRowCounts(1, 0)
 	}
 }
 
 func TestMemberRenamedWhileStoppedReturnsToItsUsualLocation(t *testing.T) {
-	j, disk := newTestJournal(t), faultfs.NewMemory(0)
+	j := newTestJournal(t)
 	j.owner = "replica a"
-	require.NoError(t, j.registerMember(j.startMember("renamed", disk, true)).SyncStore())
+	j.registerMember(j.newMember("renamed"))
 	j.owner = "replica b"
-	member := j.registerMember(j.startMember("renamed", disk, true))
+	member := j.registerMember(j.newMember("renamed"))
 	require.Nil(t, member.NewRegistration(j.head))
 
 	require.True(t, j.applyUpdate(newRowRemoval(j.head.State, "renamed")))
 	require.NotNil(t, member.NewRegistration(j.head))
 	j.removeFormerEntries(j.registerMember(member))
 	j.requireRowCounts(1, 0)
-	require.NoError(t, member.SyncStore())
-	require.True(t, j.startMember("renamed", disk, true).IsListed(j.head), "the next process must inherit the entry")
+	j.registerMember(j.newMember("renamed")) // The next process replaces the entry.
+	j.requireRowCounts(1, 0)
 }
 
 func TestRevertedRenameOfALaggingMemberKeepsAnEntry(t *testing.T) {

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,11 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -34,13 +30,13 @@ func TestRemovedOrReplacedMemberRegistersAgain(t *testing.T) {
 	j := newTestJournal(t)
 	member := j.registerMember(j.newMember("a"))
 	j.removeMembers("a")
-	require.False(t, member.IsListed(j.head))
+	require.False(t, member.GetRegistration().IsListed)
 	j.registerMember(member)
 
 	clone := j.registerMember(j.newMember("a"))
-	require.False(t, member.IsListed(j.head))
+	require.False(t, member.GetRegistration().IsListed)
 	j.registerMember(member)
-	require.True(t, clone.IsListed(j.head))
+	require.True(t, clone.GetRegistration().IsListed)
 	require.Nil(t, member.NewRegistration(j.head))
 }
 
@@ -52,55 +48,29 @@ func TestDelayedRegistrationCannotPromiseABoundThatWasGivenUp(t *testing.T) {
 		setBound(j, time.Second)
 		delayed := member.NewRegistration(j.head)
 		setBound(j, 0)
-		require.Zero(t, member.getShortestBound(j.head), "the member is cut off here")
+		require.Zero(t, member.GetRegistration().GetShortestBound(), "the member is cut off here")
 		setBound(j, time.Second)
 		require.False(t, j.applyUpdate(delayed))
 	}
 }
 
-// A node that serves stale can start from a disk of any age.
 func TestUnregisteredProcessHasNoProof(t *testing.T) {
 	j := newTestJournal(t)
 	j.setBound(time.Minute)
 	member := j.newMember("a")
-	require.True(t, member.IsFenced(j.head))
-	require.False(t, j.registerMember(member).IsFenced(j.head))
+	require.True(t, getServingState(member, &j.clock).ExceedsStalenessBound)
+	require.False(t, getServingState(j.registerMember(member), &j.clock).ExceedsStalenessBound)
 }
 
-func TestStaleStartNeedsTheConfirmedIndexOfItsPredecessor(t *testing.T) {
-	j, disk := newTestJournal(t), faultfs.NewMemory(0)
-	predecessor := j.registerMember(j.startMember("a", disk, true))
-	olderHead := j.head
-	j.applyUpdate(peerpb.NewStateUpdate())
-	require.NoError(t, predecessor.confirmedIndexFile.writeIndex(j.head.Index))
-
-	require.True(t, j.startMember("a", disk, true).IsListed(j.head))
-	require.False(t, j.startMember("a", disk, true).IsListed(olderHead), "the store has lost batches")
-	beforeUpgrade := &store.Head{Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}
-	require.False(t, j.startMember("a", disk, true).IsListed(beforeUpgrade), "the store has lost the upgrade")
-	require.False(t, j.startMember("a", faultfs.NewMemory(0), true).IsListed(j.head), "the disk was wiped")
-	j.startMember("a", disk, false)
-	require.False(t, j.startMember("a", disk, true).IsListed(j.head), "a process in between confirmed without syncing")
-}
-
-func TestOnlyAMemberThatServesStaleKeepsItsEntryWhenItStops(t *testing.T) {
+func TestStoppedMemberLeavesEitherTable(t *testing.T) {
 	j := newTestJournal(t)
-	stale := j.registerMember(j.startMember("stale", faultfs.NewMemory(0), true))
-	require.Nil(t, stale.NewDeregistration(j.head))
 	expired := j.registerMember(j.newMember("expired"))
 	j.runWriter(DefaultMemberTimeout)
 	running := j.registerMember(j.newMember("running"))
-	j.requireRowCounts(1, 2)
+	j.requireRowCounts(1, 1)
 	require.True(t, j.applyUpdate(expired.NewDeregistration(j.head)))
 	require.True(t, j.applyUpdate(running.NewDeregistration(j.head)))
-	j.requireRowCounts(0, 1)
-}
-
-func TestDiskOfFormatVersion1DoesNotServeBeforeABarrier(t *testing.T) {
-	j := newTestJournal(t)
-	member := j.startMember("a", faultfs.NewMemory(0), true)
-	require.True(t, member.MayServeBeforeBarrier(j.head))
-	require.False(t, member.MayServeBeforeBarrier(&store.Head{Cluster: batch.Cluster{FormatVersion: batch.FormatVersion1}}))
+	j.requireRowCounts(0, 0)
 }
 
 func TestLocationIsThatOfOneDataDirectory(t *testing.T) {
@@ -145,7 +115,7 @@ func TestMemberWithASlowClockIsFencedBeforeItCountsAsFenced(t *testing.T) {
 	for ; !confirmation.IsComplete(waiterTime); waiterTime += 100 * time.Millisecond {
 		j.clock.Advance(99500 * time.Microsecond)
 	}
-	require.True(t, member.IsFenced(j.head))
+	require.True(t, getServingState(member, &j.clock).ExceedsStalenessBound)
 	require.Equal(t, Result{Fenced: []string{"a"}, Regions: []RegionResult{{Region: testRegion, FencedCount: 1}}}, confirmation.GetResult(Settings{}, waiterTime))
 }
 
@@ -162,16 +132,15 @@ func TestWallClockStepDoesNotAffectFencing(t *testing.T) {
 	j := newTestJournal(t)
 	j.setBound(bound)
 	member, memberClock := j.newMember("a"), &skewedClock{Clock: &j.clock}
-	member.options.Clock = memberClock
-	require.False(t, j.registerMember(member).IsFenced(j.head))
+	require.False(t, getServingState(j.registerMember(member), memberClock).ExceedsStalenessBound)
 
 	j.clock.Advance(bound + time.Second)
 	memberClock.wallOffset = -bound
-	require.True(t, member.IsFenced(j.head), "the proof is older than bound, and the wall clock stepped back")
+	require.True(t, getServingState(member, memberClock).ExceedsStalenessBound, "the proof is older than bound, and the wall clock stepped back")
 
-	j.proofTime = j.clock.GetElapsed()
+	j.safeTime = j.clock.GetElapsed()
 	memberClock.wallOffset = 2 * bound
-	require.False(t, member.IsFenced(j.head), "the proof is current, and the wall clock stepped forward")
+	require.False(t, getServingState(member, memberClock).ExceedsStalenessBound, "the proof is current, and the wall clock stepped forward")
 }
 
 func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
@@ -229,28 +198,4 @@ func TestTreeOfTenThousandConfirmsWithOneReportEach(t *testing.T) {
 	for _, member := range j.positions.ListMembers(now) {
 		require.Equal(t, member.Entry.Name == "9999", time.Duration(member.SilenceNanos) > SilenceTimeout)
 	}
-}
-
-func TestDiskOfAReplacedClusterServesNoStaleStart(t *testing.T) {
-	j, disk := newTestJournal(t), faultfs.NewMemory(0)
-	member := j.registerMember(j.startMember("a", disk, true))
-	require.NoError(t, member.SyncStore())
-	require.True(t, j.startMember("a", disk, true).IsListed(j.head))
-	require.NoError(t, member.ForbidStaleStart())
-	require.NoError(t, member.SyncStore())
-	require.False(t, j.startMember("a", disk, true).IsListed(j.head))
-}
-
-func TestOlderCopyOfADataDirectoryServesNoStaleStart(t *testing.T) {
-	j, copied := newTestJournal(t), faultfs.NewMemory(0)
-	require.NoError(t, j.registerMember(j.startMember("a", copied, true)).SyncStore())
-	copiedHead := j.head
-	later := j.registerMember(j.startMember("a", faultfs.NewMemory(0), true))
-	require.NoError(t, later.SyncStore())
-	require.Greater(t, later.GetConfirmedPosition(j.head).Index, copiedHead.Index)
-	var err error
-	if j.startMember("a", copied, true).IsListed(copiedHead) {
-		err = errors.New("the copy answers from before a confirmed index")
-	}
-	knownbug.ExpectFailure(t, "K10", err, "before a confirmed index")
 }

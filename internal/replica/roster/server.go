@@ -43,7 +43,7 @@ func (s fleetServer) SendReports(stream peerpb.Fleet_SendReportsServer) error {
 			a.mutex.Lock()
 			a.recordReport(report, owner)
 			a.mutex.Unlock()
-		case MayMergeReports(a.options.Store.GetHead(), a.options.GetOwner(), owner):
+		case MayMergeReports(a.options.GetOwner(), owner):
 			childID = report.SenderId
 			a.updateAggregator(func(now time.Duration) { a.aggregator.ObserveChild(report, now) })
 		default:

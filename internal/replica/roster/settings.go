@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -25,7 +26,7 @@ const (
 	// DefaultMemberTimeout outlasts a failover and a restart. See journal/fleet-lease.md.
 	DefaultMemberTimeout = 10 * time.Second
 	// minMemberTimeout is the duration of the shortest eviction.
-	minMemberTimeout = minMissedCount*heartbeatInterval + staleMarkTimeout + heartbeatInterval
+	minMemberTimeout = minMissedCount*heartbeatInterval + servingstate.EvictionTimeout + heartbeatInterval
 	// minStalenessBound leaves a node in any region the time to renew its proof.
 	minStalenessBound = time.Second
 	// maxDuration keeps sums of settings and times from overflowing.

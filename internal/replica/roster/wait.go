@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
@@ -20,9 +19,6 @@ const (
 // regions on this node. A region without members is an error, since it would confirm anything.
 func (a *Agent) GetRecipient(regions []string) (string, error) {
 	head := a.options.Store.GetHead()
-	if head.FormatVersion < batch.FormatVersion2 {
-		return "", ErrInactive
-	}
 	for _, region := range regions {
 		var hasRegion bool
 		a.usePositions(func(time.Duration) { hasRegion = a.positions.hasRegion(region) })
@@ -36,7 +32,7 @@ func (a *Agent) GetRecipient(regions []string) (string, error) {
 
 // GetWaitTimeout returns the default timeout of a confirmation.
 func (a *Agent) GetWaitTimeout() time.Duration {
-	return a.getState(a.options.Store.GetHead()).settings.GetWaitTimeout()
+	return a.rows.resolveRows(a.options.Store.GetHead()).settings.GetWaitTimeout()
 }
 
 // PassBarrier returns the index of a new batch that requests reports for this node.
@@ -57,7 +53,9 @@ func (a *Agent) Confirm(ctx context.Context, target Target) (result Result) {
 		a.lateResultMutex.Lock()
 		defer a.lateResultMutex.Unlock()
 	}
-	a.usePositions(func(now time.Duration) { result = confirmation.GetResult(a.getState(a.positions.head).settings, now) })
+	a.usePositions(func(now time.Duration) {
+		result = confirmation.GetResult(a.rows.resolveRows(a.positions.head).settings, now)
+	})
 	return result
 }
 

@@ -16,9 +16,7 @@ const barrierRetryDelay = 50 * time.Millisecond
 // machines: after a barrier, the store has every write that was saved before the barrier began.
 type barrierHistory struct {
 	// latestStart is the latest instant at which a passed barrier began, or nil before the first.
-	latestStart atomic.Pointer[instant]
-	// firstPassTime is the elapsed time at which the first barrier ended.
-	firstPassTime    atomic.Int64
+	latestStart      atomic.Pointer[instant]
 	refreshRequested syncutil.Wakeup
 }
 
@@ -29,8 +27,6 @@ type instant struct{ elapsed, wall time.Duration }
 func (s *Service) getInstant() instant {
 	return instant{s.options.Clock.GetElapsed(), time.Duration(s.options.Clock.GetWallTime().UnixNano())}
 }
-
-func (h *barrierHistory) hasPassed() bool { return h.latestStart.Load() != nil }
 
 func (h *barrierHistory) recordPassed(start instant) {
 	for {
@@ -55,40 +51,23 @@ func (s *Service) isFresh(maxStaleness time.Duration) bool {
 	return age <= maxStaleness
 }
 
-// GetLivenessChangeChannel returns a channel that is closed when the node next becomes live or stale.
-func (s *Service) GetLivenessChangeChannel() <-chan struct{} {
-	return s.options.Liveness.GetChangeChannel()
-}
-
-// GetOutageDuration returns 0 on a live node, and otherwise the time since its last evidence of a working writer.
-func (s *Service) GetOutageDuration() time.Duration {
-	state, barrierStart := s.options.Liveness.GetState(), s.barriers.latestStart.Load()
-	switch {
-	case barrierStart == nil:
-		return math.MaxInt64
-	case state.Live:
-		return 0
-	default:
-		return s.options.Clock.GetElapsed() - max(state.LastLiveTime, time.Duration(s.barriers.firstPassTime.Load()))
-	}
-}
-
 func (s *Service) passBarrier(ctx context.Context) error {
 	start := s.getInstant()
 	if _, err := s.options.Forwarder.PassBarrier(ctx); err != nil {
 		return fmt.Errorf("%w: read barrier: %w", ErrUnavailable, err)
 	}
 	s.options.TTLClock.ObserveProof(start.elapsed, s.options.Store.GetHead()) // So a node can serve a key with a TTL from its first read on.
-	s.barriers.firstPassTime.CompareAndSwap(0, int64(s.options.Clock.GetElapsed()))
 	s.barriers.recordPassed(start)
+	s.serving.ObserveBarrier(start.elapsed)
 	return nil
 }
 
-// runBarriers passes the barrier that lets the node serve (I7), then those that isFresh requests.
+// runBarriers passes the barrier that lets the node serve (I17), then those that isFresh requests.
 func (s *Service) runBarriers(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
-		if err := s.passBarrier(ctx); err != nil && !s.barriers.hasPassed() {
+		_ = s.passBarrier(ctx) // After a failed refresh, the next read passes its own barrier.
+		if !s.serving.HasPassedBarrier() {
 			retry = time.After(barrierRetryDelay)
 		}
 		select {

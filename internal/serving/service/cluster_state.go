@@ -38,7 +38,7 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 	if _, err := s.checkBackupAccess(ctx, options); err != nil {
 		return ExportedState{}, err
 	}
-	header, head, provenAt := s.observeProvenHead()
+	header, head, provenAt := s.observeSafeHead(s.GetServingState())
 	var leaseRows []clusterstate.Change
 	// A live node can lack a route to the writer, and these options are those of a backup that has failed to reach it.
 	isUnprovenBackup := options.IgnoresStalenessBound && !options.Linearizable

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -28,16 +29,15 @@ type readTime struct {
 	// clock is then exact, and agrees with the writer's. Otherwise the node estimates.
 	isAfterCommit bool
 	head          *store.Head
-	// provenAt is the proof that observeProvenHead returned with head. It is unused if isAfterCommit.
+	// provenAt is the proof that observeSafeHead returned with head. It is unused if isAfterCommit.
 	provenAt time.Duration
 	// isUpperBound is true if the view must agree with a write that was evaluated at an unknown time up to reading.
 	isUpperBound bool
 }
 
-// observeProvenHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
+// observeSafeHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
 // The order of the loads matters: provenAt must not be older than the header's liveness, nor head older than provenAt.
-func (s *Service) observeProvenHead() (header Header, head *store.Head, provenAt time.Duration) {
-	state := s.options.Liveness.GetState()
+func (s *Service) observeSafeHead(state *servingstate.State) (header Header, head *store.Head, provenAt time.Duration) {
 	provenAt = s.options.Liveness.GetProofTime()
 	header, head = s.observeHead(state)
 	return header, head, provenAt

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,11 +73,20 @@ func newJoiner(t *testing.T) *joiner {
 	}
 	j.Service = service.New(service.Options{
 		TTLClock: new(ttlclock.Estimator),
-		Store:    j.Store.Reader, Liveness: liveness.NewTracker(clock.System{}), Clock: clock.System{}, FetchValues: fetchValues, ServeStale: true,
+		Store:    j.Store.Reader, Liveness: liveness.NewTracker(clock.System{}), Clock: clock.System{}, FetchValues: fetchValues, Forwarder: immediateBarriers{},
 		Admission: admission.NewController(admission.Limits{}, slog.Default()),
 	})
+	var running sync.WaitGroup
+	running.Go(func() { j.Service.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	j.Service.WaitUntilStarted(t.Context())
 	return j
 }
+
+// immediateBarriers passes each barrier at once.
+type immediateBarriers struct{ service.Forwarder }
+
+func (immediateBarriers) PassBarrier(context.Context) (uint64, error) { return 0, nil }
 
 func TestMissingValuesOfAPageAreFetchedTogether(t *testing.T) {
 	j := newJoiner(t)

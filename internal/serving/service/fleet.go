@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -19,93 +18,6 @@ const (
 	// maxFleetRegionCount bounds the work of one confirmation.
 	maxFleetRegionCount = 64
 )
-
-var (
-	// ErrFenced means that the node cannot prove that it is within the cluster's staleness bound.
-	ErrFenced   = fmt.Errorf("%w: it is fenced, because it may be further behind than the cluster's max-staleness", ErrUnavailable)
-	errUnlisted = fmt.Errorf("%w: it is not in the fleet's roster yet", ErrUnavailable)
-)
-
-const evictedReason = "confirmations no longer wait for this node, because it was silent and has not registered again"
-
-// checkRoster is the part of CheckServing that keeps I13.
-func (s *Service) checkRoster() error {
-	if s.options.Roster == nil {
-		return nil
-	}
-	switch head := s.options.Store.GetHead(); {
-	case !s.barriers.hasPassed() && !s.options.Roster.MayServeBeforeBarrier(head):
-		return errStarting
-	case s.options.Roster.IsFenced(head):
-		return ErrFenced
-	case s.options.Roster.IsListed(head):
-		if !s.wasListed.Load() {
-			s.wasListed.Store(true)
-		}
-	case !s.wasListed.Load() || !s.options.Liveness.GetState().Live:
-		return errUnlisted
-	}
-	return nil
-}
-
-// waitUntilReadable returns once the node may begin a read. A live node that has
-// lost its entry, as every node does at the upgrade, delays reads until it has a new one.
-func (s *Service) waitUntilReadable(ctx context.Context, options *ReadOptions) error {
-	var registered <-chan struct{}
-	for {
-		err := s.checkCluster(options.ClusterID)
-		switch {
-		case err == nil && s.isReadable():
-			return nil
-		case errors.Is(err, ErrFenced) && options.IgnoresStalenessBound && s.isAdministrator(ctx):
-			if s.options.CheckRecoveryAccess != nil {
-				if err := s.options.CheckRecoveryAccess(auth.GetClient(ctx)); err != nil {
-					return err
-				}
-			}
-			return s.checkClusterID(options.ClusterID)
-		case err != nil:
-			return err
-		case options.NoWait:
-			return errWouldWait
-		case registered != nil:
-			select {
-			case <-registered:
-			case <-time.After(HeartbeatInterval):
-			case <-ctx.Done():
-				return fmt.Errorf("%w: %w", errUnlisted, ctx.Err())
-			}
-		}
-		registered = s.options.Roster.GetRegistrationChannel()
-	}
-}
-
-// isReadable checks the listing and the bound at one head, since each head can have another entry.
-func (s *Service) isReadable() bool {
-	head := s.options.Store.GetHead()
-	return s.options.Roster == nil || s.options.Roster.IsListed(head) && !s.options.Roster.IsFenced(head)
-}
-
-// fencedPrefixes holds the prefixes that a node must not serve, because it may be behind their staleness bounds.
-type fencedPrefixes []kv.Range
-
-// listFencedPrefixes must precede the choice of the state that a read shows.
-func (s *Service) listFencedPrefixes() fencedPrefixes {
-	if s.options.Roster == nil {
-		return nil
-	}
-	return s.options.Roster.ListFencedPrefixes(s.options.Store.GetHead())
-}
-
-// checkRange returns ErrFenced if keys has a key with one of the prefixes.
-func (f fencedPrefixes) checkRange(keys kv.Range) error {
-	for _, prefix := range f {
-		if prefix.ContainsKey(keys.Key) || keys.ContainsKey(prefix.Key) {
-			return fmt.Errorf("%w of prefix %q", ErrFenced, prefix.Key)
-		}
-	}
-	return nil
-}
 
 func (s *Service) isAdministrator(ctx context.Context) bool {
 	return s.options.Permissions == nil || auth.GetIdentity(ctx).Role == auth.RoleAdministrator
@@ -196,7 +108,7 @@ func (s *Service) getReportRecipient(ctx context.Context, options FleetOptions) 
 	if err := options.CheckRegionCount(); err != nil {
 		return "", err
 	}
-	recipient, err := "", roster.ErrInactive
+	recipient, err := "", errors.New("the node belongs to no fleet")
 	if s.options.Roster != nil {
 		recipient, err = s.options.Roster.GetRecipient(options.Regions)
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -43,14 +43,12 @@ func startFleetMember(t *testing.T) *fleetMember {
 		client:        auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleClient, Name: "reader"}),
 		administrator: auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator}),
 	}
-	var err error
-	m.agent, err = roster.NewAgent(roster.Options{Store: m.node.Store, MemberOptions: roster.MemberOptions{
-		Entry: roster.Entry{Location: "own", RosterEntry: &peerpb.RosterEntry{MemberId: 1, Name: "own", Region: "test"}},
-		Clock: &m.clock, FS: faultfs.NewMemory(1), GetProofTime: func() time.Duration { return 0 }, GetOwner: func() string { return "" },
+	m.agent = roster.NewAgent(roster.Options{Clock: &m.clock, Store: m.node.Store, MemberOptions: roster.MemberOptions{
+		Entry:       roster.Entry{Location: "own", RosterEntry: &peerpb.RosterEntry{MemberId: 1, Name: "own", Region: "test"}},
+		GetSafeTime: func() time.Duration { return 0 }, GetOwner: func() string { return "" },
 	}})
-	require.NoError(t, err)
 	m.Service = service.New(service.Options{
-		Store: m.node.Store.Reader, Forwarder: m.node.Forwarder, Liveness: m.node.Liveness, Clock: clock.System{},
+		Store: m.node.Store.Reader, Forwarder: m.node.Forwarder, Liveness: m.node.Liveness, Clock: &m.clock,
 		Admission: m.node.Admission, TTLClock: new(ttlclock.Estimator), Permissions: m.node.Permissions, Roster: m.agent,
 	})
 	var running sync.WaitGroup
@@ -115,15 +113,15 @@ func TestFencedNodeAnswersOnlyAnAdministratorWhoIgnoresTheBound(t *testing.T) {
 	m.requireRead("a", nil)
 
 	m.clock.Advance(stalenessBound + 1)
-	m.requireRead("a", service.ErrFenced)
+	m.requireRead("a", servingstate.ErrStalenessBound)
 	_, err = watch.Poll()
-	require.ErrorIs(t, err, service.ErrFenced)
+	require.ErrorIs(t, err, servingstate.ErrStalenessBound)
 	_, err = m.readKey(m.client, "a", service.ReadOptions{IgnoresStalenessBound: true})
-	require.ErrorIs(t, err, service.ErrFenced)
+	require.ErrorIs(t, err, servingstate.ErrStalenessBound)
 	_, err = m.readKey(m.administrator, "a", service.ReadOptions{IgnoresStalenessBound: true})
 	require.NoError(t, err)
 
-	m.agent.ObserveProof(m.clock.GetElapsed())
+	m.agent.AdvanceSafeTime(m.clock.GetElapsed())
 	m.requireRead("a", nil)
 }
 
@@ -139,11 +137,11 @@ func TestNodeRefusesOnlyThePrefixWhoseBoundHasPassed(t *testing.T) {
 
 	m.clock.Advance(stalenessBound + 1)
 	m.requireRead("routing/a", nil)
-	m.requireRead("access/a", service.ErrFenced)
+	m.requireRead("access/a", servingstate.ErrStalenessBound)
 	_, err = m.readKey(m.client, "access/a", service.ReadOptions{IgnoresStalenessBound: true})
-	require.ErrorIs(t, err, service.ErrFenced)
+	require.ErrorIs(t, err, servingstate.ErrStalenessBound)
 	_, err = watch.Poll()
-	require.ErrorIs(t, err, service.ErrFenced)
+	require.ErrorIs(t, err, servingstate.ErrStalenessBound)
 }
 
 func TestLiveNodeMarksReadsStaleOnceItsEvictionHasBegun(t *testing.T) {

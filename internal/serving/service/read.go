@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
@@ -42,24 +43,25 @@ var errWouldWait = fmt.Errorf("%w: the read would have to wait", ErrUnavailable)
 // (I7). If that state is trimmed during the call and options allow a newer one,
 // it calls readView again, so readView must overwrite its earlier results.
 func (s *Service) Read(ctx context.Context, options ReadOptions, readView func(View) error) (Header, error) {
-	if err := s.waitForOptions(ctx, &options); err != nil {
+	serving, err := s.waitForOptions(ctx, &options)
+	if err != nil {
 		return Header{}, err
 	}
 	access := s.getAccess(ctx, options.IsEmbedded)
-	var fenced fencedPrefixes
+	var bounds *servingstate.State
 	isExempt := options.IgnoresStalenessBound && s.isAdministrator(ctx)
 	if !isExempt {
-		fenced = s.listFencedPrefixes()
+		bounds = serving
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		header, head, provenAt := s.observeProvenHead()
+		header, head, provenAt := s.observeSafeHead(serving)
 		if options.AtCursor != 0 {
 			if err := checkRetained(head, options.AtCursor); err != nil {
 				return Header{}, err
 			}
 			header.Cursor = options.AtCursor
 		}
-		view := View{ctx: ctx, service: s, access: access, fenced: fenced, cursor: header.Cursor, showsUndecided: isExempt, isLocalOnly: options.NoWait}
+		view := View{ctx: ctx, service: s, access: access, bounds: bounds, cursor: header.Cursor, showsUndecided: isExempt, isLocalOnly: options.NoWait}
 		err := runView(view, head, provenAt, options.Linearizable, readView)
 		if err == nil {
 			return header, nil
@@ -97,25 +99,26 @@ func checkRetained(head *store.Head, cursor uint64) error {
 	return nil
 }
 
-// waitForOptions returns when the store's newest state satisfies options.
-func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) error {
-	if err := s.waitUntilReadable(ctx, options); err != nil {
-		return err
+// waitForOptions returns the serving state once the store's newest state satisfies options.
+func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) (*servingstate.State, error) {
+	serving, err := s.waitUntilReadable(ctx, options)
+	if err != nil {
+		return nil, err
 	}
 	needsBarrier := options.Linearizable || options.MaxStaleness != 0 && !s.isFresh(options.MaxStaleness)
 	if options.AtCursor != 0 && (options.Linearizable || options.MaxStaleness != 0 || options.AtCursor < options.MinCursor) {
-		return fmt.Errorf("%w: a read at cursor %d cannot also ask for a newer state", ErrInvalid, options.AtCursor)
+		return nil, fmt.Errorf("%w: a read at cursor %d cannot also ask for a newer state", ErrInvalid, options.AtCursor)
 	}
 	cursor := max(options.MinCursor, options.AtCursor)
 	switch {
 	case !needsBarrier && cursor <= s.options.Store.GetHead().Cursor:
-		return nil
+		return serving, nil
 	case options.NoWait:
-		return errWouldWait
+		return nil, errWouldWait
 	}
 	grant, err := s.options.Admission.WaitingReads.TryAcquire(admission.GetCall(ctx).GetClient(), 1)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer grant.Release()
 	defer admission.GetCall(ctx).ResumeHandler()
@@ -123,10 +126,11 @@ func (s *Service) waitForOptions(ctx context.Context, options *ReadOptions) erro
 	defer cancel()
 	if needsBarrier {
 		if err := s.passBarrier(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return s.waitForCursor(ctx, cursor)
+	err = s.waitForCursor(ctx, cursor)
+	return s.GetServingState(), err
 }
 
 func (s *Service) waitForCursor(ctx context.Context, cursor uint64) error {

@@ -58,15 +58,6 @@ func TestNodeAnswersOnlyAfterABarrier(t *testing.T) {
 	require.EqualValues(t, 1, header.Cursor)
 }
 
-func TestServeStaleMarksReadsUntilABarrier(t *testing.T) {
-	node := testnode.Start(t, testnode.Options{StartPaused: true, Service: service.Options{ServeStale: true}})
-	_, header, err := getValue(t.Context(), node, "key", service.ReadOptions{})
-	require.NoError(t, err)
-	require.True(t, header.IsStale())
-	_, _, err = getValue(newShortContext(t), node, "key", service.ReadOptions{MaxStaleness: time.Hour})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-}
-
 func TestReadShowsOneCursorDespiteLaterWrites(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	cursor := node.Put(t, "key", "old")

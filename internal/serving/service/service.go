@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
@@ -29,7 +30,7 @@ import (
 var (
 	ErrInvalid        = errors.New("invalid request")
 	ErrOverloaded     = admission.ErrOverloaded
-	ErrUnavailable    = errors.New("node is unavailable")
+	ErrUnavailable    = servingstate.ErrUnavailable
 	ErrClusterChanged = errors.New("cluster ID differs")
 )
 
@@ -60,10 +61,9 @@ type Options struct {
 	Permissions *auth.Permissions
 	// Roster is nil on a node that belongs to no fleet, as in tests.
 	Roster *roster.Agent
-	// CheckRecoveryAccess returns an error unless the administrator may read while the node is fenced. It is nil only in tests.
+	// CheckRecoveryAccess returns an error unless the administrator may read while the node exceeds its staleness bound. It is nil only in tests.
 	CheckRecoveryAccess func(administrator identity.Client) error
-	// ServeStale answers from the recovered store before the first barrier, marked
-	// stale. The node's cursor may then be lower than before its restart, against I7.
+	// ServeStale has no effect.
 	ServeStale bool
 	// EtcdProgressInterval is 0 for the etcd API's default.
 	EtcdProgressInterval time.Duration
@@ -74,13 +74,10 @@ type Service struct {
 	options Options
 	// clusterID caches the text of the store's cluster ID, which never changes once it is set.
 	clusterID atomic.Pointer[string]
-	// stopError is set before lifetime ends.
-	stopError      atomic.Pointer[error]
-	replacedReason atomic.Pointer[string]
-	lifetime       context.Context
-	endLifetime    context.CancelFunc
-	// wasListed is true once the roster has allowed the node to serve.
-	wasListed atomic.Bool
+	// serving is stopped before lifetime ends.
+	serving     *servingstate.Machine
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
 	barriers      barrierHistory
 	cursorWaiters cursorWaiters
@@ -96,6 +93,7 @@ func New(options Options) *Service {
 	events := newEventCache(options.Store, options.Admission.WatchCacheSize)
 	return &Service{
 		options:         options,
+		serving:         newServingMachine(options),
 		lifetime:        lifetime,
 		endLifetime:     endLifetime,
 		barriers:        barrierHistory{refreshRequested: syncutil.NewWakeup()},
@@ -115,8 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
 	tasks.Go(func() { s.events.history.runReadAhead(ctx) })
 	<-ctx.Done()
-	err := fmt.Errorf("%w: it is stopping: %s", ErrUnavailable, context.Cause(ctx).Error())
-	s.stopError.Store(&err)
+	s.serving.Stop(context.Cause(ctx).Error())
 	s.endLifetime()
 	s.dispatcher.notifyAll()
 	tasks.Wait()
@@ -131,43 +128,6 @@ func (s *Service) GetStopChannel() <-chan struct{} { return s.lifetime.Done() }
 // CallAfterStop is for streams that select often, which would all contend for the lock of the stop channel.
 func (s *Service) CallAfterStop(callback func()) (cancel func() bool) {
 	return context.AfterFunc(s.lifetime, callback)
-}
-
-const startingReason = "this node has not passed a read barrier since it started"
-
-var errStarting = fmt.Errorf("%w: %s", ErrUnavailable, startingReason)
-
-// SetReplaced makes the node refuse calls for reason, until that is "" again.
-func (s *Service) SetReplaced(reason string) { s.replacedReason.Store(&reason) }
-
-// CheckServing returns an error that wraps ErrUnavailable unless the node answers reads.
-func (s *Service) CheckServing() error {
-	if err := s.stopError.Load(); err != nil {
-		return *err
-	}
-	if reason := s.replacedReason.Load(); reason != nil && *reason != "" {
-		return fmt.Errorf("%w: %s", ErrUnavailable, *reason)
-	}
-	if err := s.options.Permissions.CheckOwnCertificate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	if s.barriers.hasPassed() || s.options.ServeStale && s.getClusterID() != "" {
-		return s.checkRoster()
-	}
-	return errStarting
-}
-
-// WaitUntilStarted returns when the node is no longer starting, or after the timeout of ctx.
-func (s *Service) WaitUntilStarted(ctx context.Context) {
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	for {
-		err := s.CheckServing()
-		isStarting := errors.Is(err, errStarting) || errors.Is(err, errUnlisted)
-		if !isStarting || !clock.Sleep(ctx, barrierRetryDelay) {
-			return
-		}
-	}
 }
 
 // checkCluster returns an error unless the node is serving and, if clusterID is set, belongs to that cluster.

@@ -8,7 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
-	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -28,20 +28,14 @@ func (h Header) IsStale() bool { return h.StaleReason != "" }
 
 // GetHeader describes the node's newest state.
 func (s *Service) GetHeader() Header {
-	header, _ := s.observeHead(s.options.Liveness.GetState())
+	header, _ := s.observeHead(s.GetServingState())
 	return header
 }
 
 // observeHead reads the head last, so that "live" never describes a head older than state.
-func (s *Service) observeHead(state liveness.State) (Header, *store.Head) {
-	if state.Live && !s.barriers.hasPassed() {
-		state.Reason = startingReason
-	}
+func (s *Service) observeHead(state *servingstate.State) (Header, *store.Head) {
 	head := s.options.Store.GetHead()
-	if state.Live && s.options.Roster != nil && s.options.Roster.IsEvicted(head) {
-		state.Reason = evictedReason
-	}
-	return Header{ClusterID: s.getClusterID(), Epoch: head.Epoch, Cursor: head.Cursor, StaleReason: state.Reason}, head
+	return Header{ClusterID: s.getClusterID(), Epoch: head.Epoch, Cursor: head.Cursor, StaleReason: state.StaleReason}, head
 }
 
 // NodeInfo is the part of Status that comes from the node's configuration and replication.
@@ -94,8 +88,9 @@ func describeInactiveFeatures(formatVersion uint32) string {
 
 // GetStatus works before Run has started and after it has ended.
 func (s *Service) GetStatus() Status {
-	isServing := s.CheckServing() == nil
-	header, head := s.observeHead(s.options.Liveness.GetState())
+	serving := s.GetServingState()
+	isServing := serving.Refusal == nil
+	header, head := s.observeHead(serving)
 	node := s.options.DescribeNode()
 	if head.Index > 0 && head.FormatVersion < batch.LatestFormatVersion {
 		node.Warnings = append(node.Warnings, describeInactiveFeatures(head.FormatVersion))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
@@ -27,9 +28,10 @@ type View struct {
 	ctx     context.Context
 	service *Service
 	access  auth.Access
-	fenced  fencedPrefixes
-	cursor  uint64
-	state   *readState
+	// bounds is nil if the view ignores the staleness bounds of prefixes.
+	bounds *servingstate.State
+	cursor uint64
+	state  *readState
 	// isBeforeWrite marks the view of ReadBeforeWrite, and showsExpired the result of its GetEvaluatedState.
 	isBeforeWrite, showsExpired bool
 	// showsUndecided lets a backup list, and a delete count, the keys whose remaining time is unknown.
@@ -103,7 +105,10 @@ func (v View) checkRange(keys kv.Range) error {
 	if err := checkReadable(v.access, keys); err != nil {
 		return err
 	}
-	return v.fenced.checkRange(keys)
+	if v.bounds == nil {
+		return nil
+	}
+	return v.bounds.CheckRange(keys)
 }
 
 // Get returns the record of key, whose value reuses buffer if that is large

@@ -133,12 +133,13 @@ func (s *Service) OpenWatch(ctx context.Context, options WatchOptions, onReady f
 // openWatch accepts a first cursor that is trimmed or compacted if canReplay is true.
 func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady func(), canReplay bool) (*Watch, error) {
 	access := s.getAccess(ctx, options.IsEmbedded)
-	if err := cmp.Or(s.checkCluster(options.ClusterID), checkReadable(access, options.Keys), s.listFencedPrefixes().checkRange(options.Keys)); err != nil {
+	serving := s.GetServingState()
+	if err := cmp.Or(serving.Refusal, s.checkClusterID(options.ClusterID), checkReadable(access, options.Keys), serving.CheckRange(options.Keys)); err != nil {
 		return nil, err
 	}
 	watch := &Watch{ctx: ctx, service: s, format: options.Format, access: access, keys: options.Keys, onReady: onReady}
 	watch.connectionID = admission.GetCall(ctx).GetConnectionID()
-	watch.staleCount = s.options.Liveness.GetState().StaleCount
+	watch.staleCount = serving.Liveness.StaleCount
 	head := s.options.Store.GetHead()
 	watch.cursor = head.Cursor
 	// etcd's clients watch from the revision that they have just read, which can be the oldest one.
@@ -231,7 +232,8 @@ func (w *Watch) advanceCursor(update *Update, targetCursor uint64) error {
 
 // checkAllowed precedes each update, because permissions can be withdrawn while a watch runs.
 func (w *Watch) checkAllowed() error {
-	return cmp.Or(w.service.CheckServing(), w.access.CheckRead(w.keys), w.service.listFencedPrefixes().checkRange(w.keys))
+	serving := w.service.GetServingState()
+	return cmp.Or(serving.Refusal, w.access.CheckRead(w.keys), serving.CheckRange(w.keys))
 }
 
 // getUnreadSpan returns a span that holds every undelivered change through targetCursor.
@@ -261,8 +263,9 @@ func (w *Watch) trimPending() bool {
 
 // getHeader reports every stale period, also one that ended between two polls (I9).
 func (w *Watch) getHeader() Header {
-	state := w.service.options.Liveness.GetState()
-	header, _ := w.service.observeHead(state)
+	serving := w.service.GetServingState()
+	state := serving.Liveness
+	header, _ := w.service.observeHead(serving)
 	header.Cursor = w.cursor
 	if state.Live && state.StaleCount != w.staleCount {
 		header.StaleReason = state.LastStaleReason

@@ -95,7 +95,7 @@ func (s *Service) PreviewWrite(ctx context.Context, request WriteRequest, readVi
 	if err := s.checkWrite(ctx, &request); err != nil {
 		return err
 	}
-	if err := s.waitForOptions(ctx, &ReadOptions{Linearizable: true}); err != nil {
+	if _, err := s.waitForOptions(ctx, &ReadOptions{Linearizable: true}); err != nil {
 		return err
 	}
 	return s.runWriteView(ctx, &request, View{cursor: s.options.Store.GetHead().Cursor}, readView)

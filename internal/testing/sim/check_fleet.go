@@ -32,10 +32,10 @@ type fleetChecker struct {
 }
 
 // FleetCoverage counts the successful confirmations of a run, and those that reported a fenced or an expired
-// node. It also counts the checks of a node that served before its first barrier, or from before a confirmation.
+// node. It also counts the checks of a node that was starting, or serving, from before a confirmation.
 type FleetCoverage struct {
 	ConfirmationCount, FencedConfirmationCount, ExpiredConfirmationCount int
-	StaleStartCount, ExpiredReadCount                                    int
+	OutdatedStartCount, ExpiredReadCount                                 int
 }
 
 type confirmation struct {
@@ -117,7 +117,7 @@ func (p *process) reviewConfirmation(c *confirmation) (hasEnded bool) {
 			m.process.checkConfirmedIndex()
 		}
 	}
-	// A restart just after a confirmation is the hardest case for a replica that serves stale.
+	// A restart just after a confirmation leaves a disk that lacks the confirmed batch.
 	target := drawElement(s.random, s.machines...)
 	if s.hasFaults && !target.isVoter() && s.drawChance(s.fleet.restartRate) {
 		restart := drawElement(s.random, s.killProcess, s.stopProcess, s.wipeDisk)
@@ -128,19 +128,22 @@ func (p *process) reviewConfirmation(c *confirmation) (hasEnded bool) {
 
 // checkConfirmedIndex fails the run if a read that began now would break the promise of a confirmation.
 func (p *process) checkConfirmedIndex() {
-	s, f, head := p.sim, p.fleet, p.store.GetHead()
-	if f.isStopped || !p.isServing && !f.MayServeBeforeBarrier(head) || !f.IsListed(head) || f.IsFenced(head) {
+	s, serving, head := p.sim, p.fleet.serving.GetState(), p.store.GetHead()
+	if !serving.MayBeginRead() {
+		if serving.IsStarting() && head.Index < s.fleet.confirmedIndex {
+			s.result.Fleet.OutdatedStartCount++
+		}
 		return
 	}
 	if !p.isServing {
-		s.result.Fleet.StaleStartCount++
+		s.reportViolation("I17: %s answers reads at batch %d before it has passed a barrier", p.name, head.Index)
 	}
-	servesPrefix := len(f.ListFencedPrefixes(head)) == 0
+	servesPrefix := len(serving.ExceededPrefixes) == 0
 	switch {
 	case head.Index >= s.fleet.confirmedIndex:
 	case head.Index < s.fleet.strictIndexes[p.machine]:
 		s.reportViolation("I13: %s answers reads at batch %d after the fleet confirmed batch %d", p.name, head.Index, s.fleet.strictIndexes[p.machine])
-	case p.isServing && p.liveness.GetState().Live && !f.IsEvicted(head):
+	case serving.IsLive():
 		s.reportViolation("I13: %s answers at batch %d without the stale mark after the fleet confirmed batch %d", p.name, head.Index, s.fleet.confirmedIndex)
 	case head.Index < s.fleet.prefixIndex && servesPrefix:
 		s.reportViolation("I13: %s serves a prefix with a bound at batch %d after the fleet confirmed batch %d", p.name, head.Index, s.fleet.prefixIndex)
@@ -175,7 +178,7 @@ func (p *process) removeUnboundedMembers() {
 	for _, row := range p.getPositions().ListExpired() {
 		m := p.sim.findMachine(row.Entry.Name)
 		if row.LacksBound && (m.isRetired || m.process != nil && m.process.isRegisteredAt(p.store.GetHead().Index)) {
-			p.submitRemoval(&peerpb.RemoveMembersRequest{Names: []string{m.name}, SilentForNanos: int64(roster.SilenceTimeout), IsDataErased: true})
+			p.submitRemoval(&peerpb.RemoveMembersRequest{Names: []string{m.name}, SilentForNanos: int64(roster.SilenceTimeout)})
 		}
 	}
 }

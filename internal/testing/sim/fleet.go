@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/store"
@@ -25,13 +26,14 @@ const (
 // fleetMember drives the parts of package roster as roster.Agent does.
 type fleetMember struct {
 	*roster.Member
+	serving       *servingstate.Machine
 	owner         string
 	aggregator    *roster.Aggregator
 	positions     roster.PositionTable
 	confirmations []*confirmation
 	// parent is nil at the top of a tree. It is drawn at random, so the trees have cycles at times.
 	parent                   *machine
-	servesStale, wasEvicted  bool
+	wasEvicted               bool
 	isRegistering, isStopped bool
 }
 
@@ -61,19 +63,15 @@ func (p *process) startFleetMember() error {
 	if err != nil {
 		return err
 	}
-	// A disk that is put back whole is the one case in which --serve-stale gives up the promise.
-	f.servesStale = !p.isVoter() && p.backup == nil && s.drawChance(0.7)
 	entry := &peerpb.RosterEntry{
 		MemberId: p.sessionID | 1, Name: p.name, Region: p.region, IsVoter: p.isVoter(),
-		ServesStale: f.servesStale, ListenerId: drawElement(s.random, 0, machineIndex+1),
+		ListenerId: drawElement(s.random, 0, machineIndex+1),
 	}
-	f.Member, err = roster.NewMember(roster.MemberOptions{
-		Entry: roster.Entry{Location: location, RosterEntry: entry}, Clock: p, Store: p.store, FS: p.disk, DataDirectory: "data",
-		GetProofTime: p.getProofTime, GetOwner: func() string { return f.owner },
+	f.Member = roster.NewMember(roster.MemberOptions{
+		Entry: roster.Entry{Location: location, RosterEntry: entry}, Store: p.store,
+		GetSafeTime: p.getProofTime, GetOwner: func() string { return f.owner },
 	})
-	if err != nil {
-		return err
-	}
+	f.serving = servingstate.NewMachine(servingstate.Sources{Clock: p, Liveness: p.liveness, Member: f.Member})
 	p.fleet, f.aggregator = f, roster.NewAggregator(entry.MemberId)
 	s.addFleetMachine(p.machine)
 	p.store.SetStateObserver(p.observeStateChanges)
@@ -117,9 +115,9 @@ func (p *process) stepFleet() {
 	if f == nil {
 		return
 	}
-	f.ObserveProof(p.getProofTime())
+	f.AdvanceSafeTime(p.getProofTime())
 	// The hardest case for an eviction is a member whose last proof is from just before its end.
-	isEvicted := f.IsMarked(head)
+	isEvicted := f.GetRegistration().IsMarkedForEviction
 	if isEvicted && !f.wasEvicted && p.sim.isMuted(p.machine) {
 		p.scheduleStep(p.sim.drawDuration(0, 4*time.Second), func() { p.sim.isolateMember(p.machine) })
 	}
@@ -128,10 +126,7 @@ func (p *process) stepFleet() {
 		p.registerMember(f.NewRegistration(head))
 	}
 	if _, isRegistered := f.GetLocation(head); isRegistered {
-		if f.servesStale && p.sim.drawChance(0.1) {
-			p.requireDiskFault(f.SyncStore())
-		}
-		f.aggregator.SetPosition(f.GetConfirmedPosition(head), p.GetElapsed())
+		f.aggregator.SetPosition(head.Position, p.GetElapsed())
 	}
 	if report := f.aggregator.TakeReport(p.GetElapsed()); report != nil {
 		p.sendReport(report)
@@ -159,15 +154,11 @@ func (p *process) registerMember(update *peerpb.StateUpdate) {
 	if update == nil || p.sim.isMuted(p.machine) {
 		return
 	}
-	if err := p.fleet.SyncStore(); err != nil {
-		p.requireDiskFault(err)
-		return
-	}
 	p.fleet.isRegistering = true
 	p.submitUpdate(update, func(submitTime time.Duration, result forward.Result) {
 		p.fleet.isRegistering = false
 		if result.Err == nil {
-			p.fleet.ObserveProof(submitTime)
+			p.fleet.AdvanceSafeTime(submitTime)
 		}
 	})
 }
@@ -175,6 +166,7 @@ func (p *process) registerMember(update *peerpb.StateUpdate) {
 // leaveRoster is the first step of a graceful stop.
 func (p *process) leaveRoster() {
 	p.fleet.isStopped = true
+	p.fleet.serving.Stop("shutdown was requested")
 	if update := p.fleet.NewDeregistration(p.store.GetHead()); update != nil {
 		p.submitRequest(&request{Request: forward.Request{StateUpdate: update}}, func(forward.Result) {})
 	}
@@ -200,7 +192,7 @@ func (p *process) sendReport(report *peerpb.FleetReport) {
 	}
 	if f.parent != nil {
 		s.sendMessage(p.machine, f.parent, func(parent *process) {
-			if roster.MayMergeReports(parent.store.GetHead(), parent.fleet.owner, f.owner) {
+			if roster.MayMergeReports(parent.fleet.owner, f.owner) {
 				parent.fleet.aggregator.ObserveChild(report, parent.GetElapsed())
 			} else {
 				f.parent = nil

@@ -123,7 +123,7 @@ func (s *simulation) forgeReport(target *machine) {
 		}
 		report := &peerpb.FleetReport{Positions: []*peerpb.ConfirmedPosition{position}}
 		p.getPositions().ObserveReport(report, owner, p.GetElapsed())
-		if roster.MayMergeReports(p.store.GetHead(), p.fleet.owner, owner) {
+		if roster.MayMergeReports(p.fleet.owner, owner) {
 			p.fleet.aggregator.ObserveChild(report, p.GetElapsed())
 		}
 	})

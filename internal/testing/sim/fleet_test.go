@@ -27,11 +27,11 @@ func TestFleetSeeds(t *testing.T) {
 			total.FencedConfirmationCount += result.Fleet.FencedConfirmationCount
 			total.ExpiredConfirmationCount += result.Fleet.ExpiredConfirmationCount
 			total.ExpiredReadCount += min(result.Fleet.ExpiredReadCount, 1)
-			total.StaleStartCount += min(result.Fleet.StaleStartCount, 1)
+			total.OutdatedStartCount += min(result.Fleet.OutdatedStartCount, 1)
 			return err
 		})
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%+v", total)
-	require.Positive(t, min(total.FencedConfirmationCount, total.ExpiredConfirmationCount, total.StaleStartCount, total.ExpiredReadCount))
+	require.Positive(t, min(total.FencedConfirmationCount, total.ExpiredConfirmationCount, total.OutdatedStartCount, total.ExpiredReadCount))
 }

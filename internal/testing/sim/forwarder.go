@@ -63,9 +63,13 @@ func (p *process) recordCloseAttempts(message *peerpb.ForwardRequest) {
 
 // awaitServing lets the node answer clients once it has passed a barrier since its start (I7).
 func (p *process) awaitServing() {
+	startTime := p.GetElapsed()
 	p.passBarrier(func(hasPassed bool) {
-		if p.isServing = hasPassed; !hasPassed {
+		p.isServing = hasPassed
+		if !hasPassed {
 			p.awaitServing()
+		} else if p.fleet != nil {
+			p.fleet.serving.ObserveBarrier(startTime)
 		}
 	})
 }

@@ -1308,191 +1308,6 @@ func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
-type RecordKnownNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Added         []*Peer                `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
-	RemovedNames  []string               `protobuf:"bytes,2,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecordKnownNodesRequest) Reset() {
-	*x = RecordKnownNodesRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecordKnownNodesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecordKnownNodesRequest) ProtoMessage() {}
-
-func (x *RecordKnownNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecordKnownNodesRequest.ProtoReflect.Descriptor instead.
-func (*RecordKnownNodesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *RecordKnownNodesRequest) GetAdded() []*Peer {
-	if x != nil {
-		return x.Added
-	}
-	return nil
-}
-
-func (x *RecordKnownNodesRequest) GetRemovedNames() []string {
-	if x != nil {
-		return x.RemovedNames
-	}
-	return nil
-}
-
-type AnnounceNodeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  *Peer                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The node has stopped serving.
-	IsLeaving     bool `protobuf:"varint,2,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnnounceNodeRequest) Reset() {
-	*x = AnnounceNodeRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnnounceNodeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnnounceNodeRequest) ProtoMessage() {}
-
-func (x *AnnounceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnnounceNodeRequest.ProtoReflect.Descriptor instead.
-func (*AnnounceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *AnnounceNodeRequest) GetNode() *Peer {
-	if x != nil {
-		return x.Node
-	}
-	return nil
-}
-
-func (x *AnnounceNodeRequest) GetIsLeaving() bool {
-	if x != nil {
-		return x.IsLeaving
-	}
-	return false
-}
-
-type AnnounceNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnnounceNodeResponse) Reset() {
-	*x = AnnounceNodeResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnnounceNodeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnnounceNodeResponse) ProtoMessage() {}
-
-func (x *AnnounceNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnnounceNodeResponse.ProtoReflect.Descriptor instead.
-func (*AnnounceNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{24}
-}
-
-type KnownNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*Peer                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KnownNodes) Reset() {
-	*x = KnownNodes{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KnownNodes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KnownNodes) ProtoMessage() {}
-
-func (x *KnownNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KnownNodes.ProtoReflect.Descriptor instead.
-func (*KnownNodes) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *KnownNodes) GetNodes() []*Peer {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
 type ForwardRegistrationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Update        *StateUpdate           `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
@@ -1503,7 +1318,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1330,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1343,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1553,7 +1368,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1380,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,14 +1393,14 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/forward.proto\x1a+internal/transport/peerpb/replication.proto\"\xec\x03\n" +
+	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/forward.proto\"\xec\x03\n" +
 	"\vRosterEntry\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1673,28 +1488,16 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x12AllowRejoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x15\n" +
-	"\x13AllowRejoinResponse\"l\n" +
-	"\x17RecordKnownNodesRequest\x12,\n" +
-	"\x05added\x18\x01 \x03(\v2\x16.tidemark.peer.v1.PeerR\x05added\x12#\n" +
-	"\rremoved_names\x18\x02 \x03(\tR\fremovedNames\"`\n" +
-	"\x13AnnounceNodeRequest\x12*\n" +
-	"\x04node\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04node\x12\x1d\n" +
-	"\n" +
-	"is_leaving\x18\x02 \x01(\bR\tisLeaving\"\x16\n" +
-	"\x14AnnounceNodeResponse\":\n" +
-	"\n" +
-	"KnownNodes\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.tidemark.peer.v1.PeerR\x05nodes\"r\n" +
+	"\x13AllowRejoinResponse\"r\n" +
 	"\x1aForwardRegistrationRequest\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.tidemark.peer.v1.StateUpdateR\x06update\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\"\x1d\n" +
-	"\x1bForwardRegistrationResponse2\x8d\x03\n" +
+	"\x1bForwardRegistrationResponse2\xae\x02\n" +
 	"\x05Fleet\x12U\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
-	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12]\n" +
-	"\fAnnounceNode\x12%.tidemark.peer.v1.AnnounceNodeRequest\x1a&.tidemark.peer.v1.AnnounceNodeResponse\x12r\n" +
-	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xa7\x06\n" +
+	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12r\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xca\x05\n" +
 	"\n" +
 	"FleetAdmin\x12W\n" +
 	"\x0eListProcessIDs\x12'.tidemark.peer.v1.ListProcessIDsRequest\x1a\x1c.tidemark.peer.v1.ProcessIDs\x12`\n" +
@@ -1703,8 +1506,7 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x0fSetMaxStaleness\x12(.tidemark.peer.v1.SetMaxStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12l\n" +
 	"\x12SetPrefixStaleness\x12+.tidemark.peer.v1.SetPrefixStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12i\n" +
 	"\x10SetMemberTimeout\x12).tidemark.peer.v1.SetMemberTimeoutRequest\x1a*.tidemark.peer.v1.SetMemberTimeoutResponse\x12Z\n" +
-	"\vAllowRejoin\x12$.tidemark.peer.v1.AllowRejoinRequest\x1a%.tidemark.peer.v1.AllowRejoinResponse\x12[\n" +
-	"\x10RecordKnownNodes\x12).tidemark.peer.v1.RecordKnownNodesRequest\x1a\x1c.tidemark.peer.v1.KnownNodesB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
+	"\vAllowRejoin\x12$.tidemark.peer.v1.AllowRejoinRequest\x1a%.tidemark.peer.v1.AllowRejoinResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_internal_transport_peerpb_fleet_proto_rawDescOnce sync.Once
@@ -1718,7 +1520,7 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
@@ -1742,14 +1544,9 @@ var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*SetMemberTimeoutResponse)(nil),    // 19: tidemark.peer.v1.SetMemberTimeoutResponse
 	(*AllowRejoinRequest)(nil),          // 20: tidemark.peer.v1.AllowRejoinRequest
 	(*AllowRejoinResponse)(nil),         // 21: tidemark.peer.v1.AllowRejoinResponse
-	(*RecordKnownNodesRequest)(nil),     // 22: tidemark.peer.v1.RecordKnownNodesRequest
-	(*AnnounceNodeRequest)(nil),         // 23: tidemark.peer.v1.AnnounceNodeRequest
-	(*AnnounceNodeResponse)(nil),        // 24: tidemark.peer.v1.AnnounceNodeResponse
-	(*KnownNodes)(nil),                  // 25: tidemark.peer.v1.KnownNodes
-	(*ForwardRegistrationRequest)(nil),  // 26: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 27: tidemark.peer.v1.ForwardRegistrationResponse
-	(*Peer)(nil),                        // 28: tidemark.peer.v1.Peer
-	(*StateUpdate)(nil),                 // 29: tidemark.peer.v1.StateUpdate
+	(*ForwardRegistrationRequest)(nil),  // 22: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 23: tidemark.peer.v1.ForwardRegistrationResponse
+	(*StateUpdate)(nil),                 // 24: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -1759,39 +1556,32 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
 	11, // 6: tidemark.peer.v1.RemoveMembersRequest.expected_processes:type_name -> tidemark.peer.v1.ProcessIDs
-	28, // 7: tidemark.peer.v1.RecordKnownNodesRequest.added:type_name -> tidemark.peer.v1.Peer
-	28, // 8: tidemark.peer.v1.AnnounceNodeRequest.node:type_name -> tidemark.peer.v1.Peer
-	28, // 9: tidemark.peer.v1.KnownNodes.nodes:type_name -> tidemark.peer.v1.Peer
-	29, // 10: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
-	3,  // 11: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	6,  // 12: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	23, // 13: tidemark.peer.v1.Fleet.AnnounceNode:input_type -> tidemark.peer.v1.AnnounceNodeRequest
-	26, // 14: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	10, // 15: tidemark.peer.v1.FleetAdmin.ListProcessIDs:input_type -> tidemark.peer.v1.ListProcessIDsRequest
-	9,  // 16: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	13, // 17: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
-	15, // 18: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	16, // 19: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	18, // 20: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	20, // 21: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	22, // 22: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:input_type -> tidemark.peer.v1.RecordKnownNodesRequest
-	5,  // 23: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 24: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	24, // 25: tidemark.peer.v1.Fleet.AnnounceNode:output_type -> tidemark.peer.v1.AnnounceNodeResponse
-	27, // 26: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	11, // 27: tidemark.peer.v1.FleetAdmin.ListProcessIDs:output_type -> tidemark.peer.v1.ProcessIDs
-	12, // 28: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	14, // 29: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
-	17, // 30: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	17, // 31: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	19, // 32: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	21, // 33: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	25, // 34: tidemark.peer.v1.FleetAdmin.RecordKnownNodes:output_type -> tidemark.peer.v1.KnownNodes
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	24, // 7: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 8: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	6,  // 9: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	22, // 10: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	10, // 11: tidemark.peer.v1.FleetAdmin.ListProcessIDs:input_type -> tidemark.peer.v1.ListProcessIDsRequest
+	9,  // 12: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	13, // 13: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
+	15, // 14: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	16, // 15: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	18, // 16: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	20, // 17: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	5,  // 18: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	7,  // 19: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	23, // 20: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	11, // 21: tidemark.peer.v1.FleetAdmin.ListProcessIDs:output_type -> tidemark.peer.v1.ProcessIDs
+	12, // 22: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	14, // 23: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
+	17, // 24: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	17, // 25: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	19, // 26: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	21, // 27: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1800,14 +1590,13 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 		return
 	}
 	file_internal_transport_peerpb_forward_proto_init()
-	file_internal_transport_peerpb_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

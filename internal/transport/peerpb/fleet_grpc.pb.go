@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Fleet_SendReports_FullMethodName         = "/tidemark.peer.v1.Fleet/SendReports"
 	Fleet_ListMembers_FullMethodName         = "/tidemark.peer.v1.Fleet/ListMembers"
-	Fleet_AnnounceNode_FullMethodName        = "/tidemark.peer.v1.Fleet/AnnounceNode"
 	Fleet_ForwardRegistration_FullMethodName = "/tidemark.peer.v1.Fleet/ForwardRegistration"
 )
 
@@ -36,8 +35,6 @@ type FleetClient interface {
 	SendReports(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[FleetReport, SendReportsResponse], error)
 	// ListMembers returns the roster at the node's head.
 	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
-	// AnnounceNode adds the caller to the list of FleetAdmin.RecordKnownNodes, or removes it.
-	AnnounceNode(ctx context.Context, in *AnnounceNodeRequest, opts ...grpc.CallOption) (*AnnounceNodeResponse, error)
 	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
 	ForwardRegistration(ctx context.Context, in *ForwardRegistrationRequest, opts ...grpc.CallOption) (*ForwardRegistrationResponse, error)
 }
@@ -73,16 +70,6 @@ func (c *fleetClient) ListMembers(ctx context.Context, in *ListMembersRequest, o
 	return out, nil
 }
 
-func (c *fleetClient) AnnounceNode(ctx context.Context, in *AnnounceNodeRequest, opts ...grpc.CallOption) (*AnnounceNodeResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AnnounceNodeResponse)
-	err := c.cc.Invoke(ctx, Fleet_AnnounceNode_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *fleetClient) ForwardRegistration(ctx context.Context, in *ForwardRegistrationRequest, opts ...grpc.CallOption) (*ForwardRegistrationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ForwardRegistrationResponse)
@@ -104,8 +91,6 @@ type FleetServer interface {
 	SendReports(grpc.ClientStreamingServer[FleetReport, SendReportsResponse]) error
 	// ListMembers returns the roster at the node's head.
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
-	// AnnounceNode adds the caller to the list of FleetAdmin.RecordKnownNodes, or removes it.
-	AnnounceNode(context.Context, *AnnounceNodeRequest) (*AnnounceNodeResponse, error)
 	// ForwardRegistration makes a voter submit the registration of a member that cannot reach the writer.
 	ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error)
 	mustEmbedUnimplementedFleetServer()
@@ -123,9 +108,6 @@ func (UnimplementedFleetServer) SendReports(grpc.ClientStreamingServer[FleetRepo
 }
 func (UnimplementedFleetServer) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembers not implemented")
-}
-func (UnimplementedFleetServer) AnnounceNode(context.Context, *AnnounceNodeRequest) (*AnnounceNodeResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method AnnounceNode not implemented")
 }
 func (UnimplementedFleetServer) ForwardRegistration(context.Context, *ForwardRegistrationRequest) (*ForwardRegistrationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForwardRegistration not implemented")
@@ -176,24 +158,6 @@ func _Fleet_ListMembers_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Fleet_AnnounceNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AnnounceNodeRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(FleetServer).AnnounceNode(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Fleet_AnnounceNode_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FleetServer).AnnounceNode(ctx, req.(*AnnounceNodeRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Fleet_ForwardRegistration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForwardRegistrationRequest)
 	if err := dec(in); err != nil {
@@ -224,10 +188,6 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Fleet_ListMembers_Handler,
 		},
 		{
-			MethodName: "AnnounceNode",
-			Handler:    _Fleet_AnnounceNode_Handler,
-		},
-		{
 			MethodName: "ForwardRegistration",
 			Handler:    _Fleet_ForwardRegistration_Handler,
 		},
@@ -250,7 +210,6 @@ const (
 	FleetAdmin_SetPrefixStaleness_FullMethodName = "/tidemark.peer.v1.FleetAdmin/SetPrefixStaleness"
 	FleetAdmin_SetMemberTimeout_FullMethodName   = "/tidemark.peer.v1.FleetAdmin/SetMemberTimeout"
 	FleetAdmin_AllowRejoin_FullMethodName        = "/tidemark.peer.v1.FleetAdmin/AllowRejoin"
-	FleetAdmin_RecordKnownNodes_FullMethodName   = "/tidemark.peer.v1.FleetAdmin/RecordKnownNodes"
 )
 
 // FleetAdminClient is the client API for FleetAdmin service.
@@ -271,9 +230,6 @@ type FleetAdminClient interface {
 	SetMemberTimeout(ctx context.Context, in *SetMemberTimeoutRequest, opts ...grpc.CallOption) (*SetMemberTimeoutResponse, error)
 	// AllowRejoin adds to NodeStatus.rejoining_cluster_ids.
 	AllowRejoin(ctx context.Context, in *AllowRejoinRequest, opts ...grpc.CallOption) (*AllowRejoinResponse, error)
-	// RecordKnownNodes updates and returns the voter's own list of the nodes that
-	// an upgrade from format version 1 must account for. That version has no roster to hold them.
-	RecordKnownNodes(ctx context.Context, in *RecordKnownNodesRequest, opts ...grpc.CallOption) (*KnownNodes, error)
 }
 
 type fleetAdminClient struct {
@@ -354,16 +310,6 @@ func (c *fleetAdminClient) AllowRejoin(ctx context.Context, in *AllowRejoinReque
 	return out, nil
 }
 
-func (c *fleetAdminClient) RecordKnownNodes(ctx context.Context, in *RecordKnownNodesRequest, opts ...grpc.CallOption) (*KnownNodes, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(KnownNodes)
-	err := c.cc.Invoke(ctx, FleetAdmin_RecordKnownNodes_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // FleetAdminServer is the server API for FleetAdmin service.
 // All implementations must embed UnimplementedFleetAdminServer
 // for forward compatibility.
@@ -382,9 +328,6 @@ type FleetAdminServer interface {
 	SetMemberTimeout(context.Context, *SetMemberTimeoutRequest) (*SetMemberTimeoutResponse, error)
 	// AllowRejoin adds to NodeStatus.rejoining_cluster_ids.
 	AllowRejoin(context.Context, *AllowRejoinRequest) (*AllowRejoinResponse, error)
-	// RecordKnownNodes updates and returns the voter's own list of the nodes that
-	// an upgrade from format version 1 must account for. That version has no roster to hold them.
-	RecordKnownNodes(context.Context, *RecordKnownNodesRequest) (*KnownNodes, error)
 	mustEmbedUnimplementedFleetAdminServer()
 }
 
@@ -415,9 +358,6 @@ func (UnimplementedFleetAdminServer) SetMemberTimeout(context.Context, *SetMembe
 }
 func (UnimplementedFleetAdminServer) AllowRejoin(context.Context, *AllowRejoinRequest) (*AllowRejoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AllowRejoin not implemented")
-}
-func (UnimplementedFleetAdminServer) RecordKnownNodes(context.Context, *RecordKnownNodesRequest) (*KnownNodes, error) {
-	return nil, status.Error(codes.Unimplemented, "method RecordKnownNodes not implemented")
 }
 func (UnimplementedFleetAdminServer) mustEmbedUnimplementedFleetAdminServer() {}
 func (UnimplementedFleetAdminServer) testEmbeddedByValue()                    {}
@@ -566,24 +506,6 @@ func _FleetAdmin_AllowRejoin_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _FleetAdmin_RecordKnownNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecordKnownNodesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(FleetAdminServer).RecordKnownNodes(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: FleetAdmin_RecordKnownNodes_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FleetAdminServer).RecordKnownNodes(ctx, req.(*RecordKnownNodesRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // FleetAdmin_ServiceDesc is the grpc.ServiceDesc for FleetAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -618,10 +540,6 @@ var FleetAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AllowRejoin",
 			Handler:    _FleetAdmin_AllowRejoin_Handler,
-		},
-		{
-			MethodName: "RecordKnownNodes",
-			Handler:    _FleetAdmin_RecordKnownNodes_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
