@@ -46,7 +46,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	slot := settings.Voters[settings.GetSlotIndex()]
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
 	n.spelledDirectory = spelledDirectory
-	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, GetVoterProofTime: n.getProofTime})
+	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, VerifyArchive: n.verifyArchive, GetVoterProofTime: n.getProofTime})
 	if err == nil {
 		err = n.openArchive(settings.History)
 	}
@@ -66,6 +66,8 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			Logger:      n.logger,
 			Limits:      limits,
 			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
+
+			GetArchiveBacklog: n.archiveBacklog.GetBacklog,
 		})
 	}
 	if err != nil {
@@ -90,10 +92,10 @@ func (n *Node) openArchive(settings config.History) (err error) {
 }
 
 func (n *Node) listArchiveWarnings() []string {
-	if n.archive == nil || !n.archive.GetStats().LacksSpace {
+	if n.archive == nil {
 		return nil
 	}
-	return []string{"the disk lacks space, so this voter keeps less history than is configured, or none; free some, or lower bytes or min_free_bytes under [history]"}
+	return n.archive.GetStats().ListWarnings()
 }
 
 // openResumeFile returns nil if there can be none, which costs only availability.

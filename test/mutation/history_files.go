@@ -21,6 +21,11 @@ var historyFileMutations = []mutation{
 		"serving/service.TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce",
 	},
 	{
+		"history: call a watch live that is behind its store",
+		[]edit{{"serving/service/watch.go", "watch.markIfBehind(&update, kv.LaggingWatchReason)", ""}},
+		"serving/service.TestWatchIsStaleWhileItIsBehindItsNodesStore",
+	},
+	{
 		"history: keep the files before a purge",
 		[]edit{{archiveRetentionFile, "return file.AfterCursor < purgeCursor", "return false"}},
 		"store/archive.TestPurgeRemovesDeletedValuesButCompactionDoesNot",

@@ -106,6 +106,7 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 			hasReplayed, err = true, watch.replayArchive(lastCursor, send)
 			ready.Notify()
 		case err == nil:
+			watch.markIfBehind(&update, kv.LaggingWatchReason)
 			hasReplayed, err = false, send(update)
 		}
 		if err != nil {

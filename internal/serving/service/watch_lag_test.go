@@ -46,3 +46,9 @@ func TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce(t *testing.T) {
 	node := testnode.Start(t, options)
 	checkWatchIsStaleUntilCurrent(t, node, kv.StalledReplayReason, func(cursor uint64) bool { return node.Store.GetHead().TrimCursor == cursor })
 }
+
+func TestWatchIsStaleWhileItIsBehindItsNodesStore(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	checkWatchIsStaleUntilCurrent(t, node, kv.LaggingWatchReason, func(cursor uint64) bool { return node.Store.HasOlderChange(cursor-1, time.Second) })
+}

@@ -17,10 +17,10 @@ import (
 // spanNameFormat takes a file's span and the hash of its footer.
 const spanNameFormat = "%020d-%020d-%016x"
 
-// A file has one of these names until it is added to the archive.
+// A file has one of these names until it is added to the archive. They are numbers, so that the previous release removes what a crash leaves.
 var (
-	builtName  = segment.Name{Stem: "built", Kind: segment.KindHistory}
-	copiedName = segment.Name{Stem: "copied", Kind: segment.KindHistory}
+	builtName  = segment.Name{ID: 3_000_000_000, Kind: segment.KindHistory}
+	copiedName = segment.Name{ID: 4_000_000_000, Kind: segment.KindHistory}
 )
 
 // summary is all that the archive keeps in memory about a file.
