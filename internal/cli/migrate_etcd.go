@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -17,10 +18,10 @@ func newMigrateEtcdCommand() *cobra.Command {
 		Use:   "migrate-etcd ADDRESS [PREFIX]",
 		Short: "Copy a live etcd, and follow it until stopped",
 		Long: `Copy a live etcd, and follow it until stopped. It prints its lag every second. It keeps its
-progress in Tidemark, so it resumes when it is run again. Keys that etcd never had are kept, and it
-stops rather than undo a change that was made in Tidemark.
+progress in Tidemark, so it resumes when it is run again. PREFIX must be empty in Tidemark at first.
+From then on Tidemark refuses other writes under PREFIX, until --finish.
 ` + etcdSourceHelp,
-		Example: "  tidemark migrate-etcd 10.0.0.5:2379 policy/\n  tidemark migrate-etcd 10.0.0.5:2379 policy/ --compare",
+		Example: "  tidemark migrate-etcd 10.0.0.5:2379 policy/\n  tidemark migrate-etcd 10.0.0.5:2379 policy/ --finish",
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	flags, etcd := addClientFlags(command), addEtcdFlags(command)
@@ -34,29 +35,60 @@ stops rather than undo a change that was made in Tidemark.
 	}}
 	m.ReportRestart = func(cause error) { command.PrintErrf("%v; comparing both sides again\n", cause) }
 	command.Flags().StringVar(&m.StatePrefix, "state-prefix", migration.DefaultStatePrefix, "`prefix` of the keys in Tidemark that record the progress")
-	command.Flags().BoolVar(&m.Overwrites, "overwrite", false, "make PREFIX equal to etcd's, undoing every change that was made in Tidemark")
+	command.Flags().BoolVar(&m.Overwrites, "overwrite", false, "make PREFIX equal to etcd's, replacing or deleting every key that differs")
 	isComparing := command.Flags().Bool("compare", false, "only list the keys that differ, and fail if there are any")
-	command.MarkFlagsMutuallyExclusive("compare", "overwrite")
+	isFinishing := command.Flags().Bool("finish", false, "end the migration if both sides are equal, and let clients write under PREFIX")
+	isAborting := command.Flags().Bool("abort", false, "end the migration without contacting etcd, keep the keys as they are, and let clients write under PREFIX")
+	command.MarkFlagsMutuallyExclusive("compare", "overwrite", "finish", "abort")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		m.Prefix = getPrefixArgument(arguments[1:])
 		if strings.HasPrefix(m.Prefix, m.StatePrefix) {
 			return newUsageError("--state-prefix %q covers every key under the prefix %q, so none would be copied", m.StatePrefix, m.Prefix)
 		}
 		return flags.runWithClient(func(destination *client.Client) error {
+			m.Destination, m.CallTimeout = destination, flags.timeout
+			if *isAborting {
+				return finishMigration(command, &m)
+			}
 			return etcd.runWithSource(command.Context(), arguments[0], flags.timeout, func(source *clientv3.Client) error {
-				m.Source, m.Destination, m.CallTimeout = source, destination, flags.timeout
-				if *isComparing {
-					return compareWithEtcd(command, &m)
+				m.Source = source
+				if !*isComparing && !*isFinishing {
+					return runMigration(command, &m)
 				}
-				err := m.Run(command.Context())
-				if command.Context().Err() != nil {
-					return nil // A signal is the usual end.
+				err := compareWithEtcd(command, &m)
+				switch {
+				case *isComparing:
+					return err
+				case err != nil:
+					return fmt.Errorf("%w; stop etcd's writers and let the migration reach a lag of 0, or end it as it is with --abort", err)
+				default:
+					return finishMigration(command, &m)
 				}
-				return err
 			})
 		})
 	}
 	return command
+}
+
+func runMigration(command *cobra.Command, m *migration.Migration) error {
+	err := m.Run(command.Context())
+	switch {
+	case errors.Is(err, migration.ErrFinished):
+		command.PrintErrln(err)
+		return nil
+	case command.Context().Err() != nil:
+		return nil // A signal is an ordinary end.
+	default:
+		return err
+	}
+}
+
+func finishMigration(command *cobra.Command, m *migration.Migration) error {
+	if err := m.Finish(command.Context()); err != nil {
+		return err
+	}
+	command.PrintErrf("clients can now write under prefix %q\n", m.Prefix)
+	return nil
 }
 
 func compareWithEtcd(command *cobra.Command, m *migration.Migration) error {

@@ -1,11 +1,9 @@
 package main
 
 const (
-	migrationStateFile   = "cli/migration/state.go"
-	migrationResumeFile  = "cli/migration/resume.go"
-	migrationUndoTest    = "cli/migration.TestMigrationNeverUndoesAChangeInTidemark"
-	migrationRestoreTest = "cli/migration.TestRestoredSourceIsDetected"
-	migrationTTLTest     = "cli/migration.TestOverwriteMakesATemporaryKeyPermanent"
+	migrationStateFile  = "cli/migration/state.go"
+	migrationResumeFile = "cli/migration/resume.go"
+	migrationTTLTest    = "cli/migration.TestOverwriteMakesATemporaryKeyPermanent"
 )
 
 func init() { mutations = append(mutations, etcdMutations...) }
@@ -13,38 +11,58 @@ func init() { mutations = append(mutations, etcdMutations...) }
 // etcdMutations removes the rules of migrate-etcd, and the notice to etcd watchers (I9). They need etcd on PATH.
 var etcdMutations = []mutation{
 	{
-		"etcd: follow with unconditional writes",
-		[]edit{{migrationStateFile, "transaction.Conditions = append(transaction.Conditions, client.Condition{Key: change.Key,", "_ = (client.Condition{Key: change.Key,"}},
-		migrationUndoTest,
+		"etcd: let other clients write under a locked prefix",
+		[]edit{{"voter/sequencer/prefix_lock.go", "if len(locks) == 0 {", "if true {"}},
+		"cli/migration.TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished",
 	},
 	{
-		"etcd: resume over a key that was changed in Tidemark",
-		[]edit{{migrationResumeFile, "case pair.Destination.Version != expectedVersion:", "case false:"}},
-		migrationUndoTest,
+		"etcd: begin in a prefix that has keys",
+		[]edit{{migrationStateFile, "if key == \"\" {", "if true {"}},
+		"cli/migration.TestRunAfterFinishLocksAndUndoesNothing",
 	},
 	{
-		"etcd: forget the chunks of an interrupted copy",
-		[]edit{{migrationResumeFile, "earlier.versions.applyChunkLogs(chunkLogs, earlier.deleteCursors)", "nil"}},
-		"cli/migration.TestInterruptedCopyResumesAndNamesTheKeyAtFault",
-	},
-	{
-		"etcd: take every key for a copy after a compaction",
-		[]edit{{migrationResumeFile, "if digest != m.state.Digest {\n\t\treturn fmt.Errorf(", "if false {\n\t\treturn fmt.Errorf("}},
-		"cli/migration.TestResumeAfterCompactionDoesNotRecreateADeletedKey",
+		"etcd: copy differences after a compaction",
+		[]edit{{migrationResumeFile, "case key == \"\":", "case key == \"\" || isCompacted:"}},
+		"cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied",
 	},
 	{
 		"etcd: accept other records at the copied revision",
-		[]edit{{migrationResumeFile, "digest.sum != m.state.Digest", "false"}},
-		migrationRestoreTest,
+		[]edit{{migrationResumeFile, "case key == \"\":", "case key == \"\" || !isCompacted:"}},
+		"cli/migration.TestRestoredSourceIsDetected",
 	},
 	{
-		"etcd: copy a key that is back at an older revision",
-		[]edit{{migrationResumeFile, "int64(pair.Source.Version) <= m.state.Revision", "false"}},
-		migrationRestoreTest,
+		"etcd: split transactions when resuming",
+		[]edit{{migrationResumeFile, "if !pending.hasRoomFor(nil) {", "if false {"}},
+		"cli/migration.TestResumedMigrationSplitsNoTransaction",
+	},
+	{
+		"etcd: record no pending revision",
+		[]edit{{migrationStateFile, "next.PendingRevision = revision\n", "\n"}},
+		"cli/migration.TestInterruptedLargeRevisionIsFinishedByTheNextRun",
+	},
+	{
+		"etcd: save the delayed write of an earlier run",
+		[]edit{{migrationStateFile, "[]client.Condition{{Key: m.getStateKey(), Version: m.stateVersion}}", "nil"}},
+		"cli/migration.TestDelayedWriteOfAnEarlierRunIsRefused",
+	},
+	{
+		"etcd: trust a watch that may omit deletes",
+		[]edit{{"cli/migration/follow.go", "m.mayMissDeletes = !watch.hasCompactedDeletes", ""}},
+		"cli/migration.TestCompactionDuringTheWatchStopsTheMigrationOnlyIfADeleteIsOmitted",
+	},
+	{
+		"etcd: accept an event below the saved revision",
+		[]edit{{"cli/migration/follow.go", "len(revision.events) > 0 &&", "false &&"}},
+		"cli/migration.TestEventBelowTheSavedRevisionStopsTheMigration",
+	},
+	{
+		"etcd: request progress from an old etcd",
+		[]edit{{"cli/migration/source_version.go", "hasReliableProgress(response.Version)", "true"}},
+		"cli/migration.TestOldEtcdIsFollowedWithoutProgressRequests",
 	},
 	{
 		"etcd: take any JSON for the progress of a migration",
-		[]edit{{migrationStateFile, "decodeState(saved.Value,", "json.Unmarshal(saved.Value,"}},
+		[]edit{{migrationStateFile, " && saved.EtcdClusterID != 0", ""}},
 		"cli/migration.TestOtherJSONAtTheStateKeyIsNotReplaced",
 	},
 	{
@@ -54,13 +72,8 @@ var etcdMutations = []mutation{
 	},
 	{
 		"etcd: omit a watched key under the state prefix",
-		[]edit{{"cli/migration/follow.go", "revision.number > m.replay.endRevision", "false"}},
+		[]edit{{"cli/migration/follow.go", "revision.number > m.replayEndRevision", "false"}},
 		"cli/migration.TestSourceKeyUnderTheStatePrefixStopsTheMigration",
-	},
-	{
-		"etcd: end an overwrite at its first interruption",
-		[]edit{{"cli/migration/migration.go", "m.Overwrites && m.state.IsOverwriting", "false"}},
-		"cli/migration.TestOverwriteContinuesAfterAWriteInTidemark",
 	},
 	{
 		"etcd: keep the TTL of an overwritten key",

@@ -50,7 +50,7 @@ func TestDeleteThatIsCompactedBeforeTheWatchStopsTheMigration(t *testing.T) {
 	m := f.newOldEtcdMigration(func() { f.compactSource(f.writeSource(clientv3.OpDelete("000000"))) }, omitDeletes)
 	var restartCause error
 	m.ReportRestart = func(cause error) { restartCause = cause }
-	require.ErrorContains(t, f.runMigration(m), `etcd lacks key "000000"`)
+	require.ErrorContains(t, f.runMigration(m), `key "000000" differs`)
 	require.ErrorContains(t, restartCause, "etcd has compacted the revisions before")
 }
 
@@ -73,6 +73,6 @@ func TestCompactionDuringTheWatchStopsTheMigrationOnlyIfADeleteIsOmitted(t *test
 		func() { f.writeSource(clientv3.OpDelete("000000"), clientv3.OpPut("compact", "keep")) },
 		func() { f.writeSource(clientv3.OpDelete("000001"), clientv3.OpPut("compact", "omit")) },
 	)
-	require.ErrorContains(t, err, `etcd lacks key "000001"`)
+	require.ErrorContains(t, err, `key "000001" differs`)
 	require.Equal(t, []string{"000001", "compact"}, f.listDifferentKeys(), "no part of the second transaction is copied")
 }

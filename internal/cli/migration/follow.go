@@ -13,20 +13,23 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 const (
 	progressInterval = time.Second
-	// maxChangeSize leaves room in a transaction for the progress.
-	maxChangeSize = kv.MaxTransactionSize - 4*kv.MaxKeySize
+	// maxChangeSize leaves room in a transaction for the lock and the progress.
+	maxChangeSize = kv.MaxTransactionSize - 5*kv.MaxKeySize
 )
+
+var errOmittedDeletes = errors.New("etcd omitted the deletes of a compacted revision")
 
 // changeSet is the effect of consecutive revisions.
 type changeSet struct {
 	changes map[string]client.Operation
-	// size is at least that of the changes and their conditions.
+	// size is at least that of the changes.
 	size         int
 	lastRevision int64
 }
@@ -36,12 +39,13 @@ func (s *changeSet) hasRoomFor(events []*mvccpb.Event) bool {
 	return len(s.changes)+len(events) <= maxChangeCount && s.size+measureEvents(events) <= maxChangeSize
 }
 
-// measureChange counts the key a second time for its condition.
-func measureChange(keySize, valueSize int) int { return 2*keySize + valueSize }
+func isDelete(change client.Operation) bool {
+	return change.Type == api.OperationType_OPERATION_TYPE_DELETE
+}
 
 func measureEvents(events []*mvccpb.Event) (size int) {
 	for _, event := range events {
-		size += measureChange(len(event.Kv.Key), len(event.Kv.Value))
+		size += len(event.Kv.Key) + len(event.Kv.Value)
 	}
 	return size
 }
@@ -57,19 +61,13 @@ func (m *Migration) followSource(ctx context.Context, leasedCount int) error {
 	m.mayMissDeletes = !watch.hasCompactedDeletes
 	pending, progressTicks := &changeSet{changes: map[string]client.Operation{}}, time.Tick(progressInterval)
 	for err == nil {
-		if err := m.deleteResolvedConflictLog(ctx); err != nil {
-			return err
-		}
 		select {
 		case revision, isOpen := <-watch.revisions:
 			if !isOpen {
 				return watch.err
 			}
-			if m.hasChunkLogs && len(revision.events) == 0 {
-				continue // The partly saved revision is still to come.
-			}
 			err = m.addRevision(ctx, pending, revision)
-			if err == nil && (len(watch.revisions) == 0 || m.hasChunkLogs) {
+			if err == nil && len(watch.revisions) == 0 {
 				err = m.saveWatchedChanges(ctx, pending)
 			}
 		case <-progressTicks:
@@ -96,25 +94,12 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 			change = client.NewPut(key, event.Kv.Value)
 		}
 		if strings.HasPrefix(key, m.StatePrefix) {
-			if !isDelete(change) && revision.number > m.replay.endRevision { // CheckStatePrefix found no such key at endRevision.
+			if !isDelete(change) && revision.number > m.replayEndRevision { // CheckStatePrefix found no such key at that revision.
 				return m.newReservedKeyError(key)
 			}
 			continue
 		}
-		if err := m.skipIfDeletedInTidemark(ctx, change, revision.number); err != nil {
-			return err
-		}
-		m.digest.recordChange(change)
-		switch {
-		case m.replay.skipsChange(change, revision.number, m.hasChunkLogs):
-			if err := m.logSkippedKey(hashKey(key)); err != nil {
-				return err
-			}
-		case isDelete(change) && m.copied.getVersion(key) == 0:
-			delete(pending.changes, key)
-		default:
-			pending.changes[key] = change
-		}
+		pending.changes[key] = change
 	}
 	pending.size += measureEvents(revision.events)
 	pending.lastRevision = max(pending.lastRevision, revision.number)
@@ -124,40 +109,42 @@ func (m *Migration) addRevision(ctx context.Context, pending *changeSet, revisio
 // saveWatchedChanges empties pending, which the watch has filled.
 func (m *Migration) saveWatchedChanges(ctx context.Context, pending *changeSet) error {
 	if m.mayMissDeletes && pending.lastRevision > m.state.Revision {
-		if err := m.verifyWatchedChanges(ctx, pending.lastRevision); err != nil {
+		if err := m.verifyWatchedChanges(ctx, pending); err != nil {
 			return fmt.Errorf("%w: verify the watch's events up to revision %d: %w", errInterrupted, pending.lastRevision, err)
 		}
 	}
 	return m.saveChangeSet(ctx, pending)
 }
 
-// verifyWatchedChanges returns an error unless m.digest, which is at revision, includes every delete.
+// verifyWatchedChanges returns an error unless pending includes every delete.
 // A watch can omit deletes only if etcd was compacted above the state's revision.
-func (m *Migration) verifyWatchedChanges(ctx context.Context, revision int64) error {
+func (m *Migration) verifyWatchedChanges(ctx context.Context, pending *changeSet) error {
 	if _, err := m.readHeader(ctx, clientv3.WithRev(m.state.Revision)); !errors.Is(err, rpctypes.ErrCompacted) {
 		return err
 	}
-	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: revision}
-	var sum uint64
-	for record, err := range m.flattenPages(snapshot.ListPages(ctx)) {
-		if err != nil {
+	// These are the keys of pending that Tidemark would have, and that the listing has not shown in etcd.
+	unconfirmedPuts := maps.Clone(pending.changes)
+	maps.DeleteFunc(unconfirmedPuts, func(_ string, change client.Operation) bool { return isDelete(change) })
+	for pair, err := range m.ListPairs(ctx, m.newSnapshot(pending.lastRevision)) {
+		switch {
+		case err != nil:
 			return err
+		case pair.IsInSource():
+			delete(unconfirmedPuts, pair.Key)
+		case !isDelete(pending.changes[pair.Key]):
+			return errOmittedDeletes
 		}
-		sum += hashRecord(record.Key, record.Value)
 	}
-	if sum != m.digest.sum {
-		return errors.New("etcd omitted the deletes of a compacted revision")
+	if len(unconfirmedPuts) > 0 {
+		return errOmittedDeletes
 	}
 	return nil
 }
 
 // saveChangeSet empties pending.
 func (m *Migration) saveChangeSet(ctx context.Context, pending *changeSet) error {
-	if err := m.saveSkippedKeys(ctx); err != nil {
-		return err
-	}
 	changes := slices.SortedFunc(maps.Values(pending.changes), func(a, b client.Operation) int { return strings.Compare(a.Key, b.Key) })
-	isAtomic, revision := pending.hasRoomFor(nil) && !m.hasChunkLogs, pending.lastRevision
+	isAtomic, revision := pending.hasRoomFor(nil), pending.lastRevision
 	*pending = changeSet{changes: map[string]client.Operation{}}
 	switch {
 	case revision <= m.state.Revision:
@@ -180,6 +167,9 @@ func (m *Migration) reportProgress(ctx context.Context, watch *sourceWatch, leas
 		return err
 	}
 	if err := m.checkRevision(header); err != nil {
+		return err
+	}
+	if err := m.checkStateVersion(ctx); err != nil {
 		return err
 	}
 	// If the watch has ended, header may come from another history.

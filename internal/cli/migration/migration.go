@@ -1,7 +1,7 @@
 // Package migration copies a live etcd into Tidemark, and follows it.
 //
-// Every write is conditional on the version at which the migration left the key, so it cannot undo a
-// change that was made in Tidemark. Its progress is saved in Tidemark, in the transactions that it describes.
+// The migration is the only writer of its prefix: each of its transactions locks the prefix, until Finish
+// unlocks it. Its progress is saved in Tidemark, in the transactions that it describes.
 package migration
 
 import (
@@ -9,22 +9,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/bulk"
 )
 
 // DefaultStatePrefix is the default of Migration.StatePrefix.
 const DefaultStatePrefix = "tidemark/migrate-etcd/"
 
-const overwriteAdvice = "--compare lists the differences, and --overwrite undoes all of them"
+const overwriteAdvice = "--compare lists the differences, and --overwrite makes the prefix equal to etcd's"
 
-// errInterrupted ends an attempt, after which Run compares both sides again.
-var errInterrupted = errors.New("the copy was interrupted")
+var (
+	// ErrFinished ends a Run whose migration another process has finished.
+	ErrFinished = errors.New("the migration was finished")
+	// errInterrupted ends an attempt, after which Run compares both sides again.
+	errInterrupted = errors.New("the copy was interrupted")
+)
 
 // Migration copies the keys under Prefix.
 type Migration struct {
@@ -33,7 +38,7 @@ type Migration struct {
 	Prefix      string
 	// StatePrefix starts the keys in Destination that hold the progress. They are never compared, and Source must have none under Prefix.
 	StatePrefix string
-	// Overwrites makes Run begin by making Prefix equal to etcd's, which undoes the changes that were made in Tidemark.
+	// Overwrites makes Run begin by making Prefix equal to etcd's, whatever it holds.
 	Overwrites bool
 	// CallTimeout, if set, replaces Timeout.
 	CallTimeout    time.Duration
@@ -43,25 +48,12 @@ type Migration struct {
 	state state
 	// stateVersion is the version of the state's key. Every write requires it, which fences an earlier run.
 	stateVersion uint64
-	copied       *versionTable
-	// digest is at the last revision that was read from etcd, which the next write of the state records.
-	digest    *sourceDigest
-	replay    replayPlan
-	conflicts conflictLog
-	// hasChunkLogs means that the next revision is partly saved, so saveInChunks must finish it.
-	hasChunkLogs bool
-	// unmarkedLogDeletes has a delete for each of those logs that lacks chunkLogMarker.
-	unmarkedLogDeletes []client.Operation
-	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
-	mayMissDeletes bool
-	// comparisonCursor becomes the state's LagCursor. Every write below it is older than every change in etcd after the compared revision.
-	comparisonCursor uint64
-	// hasSavedRevision means that this run has advanced the copy, so copied holds verified versions.
-	hasSavedRevision bool
 	// hasAcquiredState means that this run has written the state, so any other version of it is a later run's.
 	hasAcquiredState bool
-	// absentKeys has the copied keys that the previous comparison of this run found on neither side, or is nil if that one needed no repeat.
-	absentKeys versionMap
+	// replayEndRevision is etcd's revision at the start of the current attempt.
+	replayEndRevision int64
+	// mayMissDeletes means that the current watch lacks hasCompactedDeletes.
+	mayMissDeletes bool
 }
 
 // Progress says that Tidemark has every change through Revision, and that etcd is Lag revisions further.
@@ -77,78 +69,62 @@ func (m *Migration) Run(ctx context.Context) error {
 	err := m.runAttempt(ctx, m.Overwrites)
 	for errors.Is(err, errInterrupted) && ctx.Err() == nil {
 		m.ReportRestart(err)
-		err = m.runAttempt(ctx, m.Overwrites && m.state.IsOverwriting)
+		err = m.runAttempt(ctx, false)
 	}
 	return cmp.Or(ctx.Err(), err)
 }
 
-// startAttempt reads etcd's revision and fences any earlier run. It reads the state before the revision, and acquireState requires
-// that version of it. So the saved revision is not above the header's, and no write of the state follows the read of the header.
-// A chunk can follow it and belong to a later revision, so startAttempt then returns errInterrupted.
-func (m *Migration) startAttempt(ctx context.Context, overwrites bool) (_ *pb.ResponseHeader, chunkLogs []client.Record, _ error) {
-	lagCursor, err := m.readNextCursor(ctx) // It must precede the read of etcd's revision.
-	if err != nil {
-		return nil, nil, err
+// Finish unlocks Prefix and deletes the progress, which ends a concurrent Run. It does not use Source.
+func (m *Migration) Finish(ctx context.Context) error {
+	if err := m.loadState(ctx); err != nil {
+		return err
 	}
-	saved, err := m.readState(ctx, overwrites)
-	if err != nil {
-		return nil, nil, err
-	}
-	header, err := m.readHeader(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	m.comparisonCursor = lagCursor
-	if err := m.CheckStatePrefix(ctx, header.Revision); err != nil {
-		return nil, nil, err
-	}
-	chunkLogs, err = m.acquireState(ctx, saved, header, overwrites)
-	if slices.ContainsFunc(chunkLogs, func(log client.Record) bool { return log.Version >= m.comparisonCursor }) {
-		return nil, nil, fmt.Errorf("%w by a write of an earlier migrate-etcd", errInterrupted)
-	}
-	return header, chunkLogs, err
+	operations := []client.Operation{{Type: api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX, Key: m.Prefix}, client.NewDelete(m.getStateKey())}
+	_, err := bulk.SaveWithRetry(ctx, m.Destination, client.Transaction{Operations: operations}, m.getTimeout())
+	return err
 }
 
 func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
-	header, chunkLogs, err := m.startAttempt(ctx, overwrites)
-	for deadline := time.Now().Add(m.getTimeout()); errors.Is(err, errInterrupted) && !m.hasAcquiredState; {
+	deadline := time.Now().Add(m.getTimeout())
+	err := m.acquireState(ctx, overwrites)
+	for errors.Is(err, errInterrupted) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("another migrate-etcd changed key %q during every takeover attempt for %v; stop it and run again", m.getStateKey(), m.getTimeout())
 		}
-		header, chunkLogs, err = m.startAttempt(ctx, overwrites)
+		err = m.acquireState(ctx, overwrites)
 	}
 	if err != nil {
 		return err
 	}
-	if err := m.loadConflictLog(ctx); err != nil {
+	header, err := m.readHeader(ctx) // No earlier run can save a revision after this read.
+	if err != nil {
 		return err
 	}
-	m.hasChunkLogs, m.unmarkedLogDeletes = len(chunkLogs) > 0, m.listUnmarkedLogDeletes(chunkLogs)
-	var earlier *earlierCopy
-	if !overwrites {
-		earlier, err = m.recoverVersions(ctx, chunkLogs)
-		if err != nil {
-			return err
-		}
+	if err := cmp.Or(m.checkRevision(header), m.CheckStatePrefix(ctx, header.Revision)); err != nil {
+		return err
 	}
-	snapshot := &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: header.Revision}
-	previousVersions := m.copied
-	m.state.EtcdClusterID, m.copied, m.digest = header.ClusterId, newVersionTable(), newSourceDigest()
-	m.replay = replayPlan{endRevision: snapshot.Revision, skippedKeys: map[keyHash]bool{}}
-	changes := m.listChanges(ctx, snapshot, earlier)
-	if m.state.Revision == 0 || m.state.IsOverwriting {
-		err = m.saveInChunks(ctx, changes, snapshot.Revision)
-	} else if err = m.resumeCopy(ctx, changes, earlier); err != nil {
-		m.copied = previousVersions // The state's revision is unchanged, so a key that is equal at snapshot.Revision is not yet a copy.
+	m.replayEndRevision = header.Revision
+	latest := m.newSnapshot(header.Revision)
+	switch {
+	case overwrites:
+		err = m.saveInChunks(ctx, m.listChanges(ctx, latest), latest.Revision)
+	case m.state.Revision == 0:
+		err = m.makeFirstCopy(ctx, latest)
+	default:
+		err = m.resumeCopy(ctx, latest)
 	}
 	if err != nil {
 		return err
 	}
-	err = m.followSource(ctx, snapshot.LeasedCount)
-	if errors.Is(err, errExceedsLimits) && m.state.Revision < m.replay.endRevision {
+	err = m.followSource(ctx, latest.LeasedCount)
+	if errors.Is(err, errExceedsLimits) && m.state.Revision < m.replayEndRevision {
 		return fmt.Errorf("%w; etcd saved it after revision %d, and omitting it would split a transaction; %s", err, m.state.Revision, overwriteAdvice)
 	}
 	return err
+}
+
+func (m *Migration) newSnapshot(revision int64) *Snapshot {
+	return &Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout, Revision: revision}
 }
 
 func (m *Migration) getTimeout() time.Duration { return cmp.Or(m.CallTimeout, Timeout) }
@@ -164,11 +140,11 @@ func (m *Migration) readHeader(ctx context.Context, options ...clientv3.OpOption
 }
 
 func (m *Migration) newRestoredError(evidence string) error {
-	return fmt.Errorf("etcd was restored from an older copy after its revision %d was copied: %s; %s", m.state.Revision, evidence, overwriteAdvice)
+	return fmt.Errorf("etcd was restored from an older copy after its revision %d was copied: %s; %s", m.state.getLatestRevision(), evidence, overwriteAdvice)
 }
 
 func (m *Migration) checkRevision(header *pb.ResponseHeader) error {
-	if header.Revision < m.state.Revision {
+	if header.Revision < m.state.getLatestRevision() {
 		return m.newRestoredError(fmt.Sprint("it is at revision ", header.Revision))
 	}
 	return nil

@@ -2,9 +2,7 @@ package migration
 
 import (
 	"context"
-	"fmt"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -16,87 +14,38 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
-func TestMigrationFollowsResumesAndKeepsOtherKeys(t *testing.T) {
+func TestMigrationFollowsAndResumes(t *testing.T) {
 	f := startFixture(t)
 	lease, err := f.source.Grant(t.Context(), 600)
 	require.NoError(t, err)
-	f.writeDestination(client.NewPut("own", nil))
 	f.fillSource("a/", 1200)
 	f.fillSource("b/", 1300)
 	f.writeSource(clientv3.OpPut("lock", "", clientv3.WithLease(lease.ID)))
-	require.Len(t, f.listDifferentKeys(), 2501)
+	require.Len(t, f.listDifferentKeys(), 2500)
 	require.NoError(t, f.migrate(func() {
 		f.writeSource(clientv3.OpDelete("a/", clientv3.WithPrefix()), clientv3.OpPut("b/000003", "2"), clientv3.OpPut("b/000004", "", clientv3.WithLease(lease.ID)))
 		f.writeSource(clientv3.OpPut("short-lived", ""))
 		f.writeSource(clientv3.OpDelete("short-lived"))
 	}))
-	require.Equal(t, []string{"own"}, f.listDifferentKeys())
-
-	f.writeDestination(client.NewPut("lock", nil))
-	f.writeSource(clientv3.OpDelete("b/000005"), clientv3.OpPut("b/000003", "3"), clientv3.OpDelete("lock"))
-	require.NoError(t, f.migrate())
-	require.Equal(t, []string{"lock", "own"}, f.listDifferentKeys())
-
-	f.writeSource(clientv3.OpDelete("b/000006"))
-	f.compactSource(f.writeSource(clientv3.OpPut("b/000003", "4")))
-	require.ErrorContains(t, f.migrate(), "has compacted")
-	f.requireOverwriteMakesSidesEqual()
-
-	f.writeSource(clientv3.OpPut("b/000007", "2"))
-	f.compactSource(f.writeSource(clientv3.OpPut("b/000003", "5")))
-	require.NoError(t, f.migrate(), "an unchanged copy needs no history")
 	require.Empty(t, f.listDifferentKeys())
 
-	f.writeSource(clientv3.OpDelete("b/000007"))
-	f.compactSource(f.writeSource(clientv3.OpPut("b/000003", "6")))
-	require.ErrorContains(t, f.migrate(), `etcd lacks key "b/000007"`)
-	require.Equal(t, []string{"b/000003", "b/000007"}, f.listDifferentKeys())
+	f.writeSource(clientv3.OpDelete("b/000005"), clientv3.OpPut("b/000003", "3"), clientv3.OpDelete("lock"))
+	require.NoError(t, f.migrate())
+	require.Empty(t, f.listDifferentKeys())
 }
 
-func TestMigrationNeverUndoesAChangeInTidemark(t *testing.T) {
-	const key = "policy/alice"
-	deny, allow := client.NewPut(key, []byte("deny")), clientv3.OpPut(key, "allow again")
-	for name, test := range map[string]struct {
-		change       client.Operation
-		sourceChange clientv3.Op
-		isFollowing  bool
-	}{
-		"put, then a rerun":                    {deny, clientv3.OpPut("other", ""), false},
-		"delete, then a rerun":                 {client.NewDelete(key), clientv3.OpPut("other", ""), false},
-		"put, then a put in etcd and a rerun":  {deny, allow, false},
-		"put, then a put in etcd":              {deny, allow, true},
-		"put, then a delete in etcd":           {deny, clientv3.OpDelete(key), true},
-		"delete, then a put in etcd":           {client.NewDelete(key), allow, true},
-		"put of a new key, then a put in etcd": {client.NewPut("new", []byte("deny")), clientv3.OpPut("new", "allow"), true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			f.writeSource(clientv3.OpPut(key, "allow"))
-			changeBothSides := func() {
-				f.writeDestination(test.change)
-				f.writeSource(test.sourceChange)
-			}
-			expected := fmt.Sprintf("key %q was changed in Tidemark", test.change.Key)
-			if test.isFollowing {
-				require.ErrorContains(t, f.migrate(changeBothSides), expected)
-			} else {
-				require.NoError(t, f.migrate())
-				changeBothSides()
-			}
-			require.ErrorContains(t, f.migrate(), expected)
-			require.Equal(t, string(test.change.Value), f.readDestination(test.change.Key))
-		})
-	}
-}
-
-func TestKeyThatIsEqualAgainIsFollowedAgain(t *testing.T) {
+func TestAnyDifferenceIsRefusedOnceTheCopiedRevisionIsCompacted(t *testing.T) {
 	f := startFixture(t)
-	f.writeSource(clientv3.OpPut("key", "1"))
-	require.NoError(t, f.migrate(func() {
-		f.writeDestination(client.NewPut("key", []byte("2")))
-		f.writeSource(clientv3.OpPut("key", "2"))
-	}, func() { f.writeSource(clientv3.OpPut("key", "3")) }))
-	require.Equal(t, "3", f.readDestination("key"))
+	f.writeSource(clientv3.OpPut("policy", "deny"))
+	require.NoError(t, f.migrate())
+	f.compactSource(f.writeSource(clientv3.OpPut("policy", "deny")))
+	require.NoError(t, f.migrate(), "an equal copy needs no history")
+	for _, change := range []clientv3.Op{clientv3.OpPut("policy", "allow"), clientv3.OpDelete("policy"), clientv3.OpPut("policy", "new")} {
+		f.compactSource(f.writeSource(change))
+		require.ErrorContains(t, f.migrate(), `key "policy" differs, and etcd has compacted`)
+		require.Equal(t, []string{"policy"}, f.listDifferentKeys())
+		f.requireOverwriteMakesSidesEqual()
+	}
 }
 
 // The oversized value ends a copy after its first chunks were saved.
@@ -108,10 +57,7 @@ func TestInterruptedCopyResumesAndNamesTheKeyAtFault(t *testing.T) {
 	require.ErrorContains(t, f.migrate(), `key "b/oversized" cannot be copied: value has 1048577 bytes`)
 	require.Equal(t, "allow", f.readDestination("a/000001"))
 
-	f.writeDestination(client.NewDelete("a/000001"))
-	f.compactSource(f.writeSource(clientv3.OpDelete("b/oversized"), clientv3.OpPut("a/000002", "deny"), clientv3.OpDelete("a/000003")))
-	require.ErrorContains(t, f.migrate(), `key "a/000001" was changed in Tidemark`)
-	f.writeSource(clientv3.OpDelete("a/000001"))
+	f.writeSource(clientv3.OpDelete("b/oversized"), clientv3.OpPut("a/000002", "deny"), clientv3.OpDelete("a/000003"))
 	require.ErrorContains(t, f.migrate(func() {
 		require.Empty(t, f.listDifferentKeys())
 		f.writeSource(clientv3.OpPut("a/000004", "deny"), oversized)
@@ -158,7 +104,7 @@ func TestRestoredSourceIsDetected(t *testing.T) {
 				<-isCopied
 			})
 			testnode.StartEtcdAt(t, address, peerAddress, restoredDirectory)
-			require.ErrorContains(t, <-result, "etcd was restored from an older copy")
+			require.ErrorContains(t, <-result, "was restored from an older copy")
 			require.Equal(t, "deny", f.readDestination("policy"))
 			f.requireOverwriteMakesSidesEqual()
 		})
@@ -222,14 +168,12 @@ func TestOverwriteMakesATemporaryKeyPermanent(t *testing.T) {
 func TestOtherKeysUnderTheStatePrefixAreNotDeleted(t *testing.T) {
 	f := startFixture(t)
 	f.writeSource(clientv3.OpPut("policy", "deny"))
-	f.writeDestination(client.NewPut("team/flag", nil))
+	f.writeDestination(client.NewPut("team/flag", []byte("on")))
 	for _, overwrites := range []bool{false, true} {
 		m := f.newMigration()
 		m.StatePrefix, m.Overwrites = "team", overwrites
-		require.ErrorContains(t, f.runMigration(m), `key "team/flag" does not hold the progress`)
-		records, err := m.listRecords(testnode.NewContext(t), "team")
-		require.NoError(t, err)
-		require.Len(t, records, 1)
+		require.NoError(t, f.runMigration(m))
+		require.Equal(t, "on", f.readDestination("team/flag"))
 	}
 }
 
@@ -271,17 +215,4 @@ type interceptingKV struct {
 func (i interceptingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	i.onGet(key)
 	return i.KV.Get(ctx, key, options...)
-}
-
-func TestOverwriteContinuesAfterAWriteInTidemark(t *testing.T) {
-	f := startFixture(t)
-	f.fillSource("b/", pageRecordCount+1)
-	f.writeDestination(client.NewPut("c/busy", nil), client.NewPut("c/idle", nil))
-	var interruption sync.Once
-	f.source.KV = interceptingKV{f.source.KV, func(key string) {
-		if strings.HasPrefix(key, "b/") { // It is etcd's second page, so Tidemark's keys have been listed.
-			interruption.Do(func() { f.writeDestination(client.NewPut("c/busy", nil)) })
-		}
-	}}
-	f.requireOverwriteMakesSidesEqual()
 }

@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/model/kv"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -44,7 +42,7 @@ func TestPutsOfARestoredAndCompactedSourceAreNotCopied(t *testing.T) {
 		f.writeSource(clientv3.OpPut("policy", "allow"))
 		f.compactSource(f.writeSource(clientv3.OpPut("policy", "allow")))
 	})
-	knownbug.ExpectFailure(t, "K270", err, `key policy is "allow"`)
+	require.NoError(t, err)
 }
 
 // copyFirstChunk leaves a first copy of etcd's revision 3 unfinished.
@@ -87,27 +85,22 @@ func advanceSourceRevision(f *fixture) {
 	}
 }
 
-// overwriteFirstChunk is copyFirstChunk followed by an unfinished overwrite, which copies that chunk again.
-func overwriteFirstChunk(f *fixture) {
-	copyFirstChunk(f)
-	f.writeDestination(client.NewDelete("policy"), client.NewDelete("rules"))
-	m := f.newMigration()
-	m.Overwrites = true
-	require.ErrorIs(f.t, f.runMigration(m), errExceedsLimits)
-	require.Equal(f.t, "deny", f.readDestination("policy"))
-}
-
-func TestKeyLostByASourceRestoredDuringAnOverwriteIsNotDeleted(t *testing.T) {
-	require.NoError(t, checkRestoreIsDetected(t, overwriteFirstChunk, advanceSourceRevision))
-}
-
 func TestDeleteLostByASourceRestoredDuringTheFirstCopyIsNotUndone(t *testing.T) {
 	require.NoError(t, checkRestoreIsDetected(t, copyPolicyDelete, func(f *fixture) {
 		f.writeSource(clientv3.OpPut("policy", "deny"))
 		advanceSourceRevision(f)
-		f.writeDestination(client.NewPut("rules", []byte("equal"))) // Only the key policy differs from its copy.
-		f.writeSource(clientv3.OpPut("rules", "equal"))
 	}))
+}
+
+func TestInterruptedOverwriteNeedsTheFlagAgain(t *testing.T) {
+	f := startFixture(t)
+	copyFirstChunk(f)
+	m := f.newMigration()
+	m.Overwrites = true
+	require.ErrorIs(t, f.runMigration(m), errExceedsLimits)
+	f.writeSource(clientv3.OpDelete("zone"))
+	require.ErrorContains(t, f.migrate(), "repeat that flag")
+	f.requireOverwriteMakesSidesEqual()
 }
 
 // copyPolicyDelete is copyFirstChunk followed by a second unfinished attempt, which deletes a key.
@@ -127,14 +120,7 @@ func TestOrdinaryChangesDuringAnUnfinishedCopyAreNoRestore(t *testing.T) {
 				require.ErrorIs(f.t, f.migrate(), errExceedsLimits)
 			}
 		},
-		"delete":     copyPolicyDelete,
-		"compaction": func(f *fixture) { f.compactSource(f.writeSource(clientv3.OpPut("policy", "allow"))) },
-		"overwrite": func(f *fixture) {
-			f.writeSource(clientv3.OpPut("policy", "allow"))
-			m := f.newMigration()
-			m.Overwrites = true
-			require.ErrorIs(f.t, f.runMigration(m), errExceedsLimits)
-		},
+		"delete": copyPolicyDelete,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
