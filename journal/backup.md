@@ -23,7 +23,7 @@ Expired keys that the writer has not deleted are in the digest, so they are in t
 The file holds values as the node stores them. A restore must decode each one for its hash, and compresses it again, which also serves backups of versions 1 to 3.
 Each frame is tagged as snapshot or tail, so a later tail can extend a backup.
 
-The three algorithms and their spools had 704 lines. The new writer has 130, the node's side 370, and the new reader 135, beside the old reader, which stays. So the estimate of 500 fewer lines was wrong.
+The three algorithms and their spools had 704 lines. The new writer has 125, the node's side about 370, and the new reader 126, beside the old reader, which stays. So the estimate of 500 fewer lines was wrong.
 
 | Deleted test | Successor |
 |---|---|

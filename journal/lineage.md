@@ -25,8 +25,8 @@ A replica on an unrelated cluster's directory no longer exits with a failure whe
 A running replica whose cluster was replaced by `init` serves stale reads until `fleet rejoin`, as in a partition.
 
 ## Removed
-The counting and ranking, `ReplacedError` and `WaitForRejoin` had 215 lines of product code. The review's estimate of 450 included the choice of an empty replica's cluster, which has no lineage to go by, and stays.
-The detector, its rows and its probes have 230.
+The counting and ranking, `ReplacedError` and `WaitForRejoin` had 220 lines of product code. The review's estimate of 450 included the choice of an empty replica's cluster, which has no lineage to go by, and stays.
+The detector, its rows and its probes have 227.
 
 | Deleted test | Successor |
 |---|---|
