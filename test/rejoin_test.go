@@ -66,7 +66,7 @@ func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
 	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
 	command := "tidemark fleet rejoin " + oldID
 	testnode.WaitUntil(t, "the old replica names the command", func() bool {
-		return strings.Contains(c.runScript(exitSuccess, "tidemark get a --timeout 1s --endpoint "+address+" || true"), command)
+		return strings.Contains(c.runScript(exitSuccess, "tidemark status --endpoint "+address+" || true"), command)
 	})
 	testnode.WaitUntil(t, "the embedded replica refuses reads", func() bool {
 		_, err := embedded.Get(t.Context(), "a", nil)

@@ -50,10 +50,6 @@ func (n *Replicator) hasOtherClusterID(status *peerpb.NodeStatus) bool {
 	return own != nil && len(status.GetClusterId()) > 0 && !bytes.Equal(own, status.ClusterId)
 }
 
-func (n *Replicator) hasOtherClusterName(status *peerpb.NodeStatus) bool {
-	return areDifferentNames(cmp.Or(n.getClusterName(), n.options.ClusterName), status.ClusterName)
-}
-
 // areDifferentNames treats "" as unknown.
 func areDifferentNames(a, b string) bool { return a != "" && b != "" && a != b }
 

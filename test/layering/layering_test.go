@@ -22,7 +22,7 @@ var allowedImports = map[string][]string{
 	"transport": {"platform", "model"},
 	"replica":   {"platform", "model", "store", "transport"},
 	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "config", "api"},
-	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "serving/admission", "serving/auth", "serving/forward", "config"},
+	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "replica/roster/ownership", "serving/admission", "serving/auth", "serving/forward", "config"},
 	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "api"},
 	"dev":       {"platform", "config", "transport", "serving/auth", "voter", "node", "api", "client"},
 	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "dev", "api", "client"},
@@ -83,6 +83,10 @@ func TestServingCodeCannotImportUnsavedData(t *testing.T) {
 func TestLibrariesLinkNoFaultOrTestPackage(t *testing.T) {
 	assertNoDependency(t, "embed", "testing", "dev", "model/batch/batchtest")
 	assertNoDependency(t, "client", "testing", "dev")
+}
+
+func TestTransportHoldsNoAuthorization(t *testing.T) {
+	assertNoDependency(t, "internal/transport/...", "model/access")
 }
 
 func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {

@@ -306,7 +306,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: forward the registration of another name",
-		[]edit{{"replica/roster/indirect_registration.go", "peerpb.AuthorizeRosterUpdate(head.Cluster, caller, submitted)", "error(nil)"}},
+		[]edit{{"replica/roster/indirect_registration.go", "ownership.AuthorizeUpdate(head.Cluster, caller, submitted)", "error(nil)"}},
 		"node.TestVoterForwardsOnlyTheCallersOwnRegistration",
 	},
 	{

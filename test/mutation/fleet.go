@@ -218,7 +218,7 @@ var fleetMutations = []mutation{
 	},
 	{
 		"fleet: let a replica change the entry of another certificate",
-		[]edit{{"transport/peerpb/authorize_roster.go", "update == nil || sender.Role == identity.RoleVoter", "update == nil || sender.Role != identity.RoleClient"}},
+		[]edit{{"replica/roster/ownership/ownership.go", "update == nil || sender.Role == identity.RoleVoter", "update == nil || sender.Role != identity.RoleClient"}},
 		"voter/sequencer.TestReplicaChangesOnlyItsOwnRosterEntries",
 	},
 	{

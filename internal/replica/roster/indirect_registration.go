@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -54,7 +55,7 @@ func (s fleetServer) ForwardRegistration(ctx context.Context, request *peerpb.Fo
 	}
 	caller, err := a.options.Authenticate(ctx)
 	if err == nil {
-		err = peerpb.AuthorizeRosterUpdate(head.Cluster, caller, submitted)
+		err = ownership.AuthorizeUpdate(head.Cluster, caller, submitted)
 	}
 	if err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())

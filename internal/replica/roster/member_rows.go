@@ -12,6 +12,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -92,7 +93,7 @@ func (r *rowResolver) findOwnLocation(state *clusterstate.State, owner string) L
 	own, private := r.options.Entry, r.getPrivateLocation(owner)
 	entry := findInBothTables(state, own.Location)
 	isReplaced := r.wasRegistered && entry != nil && entry.GetProcessID() != own.MemberId
-	isForeign := !entry.IsWritableBy(owner) && !own.IsVoter
+	isForeign := !ownership.IsWritableBy(entry, owner) && !own.IsVoter
 	r.wasForeign = r.wasForeign || isForeign
 	if isForeign || isReplaced || !r.wasForeign && findInBothTables(state, private) != nil {
 		return private

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -51,7 +52,7 @@ func removePredecessors(change update, own Entry) {
 			entry := peerpb.DecodeRosterEntry(value)
 			// The earlier directory of a member of an earlier release with --serve-stale may still exist elsewhere.
 			// A row of the process itself accounts for its reads until it has applied the registration.
-			if entry.ListenerId == own.ListenerId && entry.IsWritableBy(own.Owner) && !entry.ServesStale && entry.GetProcessID() != own.MemberId {
+			if entry.ListenerId == own.ListenerId && ownership.IsWritableBy(entry, own.Owner) && !entry.ServesStale && entry.GetProcessID() != own.MemberId {
 				change.removeEntry(table, Location(key))
 			}
 		}

@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // applyAs applies update, and requires that owner may change each of its rows.
 func (j *testJournal) applyAs(owner string, update *peerpb.StateUpdate) {
 	for _, change := range peerpb.DecodeStateRows(update.Changes) {
-		require.True(j.t, findInBothTables(j.head.State, Location(change.Key)).IsWritableBy(owner))
+		require.True(j.t, ownership.IsWritableBy(findInBothTables(j.head.State, Location(change.Key)), owner))
 	}
 	require.True(j.t, j.applyUpdate(update))
 }

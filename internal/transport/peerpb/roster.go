@@ -34,11 +34,6 @@ func (e *RosterEntry) GetProcessID() uint64 {
 // GetMemberCount returns the number of nodes that the row stands for.
 func (e *RosterEntry) GetMemberCount() uint64 { return max(1, e.GetMergedCount()) }
 
-// IsWritableBy reports whether a replica whose FormatOwner is owner may replace or remove the entry, which may be nil.
-func (e *RosterEntry) IsWritableBy(owner string) bool {
-	return e == nil || !e.IsPlaceholder() && (e.Owner == "" || e.Owner == owner)
-}
-
 // FormatOwner returns the RosterEntry.Owner of the entries that node registers. It stays the same when the certificate is renewed.
 func FormatOwner(node identity.Client) string {
 	if node.Role == "" {

@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -61,7 +62,7 @@ func (s *Sequencer) authorizeWrite(entry *batch.Entry, write *peerpb.ForwardedWr
 	s.authorizer.selectRights(s.builder.GetCluster().State, sender, client)
 	err := s.authorizer.checkWrite(write)
 	if err == nil {
-		err = cmp.Or(s.authorizeLeases(write, scans), peerpb.AuthorizeRosterUpdate(s.builder.GetCluster(), sender.Identity, write.GetStateUpdate()))
+		err = cmp.Or(s.authorizeLeases(write, scans), ownership.AuthorizeUpdate(s.builder.GetCluster(), sender.Identity, write.GetStateUpdate()))
 	}
 	if err == nil {
 		return true

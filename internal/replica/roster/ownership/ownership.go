@@ -1,4 +1,5 @@
-package peerpb
+// Package ownership decides which entries of the roster a node may change. The writer applies it, and so does a node that registers another.
+package ownership
 
 import (
 	"fmt"
@@ -7,23 +8,24 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// AuthorizeRosterUpdate returns an error if sender is a replica, and update changes an
+// AuthorizeUpdate returns an error if sender is a replica, and update changes an
 // entry that a certificate of another name has registered, or registers one for another name (I13).
-func AuthorizeRosterUpdate(cluster batch.Cluster, sender identity.Client, update *StateUpdate) error {
+func AuthorizeUpdate(cluster batch.Cluster, sender identity.Client, update *peerpb.StateUpdate) error {
 	if update == nil || sender.Role == identity.RoleVoter {
 		return nil
 	}
-	owner := FormatOwner(sender)
-	for _, change := range DecodeStateRows(update.Changes) {
+	owner := peerpb.FormatOwner(sender)
+	for _, change := range peerpb.DecodeStateRows(update.Changes) {
 		// An expired member keeps its location, or the next member to expire there would replace its row.
 		for _, table := range clusterstate.MemberTables {
-			if !DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)).IsWritableBy(owner) {
+			if !IsWritableBy(peerpb.DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)), owner) {
 				return fmt.Errorf("%w: %v may not change a roster entry that it has not registered", access.ErrDenied, sender)
 			}
 		}
-		entry := DecodeRosterEntry(change.Value)
+		entry := peerpb.DecodeRosterEntry(change.Value)
 		if entry == nil {
 			continue
 		}
@@ -32,4 +34,9 @@ func AuthorizeRosterUpdate(cluster batch.Cluster, sender identity.Client, update
 		}
 	}
 	return nil
+}
+
+// IsWritableBy reports whether a replica whose peerpb.FormatOwner is owner may replace or remove entry, which may be nil.
+func IsWritableBy(entry *peerpb.RosterEntry, owner string) bool {
+	return entry == nil || !entry.IsPlaceholder() && (entry.Owner == "" || entry.Owner == owner)
 }
