@@ -2867,9 +2867,11 @@ type NodeStatus struct {
 	// The cluster's format version, as far as the node has applied the journal. Release 0.2.0 reports 0.
 	FormatVersion uint32 `protobuf:"varint,22,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// What an operator should correct on this node.
-	Warnings      []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Whether one voter may be reverted with its memory, and otherwise how to gain that. Empty until the node has joined a cluster.
+	RollbackProtection string `protobuf:"bytes,41,opt,name=rollback_protection,json=rollbackProtection,proto3" json:"rollback_protection,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3061,6 +3063,13 @@ func (x *NodeStatus) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetRollbackProtection() string {
+	if x != nil {
+		return x.RollbackProtection
+	}
+	return ""
 }
 
 type WatchRequest struct {
@@ -3853,7 +3862,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
 	"\x06values\x18\a \x03(\tR\x06values\x12,\n" +
 	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\x05\n" +
+	"\x10GetStatusRequest\"\xc0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3882,7 +3891,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fseconds_left\x18\x14 \x01(\x01R\vsecondsLeft\x12(\n" +
 	"\x10fleet_timeout_ms\x18\x15 \x01(\x04R\x0efleetTimeoutMs\x12%\n" +
 	"\x0eformat_version\x18\x16 \x01(\rR\rformatVersion\x12\x1a\n" +
-	"\bwarnings\x18( \x03(\tR\bwarnings\"\x8b\x01\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\x12/\n" +
+	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\"\x8b\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +

@@ -48,7 +48,7 @@ func listStatusFields(status *api.NodeStatus) []field {
 		{"cursor", status.Cursor}, {"epoch", status.Epoch}, {"writer", status.Writer},
 		{"trim_cursor", status.TrimCursor}, {"upstream", status.Upstream},
 		{"key_count", status.KeyCount}, {"cluster_id", status.ClusterId}, {"version", status.Version},
-		{"phase", status.Phase},
+		{"phase", status.Phase}, {"rollback_protection", status.RollbackProtection},
 	}
 	if status.TotalBytes > 0 {
 		fields = append(fields, field{"copied_bytes", status.CopiedBytes}, field{"total_bytes", status.TotalBytes}, field{"seconds_left", math.Ceil(status.SecondsLeft)})

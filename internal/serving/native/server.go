@@ -52,8 +52,9 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		TotalBytes:  uint64(status.TotalBytes),
 		SecondsLeft: status.TimeLeft.Seconds(),
 
-		FleetTimeoutMs: uint64(status.FleetTimeout.Milliseconds()),
-		FormatVersion:  s.service.GetFormatVersion(),
+		FleetTimeoutMs:     uint64(status.FleetTimeout.Milliseconds()),
+		RollbackProtection: s.service.DescribeRollbackProtection(),
+		FormatVersion:      s.service.GetFormatVersion(),
 	}
 	if status.IsVoter {
 		response.Role = "voter"
