@@ -78,7 +78,7 @@ func TestDevCommandsKeepTheManifestCurrent(t *testing.T) {
 	runCommand(t, exitSuccess, "dev", "remove-replica", restarted.Name)
 
 	report, _ := runCommand(t, exitSuccess, "check", "--faults", "--seed", "1", "--duration", "1s", "--writers", "22", "--exclusive")
-	require.Regexp(t, `P1 every node keeps every saved write +33 +0\n`, report)
+	require.Regexp(t, `P1 every node keeps every saved write +36 +0\n`, report)
 
 	nodes := dev.getNodes()
 	runCommand(t, exitSuccess, "dev", "fault", "pause", "eu-west")

@@ -84,7 +84,7 @@ func checkEtcdctl(t *testing.T, address string) {
 		{"member list", `(?s)^(\w+, started, \S+-voter-\d, [^\n]+, false\n){6}\w+, started, ap-south-replica-1, [^\n]+, true\n$`},
 		{"alarm list", "^$"},
 		{"endpoint status -w json", `"version":"3.6.0"`},
-		{"endpoint health --cluster -w json", `^\[(\{[^}]+"health":true[^}]+\},?){6}\]`},
+		{"endpoint health --cluster -w json", `^\[(\{[^}]+"health":true[^}]+\},?){7}\]`},
 	} {
 		require.Regexp(t, step[1], runEtcdctl("", step[0]), step[0])
 	}

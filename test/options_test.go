@@ -137,7 +137,7 @@ var optionCases = []optionCase{
 		require.Error(c.t, c.tryWrite(2*time.Second, &api.WriteOptions{WaitFleet: &api.FleetOptions{}}))
 	}},
 	{"FleetOptions.regions", withSilentMember, networkAPIs, map[string]string{embeddedAPI: readsOnly}, func(c optionCall) {
-		require.Equal(c.t, 2, c.requireWrite(&api.WriteOptions{WaitFleet: &api.FleetOptions{Regions: []string{"eu-west"}}}).confirmedCount)
+		require.Equal(c.t, 3, c.requireWrite(&api.WriteOptions{WaitFleet: &api.FleetOptions{Regions: []string{"eu-west"}}}).confirmedCount)
 	}},
 	{"FleetOptions.accept_expired", withExpiredMember, networkAPIs, map[string]string{embeddedAPI: readsOnly}, func(c optionCall) {
 		require.Positive(c.t, c.requireWrite(&api.WriteOptions{WaitFleet: &api.FleetOptions{AcceptExpired: new(true)}}).confirmedCount)
@@ -207,7 +207,7 @@ func TestEveryAPIAppliesEveryOption(t *testing.T) {
 	s.injectAction(devcluster.ActionIsolate, farthestRegion)
 	checkOptionCases(t, withSilentMember, drivers, data)
 	s.runFleetCommand(exitSuccess, "admin set member-timeout 8s")
-	s.runFleetCommand(exitSuccess, "fleet wait")
+	s.runFleetCommand(exitSuccess, "fleet wait --accept-expired")
 	checkOptionCases(t, withExpiredMember, drivers, data)
 
 	data.newVersion = native.requireWrite(&api.WriteOptions{}).cursor
