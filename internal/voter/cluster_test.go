@@ -40,7 +40,8 @@ type testCluster struct {
 	nodes  []*testNode
 	limits consensus.Limits
 	// logSegmentSize is 0 for the default size.
-	logSegmentSize int64
+	logSegmentSize        int64
+	archiveBacklogPercent atomic.Int64
 }
 
 type testNode struct {
@@ -114,6 +115,7 @@ func (n *testNode) startNode() {
 		TTLClock: n.ttlClock, LogSegmentSize: n.cluster.logSegmentSize,
 		Config: &n.config, FS: n.fs, Clock: clock.System{}, Network: n.linkNetwork, Store: n.store,
 		Liveness: n.liveness, CatchUp: copier.CatchUp, Logger: logger, Limits: n.cluster.limits,
+		GetArchiveBacklog: func() float64 { return float64(n.cluster.archiveBacklogPercent.Load()) / 100 },
 	})
 	require.NoError(t, err)
 	n.forwarder = forward.New(forward.Options{Store: n.store.Reader, Network: testNetwork, Clock: clock.System{}, Logger: logger})

@@ -11,6 +11,11 @@ func init() { mutations = append(mutations, historyFileMutations...) }
 // historyFileMutations removes each rule that makes the voters' files hold every saved change, and no purged one.
 var historyFileMutations = []mutation{
 	{
+		"history: give the throttle no backlog",
+		[]edit{{"voter/core.go", "if c.getArchiveBacklog != nil {", "if false {"}},
+		"voter.TestWriteWaitsUntilTheArchivesCatchUp",
+	},
+	{
 		"history: trim a large delete before it is archived",
 		[]edit{{"store/archive_pin.go", " - (end.totalDeletes - start.totalDeletes)", ""}},
 		"store/archive.TestBacklogCountsPutsButOnlyTheBytesOfDeletes",

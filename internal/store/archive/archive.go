@@ -71,6 +71,8 @@ type state struct {
 	failure      error
 	failureCount int
 	gaps         spanSet
+	// isRetrying is true from a failure until the next file is finished.
+	isRetrying bool
 	// CopyFiles has copied all that it could of uncopiable.
 	uncopiable spanSet
 }
@@ -158,7 +160,7 @@ func (a *Archive) Maintain() (more bool, err error) {
 	pinnedCursor := a.getDurableCursor()
 	a.failure = err
 	if err != nil {
-		a.failureCount++
+		a.failureCount, a.isRetrying = a.failureCount+1, true
 		pinnedCursor = 0 // The store may need the space that trimming frees.
 	}
 	a.publishContents()
@@ -291,6 +293,7 @@ func (a *Archive) finishFile() error {
 		a.cursor = builder.AfterCursor
 		return err
 	}
+	a.isRetrying = false
 	return a.directory.Sync()
 }
 

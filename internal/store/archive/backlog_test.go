@@ -36,8 +36,15 @@ func TestFailedArchiveWarnsAndThrottlesNoWrite(t *testing.T) {
 	f.advanceTime(maxFileDuration)
 	f.sealBatch()
 	require.Error(t, f.runArchive())
-	_, isArchiving := f.archive.GetBacklog()
-	require.False(t, isArchiving)
 	require.Equal(t, 1, f.archive.GetStats().FailureCount)
 	require.Contains(t, f.archive.GetStats().ListWarnings()[0], "cannot archive")
+
+	f.fs.Heal()
+	_, err := f.archive.Maintain()
+	require.NoError(t, err)
+	_, isArchiving := f.archive.GetBacklog()
+	require.False(t, isArchiving, "the next sync may fail again")
+	require.NoError(t, f.archive.flushFile())
+	_, isArchiving = f.archive.GetBacklog()
+	require.True(t, isArchiving)
 }

@@ -54,7 +54,7 @@ func (a *Archive) isExpired(file *summary, head *store.Head) bool {
 func (a *Archive) wouldRetain(file *summary, current *contents, head *store.Head) bool {
 	size := file.getSize() + current.getFullFileSize() // That is for the unfinished file.
 	for _, held := range current.files {
-		if held.LastCursor > file.LastCursor {
+		if held.LastCursor >= file.LastCursor && !held.hasSameContent(file) {
 			size += held.getSize()
 		}
 	}

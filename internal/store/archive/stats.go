@@ -41,7 +41,7 @@ func (a *Archive) GetStats() Stats {
 // GetBacklog returns store.Reader.GetBacklog for the changes that are not archived yet, unless the archive fails or keeps nothing.
 func (a *Archive) GetBacklog() (backlog float64, isArchiving bool) {
 	current := a.published.Load()
-	if current.failure != nil || current.maxSize <= 0 {
+	if current.isRetrying || current.maxSize <= 0 {
 		return 0, false
 	}
 	return a.options.Store.GetBacklog(current.cursor), true
