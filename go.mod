@@ -33,11 +33,18 @@ require (
 	github.com/vishvananda/netns v0.0.5
 )
 
-require github.com/KimMachineGun/automemlimit v1.0.2
+require (
+	github.com/KimMachineGun/automemlimit v1.0.2
+	github.com/spiffe/go-spiffe/v2 v2.9.0
+)
 
 require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 
-require github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+require (
+	github.com/Microsoft/go-winio v0.6.2 // indirect
+	github.com/go-jose/go-jose/v4 v4.1.5 // indirect
+	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -80,7 +80,7 @@ groups:
           summary: The disk of {{ $labels.instance }} returned corrupt values.
           runbook: Failed disk
       - alert: TidemarkCertificateExpiring
-        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < clamp_max(tidemark_certificate_lifetime_seconds / 6, 14 * 86400)
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.

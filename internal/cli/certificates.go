@@ -19,7 +19,8 @@ func newCertificatesCommand() *cobra.Command {
 		Use:   "certs DIR",
 		Short: "Make a CA and certificates for a trial",
 		Long: `Make a CA in DIR, unless it has one, and issue ROLE-NAME.pem and ROLE-NAME-key.pem for each name.
-Without any name, issue one certificate named "trial" for each role.`,
+Without any name, issue one certificate named "trial" for each role.
+A client's name can be a SPIFFE ID. Its file name then omits spiffe:// and has + for each slash.`,
 		Example: "  tidemark certs tls --voter v1,v2,v3 --replica edge --client billing --administrator ops",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

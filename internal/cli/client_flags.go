@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"slices"
@@ -35,7 +36,10 @@ type clientFlags struct {
 	timeout      time.Duration
 	output       string
 	tls          config.TLS
-	flagSet      *pflag.FlagSet
+	workloadAPI  string
+	// tlsConfig is the result of the first loadNetwork.
+	tlsConfig *tls.Config
+	flagSet   *pflag.FlagSet
 	// acceptsExpired is false unless the command has the flag --accept-expired.
 	acceptsExpired bool
 }
@@ -51,6 +55,8 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	flags.StringVar(&f.tls.CAFile, "tls-ca", os.Getenv("TIDEMARK_TLS_CA"), "CA certificate `file` ($TIDEMARK_TLS_CA)")
 	flags.StringVar(&f.tls.CertificateFile, "tls-cert", os.Getenv("TIDEMARK_TLS_CERT"), "certificate `file` ($TIDEMARK_TLS_CERT)")
 	flags.StringVar(&f.tls.KeyFile, "tls-key", os.Getenv("TIDEMARK_TLS_KEY"), "private key `file` ($TIDEMARK_TLS_KEY)")
+	flags.StringVar(&f.workloadAPI, "workload-api", os.Getenv("TIDEMARK_WORKLOAD_API"),
+		"take the certificate from the SPIFFE Workload API at this `address` ($TIDEMARK_WORKLOAD_API)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("output",
 		cobra.FixedCompletions([]string{outputText, outputJSON}, cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(*cobra.Command, []string) error { return f.validateValues() }
@@ -70,7 +76,19 @@ func (f *clientFlags) validateValues() error {
 	if f.timeout <= 0 {
 		return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
 	}
-	return cmp.Or(f.validateTarget(), f.tls.Validate())
+	return cmp.Or(f.validateTarget(), f.validateCredentials())
+}
+
+func (f *clientFlags) validateCredentials() error {
+	switch {
+	case f.workloadAPI == "":
+		return f.tls.Validate()
+	case f.tls.CertificateFile != "" || f.tls.KeyFile != "":
+		return newUsageError("--workload-api supplies the certificate, but --tls-cert or --tls-key is set too: use only one of them")
+	case f.tls.CAFile == "":
+		return newUsageError("--workload-api needs --tls-ca, the CA that signs the cluster's nodes")
+	}
+	return nil
 }
 
 // validateTarget refuses a command line that could reach another cluster than
@@ -142,12 +160,22 @@ func (f *clientFlags) resolveNodes() ([]devcluster.NodeSpec, error) {
 var processDialer rpc.Dialer
 
 // loadNetwork returns the network of commands that call a service other than the native API.
-func (f *clientFlags) loadNetwork() (transport.Network, error) {
-	credentials, err := auth.LoadCredentials(f.tls)
-	if err != nil {
-		return transport.Network{}, err
+func (f *clientFlags) loadNetwork() (_ transport.Network, err error) {
+	if f.tlsConfig == nil {
+		f.tlsConfig, err = f.loadTLSConfig()
 	}
-	return transport.Network{Dialer: &processDialer, TLS: credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)}, nil
+	return transport.Network{Dialer: &processDialer, TLS: f.tlsConfig}, err
+}
+
+// loadTLSConfig returns nil if TLS is off. The connection to the Workload API lasts as long as the process.
+func (f *clientFlags) loadTLSConfig() (*tls.Config, error) {
+	if f.workloadAPI == "" {
+		return auth.LoadClientConfig(f.tls)
+	}
+	ctx, cancel := f.withTimeout(context.Background())
+	defer cancel()
+	tlsConfig, _, err := auth.OpenWorkloadConfig(ctx, f.workloadAPI, f.tls.CAFile)
+	return tlsConfig, err
 }
 
 // resolveTarget returns the selected endpoints, and the network that reaches them.

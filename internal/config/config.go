@@ -45,11 +45,13 @@ const (
 // DefaultMaxConnections admits a connection from each of a large fleet's forwarders and clients.
 const DefaultMaxConnections = 16384
 
-// TLS names PEM files. Either all are set or none.
+// TLS names PEM files. Either the first three are set or none is.
 type TLS struct {
 	CAFile          string `toml:"ca_file,omitempty"`
 	CertificateFile string `toml:"cert_file,omitempty"`
 	KeyFile         string `toml:"key_file,omitempty"`
+	// ClientCAFile holds further CAs, which can sign only for clients.
+	ClientCAFile string `toml:"client_ca_file,omitempty"`
 }
 
 // IsEnabled reports whether any file is set.

@@ -55,7 +55,7 @@ func LoadVoter(path string) (*Voter, error) {
 	if err := DecodeFile(path, &voter); err != nil {
 		return nil, err
 	}
-	for _, setting := range []*string{&voter.DataDirectory, &voter.PermissionsFile, &voter.TLS.CAFile, &voter.TLS.CertificateFile, &voter.TLS.KeyFile} {
+	for _, setting := range []*string{&voter.DataDirectory, &voter.PermissionsFile, &voter.TLS.CAFile, &voter.TLS.CertificateFile, &voter.TLS.KeyFile, &voter.TLS.ClientCAFile} {
 		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(filepath.Dir(path), *setting)
 		}

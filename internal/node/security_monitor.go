@@ -106,7 +106,8 @@ func (n *Node) listSecurityWarnings(status *securityStatus) (warnings []string) 
 func (n *Node) getSecurityMetrics() monitoring.Security {
 	status := n.securityStatus.Load()
 	return monitoring.Security{
-		CertificateExpiry: n.credentials.GetExpiry(), HasReloadFailed: status.reloadError != nil || status.refusalError != nil, IsFileIgnored: status.isFileIgnored,
+		CertificateExpiry: n.credentials.GetExpiry(), CertificateLifetime: n.credentials.GetLifetime(),
+		HasReloadFailed: status.reloadError != nil || status.refusalError != nil, IsFileIgnored: status.isFileIgnored,
 		DeniedCount: n.permissions.GetDeniedCount(), ChangeCount: status.changeCount + n.policyBatchCount.Load(),
 	}
 }

@@ -12,9 +12,13 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/spiffe/go-spiffe/v2/spiffeid"
 
 	"github.com/dosmark/tidemark/internal/config"
 )
@@ -62,27 +66,24 @@ func OpenAuthority(directory string) (*Authority, error) {
 // certificate, and its first certificate names the local machine.
 func (a *Authority) IssueCertificate(identity Identity, hosts []string, lifetime time.Duration) (config.TLS, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
 		NotBefore:   time.Now().Add(-backdating),
 		NotAfter:    time.Now().Add(lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if _, err := parseIdentity(template); err != nil {
+	baseName, err := setSubject(template, identity)
+	if err != nil {
 		return config.TLS{}, err
 	}
-	if identity.Name == "" || filepath.Base(identity.Name) != identity.Name {
-		return config.TLS{}, fmt.Errorf("certificate name %q is empty or has a slash", identity.Name)
-	}
-	files := a.getFiles(string(identity.Role) + "-" + identity.Name)
+	files := a.getFiles(string(identity.Role) + "-" + baseName)
 	previous, err := LoadCertificate(files.CertificateFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return config.TLS{}, fmt.Errorf("read the previous certificate: %w", err)
 	}
 	// The key file of NAME has the path of the certificate of NAME-key.
-	if other, err := LoadCertificate(files.KeyFile); err == nil && other.Subject.CommonName != identity.Name {
+	if other, err := LoadCertificate(files.KeyFile); err == nil && ParseClient(other).Name != identity.Name {
 		return config.TLS{}, fmt.Errorf("the key of %q would replace %s, the certificate of %q; use another name or directory",
-			identity.Name, files.KeyFile, other.Subject.CommonName)
+			identity.Name, files.KeyFile, ParseClient(other).Name)
 	}
 	if identity.Role == RoleVoter || identity.Role == RoleReplica {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -93,6 +94,25 @@ func (a *Authority) IssueCertificate(identity Identity, hosts []string, lifetime
 		template.NotBefore = previous.NotBefore.Add(time.Second)
 	}
 	return files, a.writePair(files, template)
+}
+
+// setSubject gives template the name and role of identity, and returns the name in a form that suits a file name.
+func setSubject(template *x509.Certificate, identity Identity) (baseName string, err error) {
+	baseName, isSPIFFE := strings.CutPrefix(identity.Name, "spiffe://")
+	switch {
+	case isSPIFFE && identity.Role == RoleClient:
+		id, err := spiffeid.FromString(identity.Name)
+		if err != nil {
+			return "", fmt.Errorf("SPIFFE ID %q: %w", identity.Name, err)
+		}
+		template.URIs = []*url.URL{id.URL()}
+	case identity.Name == "" || filepath.Base(identity.Name) != identity.Name:
+		return "", fmt.Errorf("certificate name %q is empty or has a slash", identity.Name)
+	default:
+		template.Subject = pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}}
+	}
+	_, err = parseIdentity(template)
+	return strings.ReplaceAll(baseName, "/", "+"), err
 }
 
 func setHosts(template *x509.Certificate, hosts []string, previous *x509.Certificate) {

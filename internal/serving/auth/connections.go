@@ -92,8 +92,8 @@ func (c *Connections) CloseInvalid() {
 
 func (c *Connections) checkPeer(peer *trackedPeer, material *keyMaterial, now time.Time) (err error) {
 	// Signatures are verified again only if no known chain is left, as when a CA's certificate was renewed.
-	if now.After(material.getExpiry(peer.chains)) {
-		if peer.chains, err = material.verifyChain(peer.certificates, peer.usage); err != nil {
+	if now.After(material.roots.getValidity(peer.chains).expiry) {
+		if peer.chains, err = material.roots.verifyChain(peer.certificates, peer.usage); err != nil {
 			return err
 		}
 	}

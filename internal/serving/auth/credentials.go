@@ -28,16 +28,14 @@ type Credentials struct {
 }
 
 type keyMaterial struct {
-	// filesPEM is the content of the certificate, key and CA files.
-	filesPEM    [3]string
+	// filesPEM is the content of the certificate, key, CA and clients' CA files.
+	filesPEM    [4]string
 	certificate tls.Certificate
 	client      identity.Client
 	// renewalTime is when the files were read.
 	renewalTime time.Time
-	expiry      time.Time
-	authorities *x509.CertPool
-	// isAuthority holds the DER encoding of each certificate in authorities.
-	isAuthority map[string]bool
+	validityPeriod
+	roots *trustRoots
 }
 
 // LoadCredentials reads and verifies files. It returns nil if TLS is off.
@@ -54,8 +52,11 @@ func acceptIdentity(identity.Client) error { return nil }
 // Reload reads the files again, and takes them if they are valid and checkIdentity accepts
 // the certificate. After an error the previous ones stay in use.
 func (c *Credentials) Reload(checkIdentity func(identity.Client) error) (err error) {
-	var filesPEM [3]string
-	for i, path := range [...]string{c.files.CertificateFile, c.files.KeyFile, c.files.CAFile} {
+	var filesPEM [4]string
+	for i, path := range [...]string{c.files.CertificateFile, c.files.KeyFile, c.files.CAFile, c.files.ClientCAFile} {
+		if path == "" {
+			continue
+		}
 		text, err := config.ReadText(path)
 		if err != nil {
 			return err
@@ -83,14 +84,14 @@ func (c *Credentials) ListFormer() (list []*Credentials) {
 	current := c.current.Load()
 	for _, value := range c.former.Range {
 		material, former := *value.(*keyMaterial), &Credentials{files: c.files}
-		material.authorities, material.isAuthority = current.authorities, current.isAuthority
+		material.roots = current.roots
 		former.current.Store(&material)
 		list = append(list, former)
 	}
 	return list
 }
 
-func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
+func (c *Credentials) parseMaterial(filesPEM [4]string) (*keyMaterial, error) {
 	certificate, err := tls.X509KeyPair([]byte(filesPEM[0]), []byte(filesPEM[1]))
 	if err == nil {
 		err = checkSigningKey(&certificate)
@@ -98,36 +99,56 @@ func (c *Credentials) parseMaterial(filesPEM [3]string) (*keyMaterial, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", c.files.CertificateFile, c.files.KeyFile, err)
 	}
-	authorities, err := ParseCertificates([]byte(filesPEM[2]))
+	roots, err := c.parseRoots(filesPEM[2], filesPEM[3])
+	if err != nil {
+		return nil, err
+	}
+	material := &keyMaterial{filesPEM: filesPEM, certificate: certificate, client: ParseClient(certificate.Leaf), renewalTime: time.Now(), roots: roots}
+	if material.validityPeriod, err = verifyOwnCertificate(material); err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", c.files.CertificateFile, c.files.CAFile, err)
+	}
+	return material, nil
+}
+
+func (c *Credentials) parseRoots(clusterPEM, clientPEM string) (*trustRoots, error) {
+	clusterCAs, err := ParseCertificates([]byte(clusterPEM))
 	if err != nil {
 		return nil, fmt.Errorf("CA file %s: %w", c.files.CAFile, err)
 	}
-	material := &keyMaterial{
-		filesPEM: filesPEM, certificate: certificate, client: ParseClient(certificate.Leaf), renewalTime: time.Now(),
-		authorities: x509.NewCertPool(), isAuthority: map[string]bool{},
+	if c.files.ClientCAFile == "" {
+		return newTrustRoots(clusterCAs, nil)
 	}
-	for _, authority := range authorities {
-		material.authorities.AddCert(authority)
-		material.isAuthority[string(authority.Raw)] = true
+	var roots *trustRoots
+	clientCAs, err := ParseCertificates([]byte(clientPEM))
+	if err == nil {
+		roots, err = newTrustRoots(clusterCAs, clientCAs)
 	}
-	var chains [][]*x509.Certificate
-	presented, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("client CA file %s: %w", c.files.ClientCAFile, err)
+	}
+	return roots, nil
+}
+
+// verifyOwnCertificate returns an error if peers would refuse the certificate.
+func verifyOwnCertificate(material *keyMaterial) (validityPeriod, error) {
+	presented, err := x509.ParseCertificates(slices.Concat(material.certificate.Certificate...))
 	if err == nil {
 		err = checkKeySizes(presented)
 	}
-	if err == nil {
-		chains, err = material.verifyChain(presented, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return validityPeriod{}, err
+	}
+	chains, err := material.roots.verifyChain(presented, x509.ExtKeyUsageClientAuth)
+	_, hasOtherCA := errors.AsType[x509.UnknownAuthorityError](err)
+	if hasOtherCA && material.client.Role == identity.RoleClient { // Only the nodes know the clients' CAs.
+		return getChainValidity(presented), nil
 	}
 	if err == nil && isNode(material.client) {
-		if _, err = material.verifyChain(presented, x509.ExtKeyUsageServerAuth); err != nil {
+		if _, err = material.roots.verifyChain(presented, x509.ExtKeyUsageServerAuth); err != nil {
 			err = fmt.Errorf("a node's certificate needs the server extended key usage too: %w", err)
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("verify %s against %s: %w", c.files.CertificateFile, c.files.CAFile, err)
-	}
-	material.expiry = material.getExpiry(chains)
-	return material, nil
+	return material.roots.getValidity(chains), err
 }
 
 // checkSigningKey returns an error unless the key of certificate can sign a TLS 1.3 handshake.
@@ -174,46 +195,9 @@ func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(encoded)
 }
 
-// verifyChain returns every chain from presented[0], which must have a role, to a CA.
-func (m *keyMaterial) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
-	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range presented[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	chains, err := presented[0].Verify(options)
-	if err == nil {
-		_, err = parseIdentity(presented[0])
-	}
-	return chains, err
-}
-
-// getExpiry returns the time until which one of chains is valid in full and ends at a CA of m. It is zero if none does.
-func (m *keyMaterial) getExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
-	for _, chain := range chains {
-		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(expiry) && m.isAuthority[string(chain[len(chain)-1].Raw)] {
-			expiry = first.NotAfter
-		}
-	}
-	return expiry
-}
-
-// CheckIssuer returns an error unless signatures lead from chain[0], through the rest of chain, to a CA. Any of them may have expired.
+// CheckIssuer returns an error unless a CA that may sign for chain[0] has done so, through the rest of chain. Any of them may have expired.
 func (c *Credentials) CheckIssuer(chain []*x509.Certificate) error {
-	authorities, err := ParseCertificates([]byte(c.current.Load().filesPEM[2]))
-	if err != nil {
-		return err
-	}
-	for i, certificate := range chain {
-		isIssuer := func(parent *x509.Certificate) bool { return certificate.CheckSignatureFrom(parent) == nil }
-		if slices.ContainsFunc(authorities, isIssuer) {
-			return nil
-		}
-		if i+1 == len(chain) || !isIssuer(chain[i+1]) {
-			break
-		}
-	}
-	return fmt.Errorf("no CA of this cluster has issued the certificate of %v", ParseClient(chain[0]))
+	return c.current.Load().roots.checkIssuer(chain)
 }
 
 // GetClient returns the identity that the certificate proves.
@@ -221,6 +205,12 @@ func (c *Credentials) GetClient() identity.Client { return c.current.Load().clie
 
 // GetExpiry returns the time at which the certificate, or one that it depends on, expires.
 func (c *Credentials) GetExpiry() time.Time { return c.current.Load().expiry }
+
+// GetLifetime returns the length of the validity period of the certificate that expires at GetExpiry.
+func (c *Credentials) GetLifetime() time.Duration {
+	material := c.current.Load()
+	return material.expiry.Sub(material.start)
+}
 
 // NewServerConfig returns the configuration of a listener.
 func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
@@ -237,35 +227,25 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 			MinVersion:   tls.VersionTLS13,
 			NextProtos:   protocols,
 			Certificates: []tls.Certificate{material.certificate},
-			ClientCAs:    material.authorities,
+			ClientCAs:    material.roots.pool,
 			ClientAuth:   clientAuth,
+			VerifyPeerCertificate: func(_ [][]byte, chains [][]*x509.Certificate) error {
+				return material.roots.checkChains(chains)
+			},
 			// A resumed session would skip the check against a reloaded CA.
 			SessionTicketsDisabled: true,
 		}, nil
 	}}
 }
 
-// NewClientConfig returns the configuration for connections to servers that
-// have one of serverRoles. It checks the role instead of the host name, because
-// autoscaled replicas have no stable address and the CA serves one cluster.
+// NewClientConfig returns the configuration for connections to servers that have one of serverRoles.
 func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.current.Load().certificate, nil
-		},
-		InsecureSkipVerify: true, // VerifyConnection replaces the default verification.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := c.current.Load().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
-			if server := ParseClient(state.PeerCertificates[0]); err == nil && !slices.Contains(serverRoles, Role(server.Role)) {
-				return fmt.Errorf("server is %v, expected a role in %q", server, serverRoles)
-			}
-			return err
-		},
-	}
+	getRoots := func() (*trustRoots, error) { return c.current.Load().roots, nil }
+	getCertificate := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current.Load().certificate, nil }
+	return newClientConfig(getRoots, getCertificate, serverRoles...)
 }
 
 // NewVoterClientConfig is NewClientConfig for the voters whose names isMember accepts.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
@@ -32,7 +33,7 @@ var Roles = []Role{RoleVoter, RoleReplica, RoleClient, RoleAdministrator, RoleRe
 
 // Identity is the subject of a verified certificate. The zero value is a caller without one.
 type Identity struct {
-	// Name is the certificate's common name (CN).
+	// Name is the certificate's common name (CN), or its SPIFFE ID if it has no role.
 	Name string
 	Role Role
 	// keyFingerprint is what a revocation names. It is the key that leaks, and a hash of the whole
@@ -41,7 +42,11 @@ type Identity struct {
 	issueTime      uint64
 }
 
-const keyFingerprintSize = 16
+const (
+	keyFingerprintSize = 16
+	// maxSPIFFEIDSize is the size that the SPIFFE standard requires every implementation to support.
+	maxSPIFFEIDSize = 2048
+)
 
 func (i Identity) String() string { return i.GetClient().String() }
 
@@ -57,13 +62,35 @@ func ParseClient(certificate *x509.Certificate) identity.Client {
 }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
-	name, units := certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit
-	if len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
-		return Identity{}, fmt.Errorf("certificate %q has organizational units %q, expected exactly one of %q", name, units, Roles)
+	name, role, err := parseSubject(certificate)
+	if err != nil {
+		return Identity{}, err
 	}
 	hash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	issueTime := uint64(max(certificate.NotBefore.Unix(), 0))
-	return Identity{Name: name, Role: Role(units[0]), keyFingerprint: string(hash[:keyFingerprintSize]), issueTime: issueTime}, nil
+	return Identity{Name: name, Role: role, keyFingerprint: string(hash[:keyFingerprintSize]), issueTime: issueTime}, nil
+}
+
+// parseSubject names a certificate with a role by its common name. One with a SPIFFE ID and no role is a client with that ID as its name.
+func parseSubject(certificate *x509.Certificate) (name string, _ Role, _ error) {
+	name, units := certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit
+	hasRole := slices.ContainsFunc(units, func(unit string) bool { return slices.Contains(Roles, Role(unit)) })
+	if hasRole && len(units) == 1 {
+		return name, Role(units[0]), nil
+	}
+	if hasRole || len(certificate.URIs) == 0 {
+		return "", "", fmt.Errorf("certificate %q has organizational units %q, expected exactly one of %q, or a SPIFFE ID and no role", name, units, Roles)
+	}
+	id, err := x509svid.IDFromCert(certificate)
+	switch {
+	case err != nil:
+		return "", "", fmt.Errorf("certificate %q has no role and no valid SPIFFE ID: %w", name, err)
+	case certificate.IsCA || certificate.KeyUsage&(x509.KeyUsageCertSign|x509.KeyUsageCRLSign) != 0:
+		return "", "", fmt.Errorf("the certificate of %q is that of a CA, expected that of a workload", id)
+	case len(id.String()) > maxSPIFFEIDSize:
+		return "", "", fmt.Errorf("SPIFFE ID %.64q has %d bytes; the limit is %d", id, len(id.String()), maxSPIFFEIDSize)
+	}
+	return id.String(), RoleClient, nil
 }
 
 // GetConnectionIdentity returns the identity of the client on a server's

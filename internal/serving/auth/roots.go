@@ -1,0 +1,122 @@
+package auth
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spiffe/go-spiffe/v2/spiffeid"
+	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
+
+	"github.com/dosmark/tidemark/internal/model/identity"
+)
+
+// trustRoots holds the cluster's CAs, which sign for any role, and the clients' CAs, which sign only for clients.
+type trustRoots struct {
+	clusterCAs, clientCAs []*x509.Certificate
+	// pool holds both lists, so each chain that ends in it must also pass checkChain.
+	pool *x509.CertPool
+}
+
+func newTrustRoots(clusterCAs, clientCAs []*x509.Certificate) (*trustRoots, error) {
+	roots := &trustRoots{clusterCAs: clusterCAs, clientCAs: clientCAs, pool: x509.NewCertPool()}
+	for _, authority := range slices.Concat(clusterCAs, clientCAs) {
+		roots.pool.AddCert(authority)
+	}
+	for _, clientCA := range clientCAs {
+		if slices.ContainsFunc(clusterCAs, clientCA.Equal) || findIssuer(clientCA, clusterCAs) != nil {
+			return nil, fmt.Errorf("the cluster's CA file already trusts %q, so it could sign for a node or an administrator", clientCA.Subject)
+		}
+	}
+	return roots, nil
+}
+
+// findIssuer returns the one of candidates that has signed certificate, or nil.
+func findIssuer(certificate *x509.Certificate, candidates []*x509.Certificate) *x509.Certificate {
+	for _, candidate := range candidates {
+		if certificate.CheckSignatureFrom(candidate) == nil {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// checkChain returns an error unless chain, whose signatures are valid, ends at a CA that may sign for chain[0].
+// A clients' CA that has a SPIFFE ID signs only for its own trust domain.
+func (r *trustRoots) checkChain(chain []*x509.Certificate) error {
+	root := chain[len(chain)-1]
+	if slices.ContainsFunc(r.clusterCAs, root.Equal) {
+		return nil
+	}
+	subject := ParseClient(chain[0])
+	if subject.Role != identity.RoleClient || !slices.ContainsFunc(r.clientCAs, root.Equal) {
+		return fmt.Errorf("CA %q may not sign for %v", root.Subject, subject)
+	}
+	rootID, _ := x509svid.IDFromCert(root)
+	subjectID, _ := spiffeid.FromString(subject.Name)
+	if !rootID.IsZero() && !subjectID.MemberOf(rootID.TrustDomain()) {
+		return fmt.Errorf("the CA of trust domain %q may not sign for %v", rootID.TrustDomain(), subject)
+	}
+	return nil
+}
+
+// checkChains returns nil if one of chains passes checkChain, or if there are none.
+func (r *trustRoots) checkChains(chains [][]*x509.Certificate) (err error) {
+	for _, chain := range chains {
+		if err = r.checkChain(chain); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// verifyChain returns every chain from presented[0], which must have an identity, to a CA.
+func (r *trustRoots) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	if _, err := parseIdentity(presented[0]); err != nil {
+		return nil, err
+	}
+	options := x509.VerifyOptions{Roots: r.pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range presented[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := presented[0].Verify(options)
+	if err != nil {
+		return nil, err
+	}
+	return chains, r.checkChains(chains)
+}
+
+// validityPeriod is that of one certificate.
+type validityPeriod struct{ start, expiry time.Time }
+
+// getChainValidity returns the period of the certificate in chain that expires first.
+func getChainValidity(chain []*x509.Certificate) validityPeriod {
+	first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return validityPeriod{first.NotBefore, first.NotAfter}
+}
+
+// getValidity returns getChainValidity of the longest-lasting of chains that passes checkChain. It is zero if none does.
+func (r *trustRoots) getValidity(chains [][]*x509.Certificate) (longest validityPeriod) {
+	for _, chain := range chains {
+		validity := getChainValidity(chain)
+		if validity.expiry.After(longest.expiry) && r.checkChain(chain) == nil {
+			longest = validity
+		}
+	}
+	return longest
+}
+
+// checkIssuer returns an error unless signatures lead from chain[0], through the rest
+// of chain, to a CA that may sign for it. Any of them may have expired.
+func (r *trustRoots) checkIssuer(chain []*x509.Certificate) error {
+	for i, certificate := range chain {
+		if root := findIssuer(certificate, slices.Concat(r.clusterCAs, r.clientCAs)); root != nil {
+			return r.checkChain([]*x509.Certificate{chain[0], root})
+		}
+		if i+1 == len(chain) || certificate.CheckSignatureFrom(chain[i+1]) != nil {
+			break
+		}
+	}
+	return fmt.Errorf("no CA of this cluster has issued the certificate of %v", ParseClient(chain[0]))
+}
