@@ -9,4 +9,4 @@ The bound was trusted until they overlapped by 30 s.
 **Fix.** A node also keeps a lower bound. It refuses a read of a key whose deadline lies between the two, unless they differ by under 1 s. A new writer whose
 bound counts 1 s or more twice suspends the TTLs instead of advancing the clock. See [the TTL clock](../ttl-clock.md#both-bounds).
 
-**Tests.** `ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly`, with two mutations.
+**Tests.** `ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly`, with two mutations, and `service.TestKeyBetweenTheBoundsOfTheClockIsRefused`.

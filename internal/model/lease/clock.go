@@ -10,7 +10,7 @@ import (
 
 const stalledTimeSetting = "stalled-time"
 
-// GetStalledTime returns the part of the uptime in which no renewal could be saved. It is 0 before batch.FormatVersion3.
+// GetStalledTime returns the part of the uptime in which no renewal could be saved.
 func GetStalledTime(state *clusterstate.State) time.Duration {
 	nanoseconds, _ := binary.Uvarint([]byte(state.GetRows(clusterstate.Settings).GetValue(stalledTimeSetting)))
 	return time.Duration(nanoseconds)

@@ -58,8 +58,8 @@ func hashTransaction(hash uint64, transaction *Transaction) uint64 {
 			if hash = hashFields(hash+uint64(o.Kind), o.Key, o.End, o.Value); o.KeepValue {
 				hash++
 			}
-			// Release 0.2.0 does not set KeepLease in a conditional put, and a retry can pass through either release.
-			if o.NeedsFormatVersion2() && !o.KeepLease {
+			// A first attempt in format version 1 or 2 lacks the KeepLease of a conditional put.
+			if (o.Kind == Kind_KIND_INCREMENT || o.Lease != 0 || o.TtlMs != 0) && !o.KeepLease {
 				hash = hashNumbers(hash, uint64(o.Lease), 0, o.TtlMs, uint64(o.Delta))
 			}
 			if o.Nested != nil {

@@ -37,18 +37,8 @@ func NewUnchangedCondition(keys kv.Range, cursor, keyCount uint64) *Condition {
 	return &Condition{Key: keys.Key, End: keys.End, Relation: Relation_RELATION_LESS, Number: int64(cursor + 1), KeyCount: &keyCount}
 }
 
-// NeedsFormatVersion3 reports whether the transaction is a push or counts keys. No API nests either. t may be nil.
-func (t *Transaction) NeedsFormatVersion3() bool {
-	return t.GetIsPush() || slices.ContainsFunc(t.GetConditions(), func(condition *Condition) bool { return condition.KeyCount != nil })
-}
-
 // GetRange returns the keys that the operation writes.
 func (o *Operation) GetRange() kv.Range { return kv.Range{Key: o.Key, End: o.End} }
-
-// NeedsFormatVersion2 reports whether the operation is an increment, or says what lease its key gets.
-func (o *Operation) NeedsFormatVersion2() bool {
-	return o.Kind == Kind_KIND_INCREMENT || o.Lease != 0 || o.KeepLease || o.TtlMs != 0
-}
 
 // GetRange returns the keys that the condition reads.
 func (c *Condition) GetRange() kv.Range { return kv.Range{Key: c.Key, End: c.End} }

@@ -119,7 +119,6 @@ var (
 	ErrUnavailable   = errors.New("no writer is reachable")
 	ErrStorageFailed = errors.New("the writer's storage failed")
 	ErrWriterChanged = errors.New("the writer changed before the write was saved")
-	ErrNotUpgraded   = errors.New("the request needs a later format version than the cluster has; run tidemark admin upgrade")
 	ErrResultMissed  = errors.New("this node skipped the part of the journal that would hold the result")
 )
 

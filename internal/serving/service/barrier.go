@@ -56,7 +56,9 @@ func (s *Service) passBarrier(ctx context.Context) error {
 	if _, err := s.options.Forwarder.PassBarrier(ctx); err != nil {
 		return fmt.Errorf("%w: read barrier: %w", ErrUnavailable, err)
 	}
-	s.options.TTLClock.ObserveProof(start.elapsed, s.options.Store.GetHead()) // So a node can serve a key with a TTL from its first read on.
+	head := s.options.Store.GetHead()
+	s.options.TTLClock.ObserveProof(start.elapsed, head) // So a node can serve a key with a TTL from its first read on.
+	s.options.TTLClock.ObserveHead(s.options.Clock.GetElapsed(), head)
 	s.barriers.recordPassed(start)
 	s.serving.ObserveBarrier(start.elapsed)
 	return nil

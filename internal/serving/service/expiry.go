@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,9 +17,6 @@ import (
 // ErrTTLUndecided refuses a read of a key that may or may not have expired. Either answer could be wrong.
 var ErrTTLUndecided = errors.New("the read covers a key with a TTL")
 
-// errExpiryOrderUnknown replaces the omission of an expired key if readTime.isUpperBound.
-var errExpiryOrderUnknown = fmt.Errorf("%w, which may have expired after the write; the node sent the write before it applied the format upgrade", ErrTTLUndecided)
-
 // readTime is the TTL clock of one read. All steps of the read use the same value, and one that meets no TTL never computes it.
 type readTime struct {
 	once    sync.Once
@@ -31,8 +27,6 @@ type readTime struct {
 	head          *store.Head
 	// provenAt is the proof that observeSafeHead returned with head. It is unused if isAfterCommit.
 	provenAt time.Duration
-	// isUpperBound is true if the view must agree with a write that was evaluated at an unknown time up to reading.
-	isUpperBound bool
 }
 
 // observeSafeHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
@@ -51,10 +45,13 @@ func (v View) GetTTLClock() lease.Reading {
 			t.reading = lease.ReadTTLClock(t.head.Cluster)
 		} else {
 			options.TTLClock.ObserveProof(t.provenAt, t.head)
-			t.reading = options.TTLClock.Estimate(options.Clock.GetElapsed(), t.head)
+			t.reading = options.TTLClock.EstimateBounds(options.Clock.GetElapsed(), t.head)
 		}
 	})
-	return lease.Reading{Time: t.reading.Time, IsLowerBound: t.reading.IsLowerBound && !v.showsUndecided}
+	if v.showsUndecided {
+		return lease.Reading{Time: t.reading.Time}
+	}
+	return t.reading
 }
 
 // IncludeUndecided returns a view that shows the keys for which v fails with ErrTTLUndecided.
@@ -90,9 +87,6 @@ func (v View) checkDeadline(leaseID int64) (isExpired bool, err error) {
 	if reading.IsUndecided(leaseID) {
 		return false, v.newUndecidedError()
 	}
-	if v.state.time.isUpperBound && lease.HasExpired(leaseID, reading.Time) {
-		return false, errExpiryOrderUnknown
-	}
 	return lease.HasExpired(leaseID, reading.Time), nil
 }
 
@@ -112,16 +106,11 @@ func (v View) countUnexpired(keys kv.Range) (int, error) {
 	}
 	reading := v.GetTTLClock()
 	count, err := saved.CountUnexpired(keys, v.cursor, reading.Time)
-	if err == nil && v.state.time.isUpperBound {
-		if countWithExpired, err := saved.CountUnexpired(keys, v.cursor, 0); err != nil || countWithExpired != count {
-			return 0, cmp.Or(err, errExpiryOrderUnknown)
-		}
-	}
-	if err != nil || !reading.IsLowerBound {
+	if err != nil || reading.GetUpperBound() == reading.Time {
 		return int(count), err
 	}
-	countWithoutTTLs, err := saved.CountUnexpired(keys, v.cursor, lease.EndOfTime)
-	if err == nil && countWithoutTTLs != count {
+	minCount, err := saved.CountUnexpired(keys, v.cursor, reading.GetUpperBound())
+	if err == nil && minCount != count {
 		err = v.newUndecidedError()
 	}
 	return int(count), err

@@ -117,6 +117,23 @@ func TestCutOffNodeStopsServingAKeyAtItsTTL(t *testing.T) {
 	require.Equal(t, n.cursor, n.Store.GetHead().Cursor, "the key must not have been deleted")
 }
 
+func TestKeyBetweenTheBoundsOfTheClockIsRefused(t *testing.T) {
+	n := startTTLNode(t)
+	for key, ttl := range map[string]time.Duration{"b/hour": time.Hour, "b/day": 24 * time.Hour} {
+		n.cursor = n.Write(t, &txn.Operation{Key: []byte(key), Value: []byte("value"), TtlMs: uint64(ttl.Milliseconds())})
+	}
+	n.Writer.SetPaused(true)
+	n.clock.Advance(time.Hour - 2*time.Second) // Each bound has drifted by 3.6 s.
+	for name, countRecords := range n.listCounters("b/hour") {
+		_, err := countRecords()
+		require.Equal(t, codes.Aborted, status.Code(err), name)
+	}
+	n.requireCount("a/temporary", 0)
+	n.requireCount("b/day", 1)
+	n.clock.Advance(10 * time.Second)
+	n.requireCount("b/hour", 0)
+}
+
 func TestLinearizableReadFollowsTheWritersClock(t *testing.T) {
 	n := startTTLNode(t)
 	n.Writer.AdvanceTime(time.Second)

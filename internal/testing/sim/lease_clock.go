@@ -20,7 +20,7 @@ type saveHistory struct {
 	correctionEndTime time.Duration
 	// These are 0 unless the voter ordered that batch as the writer of its current epoch. correctedIndex was saved outside a correction.
 	savedIndex, correctedIndex, indexBeforeOutage uint64
-	// gapStartTime is lastSaveTime in the simulation's time, or 0 before format version 3.
+	// gapStartTime is lastSaveTime in the simulation's time, or 0 before the first save.
 	gapStartTime time.Duration
 	// sealedOutageTime is getOutageTime when the voter's log reached lastPosition.
 	sealedOutageTime time.Duration
@@ -78,9 +78,7 @@ func (p *process) recordSaves(applied []batch.Batch) {
 	if now >= h.correctionEndTime {
 		h.correctedIndex = h.savedIndex
 	}
-	if p.store.GetHead().FormatVersion >= batch.FormatVersion3 {
-		h.gapStartTime = s.now
-	}
+	h.gapStartTime = s.now
 	h.endedOutageTime = outageTime + max(0, h.correctionEndTime-now)
 	contacts.hasLostQuorum, contacts.mayHaveLostQuorum = false, false
 }

@@ -78,16 +78,3 @@ func (c *Client) Decode() identity.Client {
 func (w *ForwardedWrite) CheckKnownFields() error {
 	return wire.CheckKnownFields("forwarded write", w.unknownFields)
 }
-
-// GetRequiredFormatVersion returns the lowest format version in which the journal can record the write.
-func (w *ForwardedWrite) GetRequiredFormatVersion() uint32 {
-	if w.GetStateUpdate().usesTable(clusterstate.ExpiredMembers) || w.GetTransaction().NeedsFormatVersion3() || w.ReturnsTtlClock {
-		return batch.FormatVersion3
-	}
-	needsVersion2 := w.GetStateUpdate() != nil || w.GetLease() != nil || len(w.ReportRecipient) > 0
-	txn.VisitOperations(w.GetTransaction(), func(operation *txn.Operation) { needsVersion2 = needsVersion2 || operation.NeedsFormatVersion2() })
-	if needsVersion2 {
-		return batch.FormatVersion2
-	}
-	return batch.FormatVersion1
-}

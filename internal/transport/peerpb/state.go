@@ -41,11 +41,6 @@ func (r *StateRow) decodeTable() clusterstate.Table {
 	return clusterstate.Table(min(r.Table, math.MaxUint8))
 }
 
-func (u *StateUpdate) usesTable(table clusterstate.Table) bool {
-	isInTable := func(row *StateRow) bool { return row.decodeTable() == table }
-	return slices.ContainsFunc(u.GetExpected(), isInTable) || slices.ContainsFunc(u.GetChanges(), isInTable)
-}
-
 // HoldsIn reports whether state satisfies Expected and MaxRowVersion.
 func (u *StateUpdate) HoldsIn(state *clusterstate.State) bool {
 	hasOtherValue := func(row *StateRow) bool {
@@ -70,9 +65,6 @@ func (u *StateUpdate) Validate() error {
 	}
 	return wire.CheckKnownFields("state update", u.unknownFields)
 }
-
-// UpgradePlaceholderName names the roster entry that stands for the nodes which have yet to register after the upgrade.
-const UpgradePlaceholderName = "unfinished-admin-upgrade"
 
 // RestorePlaceholderName names the roster entry that stands for the replicas of the cluster that a restore has replaced.
 const RestorePlaceholderName = "replicas-before-restore"

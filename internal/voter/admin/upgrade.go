@@ -27,6 +27,10 @@ func (s *Server) saveRequest(ctx context.Context, request forward.Request) error
 	if s.Voter == nil {
 		return s.convertError(errNotVoter)
 	}
+	reason := s.Voter.GetStatus().StaleReason
+	if reason != "" && s.Store.GetHead().Index == 0 { // A new cluster can wait for a voter indefinitely.
+		return newRedirectError(errors.New(reason), nil)
+	}
 	request.Client = auth.GetClient(ctx) // The writer authorizes it in order.
 	return s.convertResult(s.Forwarder.Write(ctx, request))
 }
