@@ -93,7 +93,7 @@ var etcdOutcomeMutations = []mutation{
 	},
 	{
 		"etcd outcomes: read a transaction's ranges at a later time than its conditions",
-		[]edit{{"serving/service/write.go", "view.SetTTLClock(lease.DecodeReading(result.Numbers))", "_ = lease.DecodeReading(result.Numbers)"}},
+		[]edit{{"serving/service/write.go", "view.SetTTLClock(lease.DecodeTTLTimestamp(result.Numbers))", "_ = lease.DecodeTTLTimestamp(result.Numbers)"}},
 		"serving/etcd.TestTransactionReadsTheTemporaryKeyThatItsCompareFound",
 	},
 	{

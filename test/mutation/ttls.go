@@ -14,7 +14,7 @@ func init() { mutations = append(mutations, ttlMutations...) }
 var ttlMutations = []mutation{
 	{
 		"ttl: serve a key until its delete arrives",
-		[]edit{{viewTimeFile, "return lease.HasExpired(leaseID, reading.Time), nil", "return false, nil"}},
+		[]edit{{viewTimeFile, "return lease.HasExpired(leaseID, timestamp.Time), nil", "return false, nil"}},
 		"dev/checker.TestNoKeyIsServedBetweenItsDeadlineAndItsDelete",
 	},
 	{
@@ -152,7 +152,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: read a key during a gap",
-		[]edit{{viewTimeFile, "if reading.IsUndecided(leaseID) {", "if false {"}},
+		[]edit{{viewTimeFile, "if timestamp.IsUndecided(leaseID) {", "if false {"}},
 		"serving/service.TestGapRefusesOnlyTheReadsOfKeysWithATTL",
 	},
 	{

@@ -75,12 +75,12 @@ const uncountedOutage = 31 * time.Second
 func (d Downtime) DiscardGap() Downtime { return d.FillGap(uncountedOutage) }
 
 // ReadClock returns the TTL clock at uptime.
-func (d Downtime) ReadClock(uptime time.Duration) Reading {
-	return Reading{Time: RoundDown(uptime) + d.Total, IsLowerBound: d.HasGap}
+func (d Downtime) ReadClock(uptime time.Duration) TTLTimestamp {
+	return TTLTimestamp{Time: RoundDown(uptime) + d.Total, IsLowerBound: d.HasGap}
 }
 
-// Reading is a value of the TTL clock, which is the uptime plus the downtime.
-type Reading struct {
+// TTLTimestamp is a value of the TTL clock, which is the uptime plus the downtime.
+type TTLTimestamp struct {
 	Time Milliseconds
 	// IsLowerBound is true if any further time may have passed. No key with a later deadline may then be used.
 	IsLowerBound bool
@@ -89,30 +89,30 @@ type Reading struct {
 }
 
 // GetUpperBound returns the latest time that the clock may have.
-func (r Reading) GetUpperBound() Milliseconds {
-	if r.IsLowerBound {
+func (t TTLTimestamp) GetUpperBound() Milliseconds {
+	if t.IsLowerBound {
 		return EndOfTime
 	}
-	return r.Time + r.Uncertainty
+	return t.Time + t.Uncertainty
 }
 
 // IsUndecided reports whether id is that of a fixed lease that may or may not have ended.
-func (r Reading) IsUndecided(id int64) bool {
-	return HasExpired(id, r.GetUpperBound()) && !HasExpired(id, r.Time)
+func (t TTLTimestamp) IsUndecided(id int64) bool {
+	return HasExpired(id, t.GetUpperBound()) && !HasExpired(id, t.Time)
 }
 
-// AppendTo returns numbers with r at their end.
-func (r Reading) AppendTo(numbers batch.Numbers) batch.Numbers {
-	return numbers.AppendNumber(int64(r.Time)).AppendNumber(int64(protowire.EncodeBool(r.IsLowerBound)))
+// AppendTo returns numbers with t at their end.
+func (t TTLTimestamp) AppendTo(numbers batch.Numbers) batch.Numbers {
+	return numbers.AppendNumber(int64(t.Time)).AppendNumber(int64(protowire.EncodeBool(t.IsLowerBound)))
 }
 
-// DecodeReading returns the Reading that numbers must end with.
-func DecodeReading(numbers []int64) Reading {
-	return Reading{Time: Milliseconds(numbers[len(numbers)-2]), IsLowerBound: numbers[len(numbers)-1] != 0}
+// DecodeTTLTimestamp returns the TTLTimestamp that numbers must end with.
+func DecodeTTLTimestamp(numbers []int64) TTLTimestamp {
+	return TTLTimestamp{Time: Milliseconds(numbers[len(numbers)-2]), IsLowerBound: numbers[len(numbers)-1] != 0}
 }
 
 // ReadTTLClock returns the TTL clock of cluster.
-func ReadTTLClock(cluster batch.Cluster) Reading {
+func ReadTTLClock(cluster batch.Cluster) TTLTimestamp {
 	return GetDowntime(cluster.State).ReadClock(cluster.Uptime)
 }
 

@@ -3,8 +3,6 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 

@@ -77,7 +77,7 @@ func checkStreamedRange(request *pb.RangeRequest) error {
 type rangePages struct {
 	selection
 	revision uint64
-	ttlClock lease.Reading
+	ttlClock lease.TTLTimestamp
 	count    int
 	// remaining holds the remainingCount records that are still to be sent.
 	remaining      kv.Range

@@ -33,7 +33,7 @@ type Request struct {
 	UpgradeVersion uint32
 	// ReportRecipient, if not empty, makes the fleet report to the member at that roster.Location.
 	ReportRecipient string
-	// ReturnsTTLClock adds the lease.Reading at which Transaction is evaluated to Result.Numbers.
+	// ReturnsTTLClock adds the lease.TTLTimestamp at which Transaction is evaluated to Result.Numbers.
 	ReturnsTTLClock bool
 
 	Client identity.Client

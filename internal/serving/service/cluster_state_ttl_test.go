@@ -13,7 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
-func exportTTLClock(t *testing.T, node *testnode.Instance) lease.Reading {
+func exportTTLClock(t *testing.T, node *testnode.Instance) lease.TTLTimestamp {
 	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleAdministrator})
 	exported, err := node.Service.ExportClusterState(ctx, service.ReadOptions{})
 	require.NoError(t, err)

@@ -19,8 +19,8 @@ var ErrTTLUndecided = errors.New("the read covers a key with a TTL")
 
 // readTime is the TTL clock of one read. All steps of the read use the same value, and one that meets no TTL never computes it.
 type readTime struct {
-	once    sync.Once
-	reading lease.Reading
+	once      sync.Once
+	timestamp lease.TTLTimestamp
 	// isAfterCommit is true if head has a batch that was sealed during the call. Its
 	// clock is then exact, and agrees with the writer's. Otherwise the node estimates.
 	isAfterCommit bool
@@ -38,20 +38,20 @@ func (s *Service) observeSafeHead(state *servingstate.State) (header Header, hea
 }
 
 // GetTTLClock returns the time that decides which keys the view leaves out.
-func (v View) GetTTLClock() lease.Reading {
+func (v View) GetTTLClock() lease.TTLTimestamp {
 	t, options := &v.state.time, &v.service.options
 	t.once.Do(func() {
 		if t.isAfterCommit {
-			t.reading = lease.ReadTTLClock(t.head.Cluster)
+			t.timestamp = lease.ReadTTLClock(t.head.Cluster)
 		} else {
 			options.TTLClock.ObserveProof(t.provenAt, t.head)
-			t.reading = options.TTLClock.EstimateBounds(options.Clock.GetElapsed(), t.head)
+			t.timestamp = options.TTLClock.EstimateBounds(options.Clock.GetElapsed(), t.head)
 		}
 	})
 	if v.showsUndecided {
-		return lease.Reading{Time: t.reading.Time}
+		return lease.TTLTimestamp{Time: t.timestamp.Time}
 	}
-	return t.reading
+	return t.timestamp
 }
 
 // IncludeUndecided returns a view that shows the keys for which v fails with ErrTTLUndecided.
@@ -67,8 +67,8 @@ func (v View) IncludeExpired() View {
 }
 
 // SetTTLClock makes a new view leave out the same keys as an earlier one, for a response that takes several reads.
-func (v View) SetTTLClock(reading lease.Reading) {
-	v.state.time.once.Do(func() { v.state.time.reading = reading })
+func (v View) SetTTLClock(timestamp lease.TTLTimestamp) {
+	v.state.time.once.Do(func() { v.state.time.timestamp = timestamp })
 }
 
 // isExpired reports whether the view leaves out a record with leaseID. It is inlined, so a key without a lease costs one comparison.
@@ -83,11 +83,11 @@ func (v View) checkDeadline(leaseID int64) (isExpired bool, err error) {
 	if !lease.IsFixed(leaseID) || v.showsExpired {
 		return false, nil
 	}
-	reading := v.GetTTLClock()
-	if reading.IsUndecided(leaseID) {
+	timestamp := v.GetTTLClock()
+	if timestamp.IsUndecided(leaseID) {
 		return false, v.newUndecidedError()
 	}
-	return lease.HasExpired(leaseID, reading.Time), nil
+	return lease.HasExpired(leaseID, timestamp.Time), nil
 }
 
 // countUnexpired is Count without the check of permissions.
@@ -104,12 +104,12 @@ func (v View) countUnexpired(keys kv.Range) (int, error) {
 		}
 		return 1, err
 	}
-	reading := v.GetTTLClock()
-	count, err := saved.CountUnexpired(keys, v.cursor, reading.Time)
-	if err != nil || reading.GetUpperBound() == reading.Time {
+	timestamp := v.GetTTLClock()
+	count, err := saved.CountUnexpired(keys, v.cursor, timestamp.Time)
+	if err != nil || timestamp.GetUpperBound() == timestamp.Time {
 		return int(count), err
 	}
-	minCount, err := saved.CountUnexpired(keys, v.cursor, reading.GetUpperBound())
+	minCount, err := saved.CountUnexpired(keys, v.cursor, timestamp.GetUpperBound())
 	if err == nil && minCount != count {
 		err = v.newUndecidedError()
 	}

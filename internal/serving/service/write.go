@@ -109,7 +109,7 @@ func (s *Service) ReadBeforeWrite(ctx context.Context, request *WriteRequest, re
 		cursor--
 	}
 	return s.runWriteView(ctx, request, View{cursor: cursor, isBeforeWrite: true}, func(view View) error {
-		view.SetTTLClock(lease.DecodeReading(result.Numbers))
+		view.SetTTLClock(lease.DecodeTTLTimestamp(result.Numbers))
 		return readView(view)
 	})
 }

@@ -129,28 +129,28 @@ func (e *Estimator) ObserveHead(now time.Duration, head *store.Head) {
 
 // Estimate returns the time with which a new writer or a backup continues the clock of head, at the elapsed time now.
 // That is the upper bound, unless there is none or it counts an outage twice. The result is then only a lower bound.
-func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.Reading {
+func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.TTLTimestamp {
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
 	if sample == nil || sample.recountsOutage(now, head.Uptime, downtime) {
-		return lease.Reading{Time: downtime.ReadClock(head.Uptime).Time, IsLowerBound: true}
+		return lease.TTLTimestamp{Time: downtime.ReadClock(head.Uptime).Time, IsLowerBound: true}
 	}
 	return sample.projectClock(now, head, downtime)
 }
 
 // EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now.
 // It ends a key once the lower bound has reached its deadline, or an upper bound within maxEarlyExpiry of that.
-func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.Reading {
+func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.TTLTimestamp {
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
 	uptime, _ := e.bestArrival.Load().projectUptime(now, head, downtime)
 	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
 	if sample == nil {
-		return lease.Reading{Time: lower, IsLowerBound: true}
+		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}
 	}
 	upper := sample.projectClock(now, head, downtime)
 	if upper.Time-lower < maxEarlyExpiry {
 		return upper
 	}
-	return lease.Reading{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}
+	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}
 }
 
 // findSample returns nil if no sample bounds the keys up to head.
@@ -164,7 +164,7 @@ func (e *Estimator) findSample(head *store.Head) *Sample {
 }
 
 // projectClock returns the upper bound for the keys up to head, whose row is downtime.
-func (s *Sample) projectClock(now time.Duration, head *store.Head, downtime lease.Downtime) lease.Reading {
+func (s *Sample) projectClock(now time.Duration, head *store.Head, downtime lease.Downtime) lease.TTLTimestamp {
 	if head.Index < s.Index {
 		downtime = s.Downtime // The store has advanced since the caller read head.
 	}

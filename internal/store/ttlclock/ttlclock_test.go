@@ -31,9 +31,9 @@ func TestEstimateRunsOnFromTheTightestSample(t *testing.T) {
 	for _, provenAt := range []time.Duration{time.Second, 2 * time.Second, 1500 * time.Millisecond} {
 		estimator.ObserveProof(provenAt, head)
 	}
-	require.Equal(t, lease.Reading{Time: 10_000 + 500 + 100_100}, estimator.Estimate(102*time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 10_000 + 500 + 100_100}, estimator.Estimate(102*time.Second, head))
 	later := newHead(20*time.Second, lease.Downtime{Total: 900, Epoch: 2})
-	require.Equal(t, lease.Reading{Time: 10_000 + 900 + 100_100}, estimator.Estimate(102*time.Second, later))
+	require.Equal(t, lease.TTLTimestamp{Time: 10_000 + 900 + 100_100}, estimator.Estimate(102*time.Second, later))
 }
 
 func TestSampleFromBeforeALongAbsenceIsUnusable(t *testing.T) {
@@ -42,7 +42,7 @@ func TestSampleFromBeforeALongAbsenceIsUnusable(t *testing.T) {
 	estimator.ObserveProof(time.Second, newHead(time.Second, downtime))
 	require.False(t, estimator.Estimate(10*time.Minute, newHead(10*time.Minute, downtime)).IsLowerBound)
 	const absence = 24 * time.Hour
-	require.Equal(t, lease.Reading{Time: lease.RoundDown(absence), IsLowerBound: true}, estimator.Estimate(absence, newHead(absence, downtime)))
+	require.Equal(t, lease.TTLTimestamp{Time: lease.RoundDown(absence), IsLowerBound: true}, estimator.Estimate(absence, newHead(absence, downtime)))
 }
 
 func TestOnlyALowerBoundIsKnownWithoutAUsableProof(t *testing.T) {
@@ -55,7 +55,7 @@ func TestOnlyALowerBoundIsKnownWithoutAUsableProof(t *testing.T) {
 	} {
 		var estimator Estimator
 		observe(&estimator)
-		require.Equal(t, lease.Reading{Time: 1000, IsLowerBound: true}, estimator.Estimate(time.Hour, head), name)
+		require.Equal(t, lease.TTLTimestamp{Time: 1000, IsLowerBound: true}, estimator.Estimate(time.Hour, head), name)
 	}
 }
 
@@ -63,14 +63,14 @@ func TestNewClusterHasASampleBeforeItsUptimeAdvances(t *testing.T) {
 	var estimator Estimator
 	head := newHead(0, lease.Downtime{Epoch: 2})
 	estimator.ObserveProof(time.Second, head)
-	require.Equal(t, lease.Reading{Time: 1001}, estimator.Estimate(2*time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 1001}, estimator.Estimate(2*time.Second, head))
 }
 
 func TestHeadThatIsOlderThanTheSampleGetsItsDowntime(t *testing.T) {
 	var estimator Estimator
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, lease.Downtime{Total: 60_000, Epoch: 2, HasGap: true}))
 	older := newHead(4*time.Second, lease.Downtime{Epoch: 1})
-	require.Equal(t, lease.Reading{Time: 65_000, IsLowerBound: true}, estimator.Estimate(time.Second, older))
+	require.Equal(t, lease.TTLTimestamp{Time: 65_000, IsLowerBound: true}, estimator.Estimate(time.Second, older))
 }
 
 func TestFileKeepsTheAgeOfASample(t *testing.T) {
@@ -106,8 +106,8 @@ func TestRestoredSampleCountsOnceTheStoreHasReachedIt(t *testing.T) {
 	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
 	previous.ObserveProof(time.Second, head)
 	restarted.RestoreSample(previous.GetSample())
-	require.Equal(t, lease.Reading{Time: 4000, IsLowerBound: true}, restarted.Estimate(time.Second, newHead(4*time.Second, lease.Downtime{Epoch: 1})))
-	require.Equal(t, lease.Reading{Time: 5000}, restarted.Estimate(time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 4000, IsLowerBound: true}, restarted.Estimate(time.Second, newHead(4*time.Second, lease.Downtime{Epoch: 1})))
+	require.Equal(t, lease.TTLTimestamp{Time: 5000}, restarted.Estimate(time.Second, head))
 }
 
 func TestLongOutageIsNotCountedTwice(t *testing.T) {
@@ -115,16 +115,16 @@ func TestLongOutageIsNotCountedTwice(t *testing.T) {
 	var estimator Estimator
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, lease.Downtime{Epoch: 2}))
 	now, resumed := 2*time.Second+outage, newHead(6*time.Second, lease.Downtime{Total: lease.RoundUp(outage), Epoch: 2})
-	require.Equal(t, lease.Reading{Time: 3_606_000, IsLowerBound: true}, estimator.Estimate(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 3_606_000, IsLowerBound: true}, estimator.Estimate(now, resumed))
 	estimator.ObserveProof(now, resumed)
-	require.Equal(t, lease.Reading{Time: 3_606_000}, estimator.Estimate(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 3_606_000}, estimator.Estimate(now, resumed))
 }
 
 func TestSampleFromAGapCountsAfterTheGapIsFilled(t *testing.T) {
 	var estimator Estimator
 	gap := lease.Downtime{Epoch: 2, HasGap: true}
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, gap))
-	require.Equal(t, lease.Reading{Time: 3_605_000}, estimator.Estimate(time.Second, newHead(5*time.Second, gap.FillGap(time.Hour))))
+	require.Equal(t, lease.TTLTimestamp{Time: 3_605_000}, estimator.Estimate(time.Second, newHead(5*time.Second, gap.FillGap(time.Hour))))
 }
 
 func TestSampleFromAGapDoesNotCountALaterOutageTwice(t *testing.T) {
@@ -134,7 +134,7 @@ func TestSampleFromAGapDoesNotCountALaterOutageTwice(t *testing.T) {
 	estimator.ObserveProof(time.Second, newHead(5*time.Second, gap))
 	later := gap.FillGap(time.Second)
 	later.Total += lease.RoundUp(outage)
-	require.Equal(t, lease.Reading{Time: 67_000, IsLowerBound: true}, estimator.Estimate(2*time.Second+outage, newHead(6*time.Second, later)))
+	require.Equal(t, lease.TTLTimestamp{Time: 67_000, IsLowerBound: true}, estimator.Estimate(2*time.Second+outage, newHead(6*time.Second, later)))
 }
 
 // Every local read of a key with a TTL calls ObserveProof.
@@ -154,13 +154,13 @@ func TestKeyThatFollowsAnOutageIsNeverEndedEarly(t *testing.T) {
 	now, resumed := 2*time.Second+outage, newHead(6*time.Second, lease.Downtime{Total: lease.RoundUp(outage), Epoch: 2})
 
 	bounds := estimator.EstimateBounds(now, resumed)
-	require.Equal(t, lease.Reading{Time: 26_000, Uncertainty: 20_021}, bounds)
+	require.Equal(t, lease.TTLTimestamp{Time: 26_000, Uncertainty: 20_021}, bounds)
 	require.True(t, bounds.IsUndecided(lease.GetFixedID(41_000)))
 	require.False(t, bounds.IsUndecided(lease.GetFixedID(47_000)))
-	require.Equal(t, lease.Reading{Time: 26_000, IsLowerBound: true}, estimator.Estimate(now, resumed), "a new writer")
+	require.Equal(t, lease.TTLTimestamp{Time: 26_000, IsLowerBound: true}, estimator.Estimate(now, resumed), "a new writer")
 
 	estimator.ObserveProof(now-200*time.Millisecond, resumed)
-	require.Equal(t, lease.Reading{Time: 26_200}, estimator.EstimateBounds(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 26_200}, estimator.EstimateBounds(now, resumed))
 }
 
 func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
@@ -170,8 +170,8 @@ func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
 	for _, observedAt := range []time.Duration{time.Second, time.Minute} {
 		estimator.ObserveHead(observedAt, head)
 	}
-	require.Equal(t, lease.Reading{Time: 105_100}, estimator.EstimateBounds(101*time.Second, head))
-	require.Equal(t, lease.Reading{Time: 1_004_000, Uncertainty: 2000}, estimator.EstimateBounds(1001*time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 105_100}, estimator.EstimateBounds(101*time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 1_004_000, Uncertainty: 2000}, estimator.EstimateBounds(1001*time.Second, head))
 }
 
 func TestProofFromLongBeforeItsBatchEndsNoKeyEarly(t *testing.T) {
@@ -179,5 +179,5 @@ func TestProofFromLongBeforeItsBatchEndsNoKeyEarly(t *testing.T) {
 	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
 	estimator.ObserveProof(time.Second, head)
 	estimator.ObserveHead(11*time.Second, head)
-	require.Equal(t, lease.Reading{Time: 5000, Uncertainty: 10_010}, estimator.EstimateBounds(11*time.Second, head))
+	require.Equal(t, lease.TTLTimestamp{Time: 5000, Uncertainty: 10_010}, estimator.EstimateBounds(11*time.Second, head))
 }

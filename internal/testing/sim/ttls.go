@@ -148,7 +148,7 @@ func (s *simulation) isPastTTL(record kv.Record, startTime time.Duration) bool {
 }
 
 // checkHiddenKeys checks that a read which began at startTime, and uses ttlClock, leaves out or refuses every key whose TTL had passed.
-func (p *process) checkHiddenKeys(ttlClock lease.Reading, startTime time.Duration) {
+func (p *process) checkHiddenKeys(ttlClock lease.TTLTimestamp, startTime time.Duration) {
 	s := p.sim
 	p.store.ScanLeased(lease.FirstFixedID, lease.GetFixedID(lease.EndOfTime), func(record kv.Record) bool {
 		switch fixed, isPast := s.findFixedLease(record), s.isPastTTL(record, startTime); {

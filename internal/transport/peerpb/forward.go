@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
-	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 

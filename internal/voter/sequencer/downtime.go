@@ -12,7 +12,7 @@ import (
 var errTTLsSuspended = errors.New(lease.GapDescription)
 
 // ResumeTTLClock accounts for the time without a writer, given the result of ttlclock.Estimator.Estimate. It must precede every other call.
-func (s *Sequencer) ResumeTTLClock(estimate lease.Reading) {
+func (s *Sequencer) ResumeTTLClock(estimate lease.TTLTimestamp) {
 	next := s.downtime
 	next.Total += max(0, estimate.Time+1-s.readTTLClock().Time) // The estimate was rounded down.
 	next.HasGap = estimate.IsLowerBound && s.state.saved.HasKeyWithTTL()
@@ -46,6 +46,6 @@ func (s *Sequencer) setDowntime(next lease.Downtime) {
 	}
 }
 
-func (s *Sequencer) readTTLClock() lease.Reading {
+func (s *Sequencer) readTTLClock() lease.TTLTimestamp {
 	return s.downtime.ReadClock(s.builder.GetCluster().Uptime)
 }

@@ -32,7 +32,7 @@ type executor struct {
 	compressedValues map[*txn.Operation][]byte
 	scans            *scanSet
 	version          uint64
-	ttlClock         lease.Reading
+	ttlClock         lease.TTLTimestamp
 	// expired has the deletes of the keys that were taken as absent because their TTL has passed. It may repeat a key.
 	expired             []batch.Change
 	droppedWitnessCount int
@@ -58,7 +58,7 @@ type executor struct {
 // executeTransaction computes the changes of write at the cursor version, which are valid
 // until the next call. If it returns errScanMissing, it has added requests to scans.
 // If it leaves any expired, the caller must order those and call it again.
-func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64, ttlClock lease.Reading) (conditionsHold bool, err error) {
+func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64, ttlClock lease.TTLTimestamp) (conditionsHold bool, err error) {
 	*e = executor{
 		state: e.state, builder: e.builder, compressedValues: write.compressedValues, scans: scans, version: version, ttlClock: ttlClock,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],

@@ -114,7 +114,7 @@ func TestTimeWithoutAWriterCountsOnlyForTTLs(t *testing.T) {
 		func(w *testWriter) { w.SkipTime(time.Minute) },
 		func(w *testWriter) {
 			w.replaceSequencer()
-			w.ResumeTTLClock(lease.Reading{Time: 60 * lease.Second})
+			w.ResumeTTLClock(lease.TTLTimestamp{Time: 60 * lease.Second})
 		},
 	} {
 		writer := startTTLWriter(t, time.Minute)
@@ -129,7 +129,7 @@ func TestTimeWithoutAWriterCountsOnlyForTTLs(t *testing.T) {
 
 func (w *testWriter) restartWithoutSample() {
 	w.replaceSequencer()
-	w.ResumeTTLClock(lease.Reading{IsLowerBound: true})
+	w.ResumeTTLClock(lease.TTLTimestamp{IsLowerBound: true})
 }
 
 func (w *testWriter) hasSavedGap() bool { return lease.GetDowntime(w.store.GetHead().State).HasGap }

@@ -28,7 +28,7 @@ func TestSampleFromBeforeAnUncountedOutageIsUnusable(t *testing.T) {
 		writer.runExpiryAfter(time.Second)
 		require.False(t, writer.hasSavedGap())
 		head := writer.store.GetHead()
-		require.Equal(t, lease.Reading{Time: lease.ReadTTLClock(head.Cluster).Time, IsLowerBound: true}, estimator.Estimate(proofTime+outage, head))
+		require.Equal(t, lease.TTLTimestamp{Time: lease.ReadTTLClock(head.Cluster).Time, IsLowerBound: true}, estimator.Estimate(proofTime+outage, head))
 		require.False(t, estimator.Estimate(proofTime+1500*time.Millisecond, head).IsLowerBound, "the sample outlasts an outage of under 1 s")
 
 		estimator.ObserveProof(proofTime+outage, head)
