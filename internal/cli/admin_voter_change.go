@@ -169,9 +169,8 @@ func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting boo
 			continue
 		}
 		switch consensus.VoterState(slot.State) {
-		case consensus.StateCatchingUp, consensus.StateJoining:
+		case consensus.StateCatchingUp, consensus.StateJoining, consensus.StateAdmitted:
 			isWaiting = true
-		case consensus.StateAdmitted:
 		default:
 			return false
 		}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -33,6 +35,14 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 		return err
 	})
 	return changeCount, err
+}
+
+// ReportHistoryCopies keeps consensus.Health.CopiesHistory current until ctx ends.
+func (v *Voter) ReportHistoryCopies(ctx context.Context, hasPendingCopy func() bool) {
+	for !v.options.Config.History.Disabled && clock.Sleep(ctx, consensus.ReportInterval) {
+		copiesHistory := hasPendingCopy()
+		v.lock.Run(func() { v.core.machine.SetCopiesHistory(copiesHistory) })
+	}
 }
 
 // ListConfigurationWarnings compares the configured voters with the journal's, unless this voter is stale or a change is in progress.

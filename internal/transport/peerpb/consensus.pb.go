@@ -73,6 +73,9 @@ type VoterReport struct {
 	Branch                []byte `protobuf:"bytes,43,opt,name=branch,proto3" json:"branch,omitempty"`
 	EchoProvenTimestampNs int64  `protobuf:"varint,44,opt,name=echo_proven_timestamp_ns,json=echoProvenTimestampNs,proto3" json:"echo_proven_timestamp_ns,omitempty"`
 	ChosenVoter           string `protobuf:"bytes,45,opt,name=chosen_voter,json=chosenVoter,proto3" json:"chosen_voter,omitempty"`
+	NeedsWriter           bool   `protobuf:"varint,46,opt,name=needs_writer,json=needsWriter,proto3" json:"needs_writer,omitempty"`
+	LacksRequests         bool   `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
+	CopiesHistory         bool   `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -422,6 +425,27 @@ func (x *VoterReport) GetChosenVoter() string {
 	return ""
 }
 
+func (x *VoterReport) GetNeedsWriter() bool {
+	if x != nil {
+		return x.NeedsWriter
+	}
+	return false
+}
+
+func (x *VoterReport) GetLacksRequests() bool {
+	if x != nil {
+		return x.LacksRequests
+	}
+	return false
+}
+
+func (x *VoterReport) GetCopiesHistory() bool {
+	if x != nil {
+		return x.CopiesHistory
+	}
+	return false
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +547,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xce\v\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xbf\f\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -574,7 +598,10 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"fork_epoch\x18* \x01(\x04R\tforkEpoch\x12\x16\n" +
 	"\x06branch\x18+ \x01(\fR\x06branch\x127\n" +
 	"\x18echo_proven_timestamp_ns\x18, \x01(\x03R\x15echoProvenTimestampNs\x12!\n" +
-	"\fchosen_voter\x18- \x01(\tR\vchosenVoter\"T\n" +
+	"\fchosen_voter\x18- \x01(\tR\vchosenVoter\x12!\n" +
+	"\fneeds_writer\x18. \x01(\bR\vneedsWriter\x12%\n" +
+	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
+	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +

@@ -1,12 +1,9 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestBlankVoterCatchesUpOnlyFromTheWritersCluster(t *testing.T) {
@@ -38,10 +35,5 @@ func TestCatchUpAvoidsAnAdmittedNeighborThatLacksRequestIDs(t *testing.T) {
 	c.advanceTime(2 * ElectionTimeout)
 	c.getMachine("C").apply.lacksRequests = true
 	c.advanceTime(ElectionTimeout)
-	machine := c.getMachine("D")
-	var err error
-	if machine.ListCatchUpSources()[0] == "C:1" {
-		err = errors.New("the first source lacks the request IDs")
-	}
-	knownbug.ExpectFailure(t, "K312", err, "lacks the request IDs")
+	require.Equal(t, []string{"A:1", "B:1", "E:1", "C:1"}, c.getMachine("D").ListCatchUpSources())
 }

@@ -6,9 +6,11 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
-// canStand is false for a witness, and for a voter that its latest record does not count.
-// The vote of either can be needed by a candidate that lacks its batches.
-func (s *baseState) canStand() bool { return s.failure == nil && s.peers.isVoting(s.self) }
+// canStand is false for a witness, for a stopping voter, and for one that its latest record does not count.
+// The vote of each can be needed by a candidate that lacks its batches.
+func (s *baseState) canStand() bool {
+	return s.failure == nil && !s.isStopping && s.peers.isVoting(s.self)
+}
 
 // hasUnsavedRemoval reports whether this voter has an outgoing slot in a record that may still be in force.
 func (s *baseState) hasUnsavedRemoval() bool {

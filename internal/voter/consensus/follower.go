@@ -171,7 +171,7 @@ func (f *follower) truncateLog(afterIndex uint64) {
 }
 
 // listCatchUpSources ranks first the voters that are far enough ahead for the writer to continue from.
-// Among them, it prefers those that are admitted, since the others may lack the request IDs,
+// Among them, it prefers those that have the request IDs, then the admitted ones, since the previous release reports only that,
 // then those that receive this voter's messages, then those in this region.
 func (f *follower) listCatchUpSources() (addresses []string) {
 	var base batch.Position
@@ -194,7 +194,7 @@ func (f *follower) listCatchUpSources() (addresses []string) {
 	compareSources := func(a, b *peer) int {
 		order := compareBools(isUsable(b), isUsable(a))
 		if isUsable(a) && isUsable(b) {
-			order = cmp.Or(compareBools(b.report.Admitted, a.report.Admitted),
+			order = cmp.Or(compareBools(a.report.LacksRequests, b.report.LacksRequests), compareBools(b.report.Admitted, a.report.Admitted),
 				compareBools(f.peers.isConnected(b), f.peers.isConnected(a)), compareBools(isNeighbor(b), isNeighbor(a)))
 		}
 		return cmp.Or(order, comparePositions(b.report.Watermark, a.report.Watermark))

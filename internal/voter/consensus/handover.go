@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -138,7 +139,7 @@ func (w *Writer) planHandover() Handover {
 	switch {
 	case w.isStalled():
 		isEligible := func(voter batch.Voter) bool {
-			return w.isQualifiedSuccessor(voter) && w.hasFasterDisk(w.peers.findPeer(voter.Name))
+			return w.isQualifiedSuccessor(voter) && w.canRelieveStall(voter)
 		}
 		return Handover{Successor: w.findSuccessor(isEligible), Reason: "the disk of writer " + name + " has stalled"}
 	case w.requestedHandover.Successor != "":
@@ -151,7 +152,10 @@ func (w *Writer) planHandover() Handover {
 	case w.apply.lacksRequests: // Only a follower can copy them.
 		return Handover{Successor: w.findSuccessor(w.isQualifiedSuccessor), Reason: "the store of writer " + name + " lacks the request IDs"}
 	case w.now >= w.healthyTime+slowHandoverDelay || w.starvation.isStarved():
-		return Handover{Successor: w.findSuccessor(w.hasKeptUp), Reason: "the disk or CPU of writer " + name + " is slow"}
+		isEligible := func(voter batch.Voter) bool {
+			return w.hasKeptUp(voter) && (w.self.report.DiskLatency < diskStallTimeout || !w.peers.findPeer(voter.Name).report.NeedsWriter)
+		}
+		return Handover{Successor: w.findSuccessor(isEligible), Reason: "the disk or CPU of writer " + name + " is slow"}
 	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:
 		return Handover{Successor: w.findSuccessor(w.isPreferredSuccessor), Reason: "the writer returns to the preferred region " + w.preferredRegion}
 	default:
@@ -162,7 +166,13 @@ func (w *Writer) planHandover() Handover {
 // isStalled reports whether the writer's disk or store has stalled, and a quorum could do without it.
 // Otherwise the writer waits, since a handover during a sync refuses writes.
 func (w *Writer) isStalled() bool {
-	return w.self.report.Stalled && w.peers.hasAdmittedQuorum(w.hasFasterDisk)
+	return w.self.report.Stalled && w.peers.hasAdmittedQuorum(w.hasFasterDisk) && slices.ContainsFunc(w.peers.getVotingSlots(), w.canRelieveStall)
+}
+
+// canRelieveStall reports whether voter could save batches without the writer's stalled disk or store.
+func (w *Writer) canRelieveStall(voter batch.Voter) bool {
+	p := w.peers.findPeer(voter.Name)
+	return w.hasFasterDisk(p) && (!p.report.NeedsWriter || w.hasFasterDisk(w.self))
 }
 
 // hasFasterDisk reports whether the disk tasks of p are much shorter than the writer's stall.

@@ -1,13 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // delayDiskTasks makes the disk tasks of the named voters take taskDuration. It must be called before each step.
@@ -67,7 +64,7 @@ func TestSuccessorThatStopsIsReplacedWhileDisksAreSlow(t *testing.T) {
 }
 
 func TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood(t *testing.T) {
-	for _, taskDuration := range []time.Duration{1100 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second} {
+	for _, taskDuration := range []time.Duration{1100 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		t.Run(taskDuration.String(), func(t *testing.T) {
 			c := newQuietCluster(t, 3)
 			c.isQuiet = false
@@ -79,13 +76,25 @@ func TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood(t *testing.
 				}
 				return c.getMachine("A").log.watermark.Index
 			}
-			var err error
-			if index := getSavedIndexAfter(time.Second); getSavedIndexAfter(8*time.Second) == index {
-				err = errors.New("no batch was saved for 8 s")
+			for range 5 {
+				previousIndex := getSavedIndexAfter(time.Second)
+				require.Greater(t, getSavedIndexAfter(8*time.Second), previousIndex)
 			}
-			knownbug.ExpectFailure(t, "K336", err, "no batch was saved")
-			firstIndex := getSavedIndexAfter(30 * time.Second)
-			require.Greater(t, getSavedIndexAfter(10*time.Second), firstIndex)
 		})
 	}
+}
+
+func TestSlowWriterKeepsItsRoleWhileNoOtherVoterReachesAQuorumWithoutIt(t *testing.T) {
+	c := newCluster(t, 3)
+	c.blockLinks("BC CB")
+	c.advanceTime(2 * successorTrialDuration)
+	for range 5 {
+		savedCount := len(c.journal)
+		for range 10 * time.Second / stepDuration {
+			c.delayDiskTasks("A", 3*time.Second)
+			c.runStep()
+		}
+		require.Greater(t, len(c.journal), savedCount)
+	}
+	require.Len(t, c.writers, 1)
 }

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
+
+// departureTimeout is how long a joint record stays in force for outgoing voters that have not left the roster.
+const departureTimeout = 5 * time.Second
 
 // ErrChangeInProgress reports an earlier change of the voters that can no longer be amended. The caller may retry.
 var ErrChangeInProgress = errors.New("an earlier change of the voters is being completed")
@@ -157,7 +161,7 @@ func (w *Writer) planTransition() *batch.Membership {
 		return next
 	case w.canEnterJoint(w.jointIndex):
 		return w.buildRecord(advanceTransitions(voters))
-	case isJoint(voters) && !w.isOutgoing():
+	case isJoint(voters) && !w.isOutgoing() && !slices.ContainsFunc(voters, w.isDeparting):
 		return w.buildRecord(advanceTransitions(listNewSlots(voters)))
 	default:
 		return nil
@@ -189,6 +193,7 @@ func advanceTransitions(voters []batch.Voter) []batch.Voter {
 }
 
 // canEnterJoint reports whether a change is prepared, and every learner and a majority of the new voters have acknowledged ackIndex.
+// Before a running voter is removed, that majority must also have copied the history.
 func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 	voters := w.peers.getVoters()
 	if !hasTransition(voters, batch.TransitionLearner, batch.TransitionLeaving) {
@@ -199,7 +204,22 @@ func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 		return w.hasAcknowledged(voter, ackIndex) && (p == w.self || w.getProgress(p).sent >= w.log.watermark.Index)
 	}
 	isAwaited := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLearner && !isReady(voter) }
-	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), isReady)
+	removesArchive := slices.ContainsFunc(voters, func(voter batch.Voter) bool {
+		return voter.Transition == batch.TransitionLeaving && w.peers.isPresent(w.peers.findPeer(voter.Name))
+	})
+	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), func(voter batch.Voter) bool {
+		return isReady(voter) && (!removesArchive || !w.peers.findPeer(voter.Name).report.CopiesHistory)
+	})
+}
+
+// SetCopiesHistory sets Health.CopiesHistory.
+func (m *StateMachine) SetCopiesHistory(copiesHistory bool) { m.reporter.copiesHistory = copiesHistory }
+
+// isDeparting reports whether voter is outgoing, and may still need its slot to leave the roster. It reports Stopping once it has.
+func (w *Writer) isDeparting(voter batch.Voter) bool {
+	p := w.peers.findPeer(voter.Name)
+	return voter.Transition == batch.TransitionOutgoing && w.peers.isConnected(p) && w.peers.getCountedReport(voter) != nil &&
+		!p.report.Stopping && w.now < w.jointTime+departureTimeout
 }
 
 // isOutgoing reports whether the writer must leave the last record of a change to a successor.

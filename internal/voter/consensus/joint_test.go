@@ -23,6 +23,15 @@ func (c *testCluster) addBlankVoter(name, region string) {
 	v.hasLostDisk = false
 }
 
+// stopIfOutgoing does what a node does once it has left the roster.
+func (v *testVoter) stopIfOutgoing() {
+	if saved := v.machine.log.getSavedRecord(); saved.Membership != nil && !v.isStoreStalled {
+		if own, _ := findVoter(saved.Voters, v.Name); own.Transition == batch.TransitionOutgoing && own.Incarnation == v.machine.state.Incarnation {
+			v.machine.Stop()
+		}
+	}
+}
+
 // newGrowingCluster returns the voters A, B and C, beside the blank machines D, E and F in the same three regions.
 func newGrowingCluster(t *testing.T, startedNames string) *testCluster {
 	c := newCluster(t, 3)
@@ -97,6 +106,28 @@ func TestRemovedWriterHandsOverAndRemovedVotersHalt(t *testing.T) {
 	for _, v := range c.getVoters("ABC") {
 		require.ErrorIs(t, v.halt, ErrRetired)
 	}
+}
+
+func TestOutgoingVoterKeepsItsSlotForALimitedTime(t *testing.T) {
+	c := newGrowingCluster(t, "F")
+	c.getVoter("C").isStoreStalled = true
+	require.NoError(t, c.setVoters("ABF"))
+	c.waitForJointRecord("A")
+	c.advanceTime(departureTimeout - time.Second)
+	require.True(t, c.getSavedMembership().HasVoter("C"))
+	c.advanceTime(2 * time.Second)
+	require.False(t, c.getSavedMembership().HasVoter("C"))
+}
+
+func TestRemovalWaitsUntilAMajorityOfTheNewVotersHasTheHistory(t *testing.T) {
+	c := newGrowingCluster(t, "DEF")
+	c.getMachine("D").SetCopiesHistory(true)
+	c.getMachine("E").SetCopiesHistory(true)
+	require.NoError(t, c.setVoters("DEF"))
+	c.advanceTime(10 * time.Second)
+	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+	c.getMachine("E").SetCopiesHistory(false)
+	c.waitForVoters("DEF")
 }
 
 func TestMissingLearnerBlocksNothingAndCanBeAbandoned(t *testing.T) {

@@ -42,6 +42,9 @@ func (w *Writer) DeferMembershipChange() {
 }
 
 func (w *Writer) updateChangeIndexes() {
+	if !isJoint(w.peers.getVoters()) {
+		w.jointTime = w.now
+	}
 	if !w.canEnterJoint(0) {
 		w.jointIndex = w.log.getLastIndex() + 1
 	}

@@ -154,6 +154,12 @@ type Health struct {
 	Stopping bool
 	// Isolated is true if the voter would fail as the writer, because its reports or batches do not reach a quorum.
 	Isolated bool
+	// NeedsWriter is true if the voter reaches no quorum without the writer of Epoch.
+	NeedsWriter bool
+	// LacksRequests is Head.LacksRequests.
+	LacksRequests bool
+	// CopiesHistory is true while the voter's archive lacks changes that another voter may supply.
+	CopiesHistory bool
 }
 
 // canFollow reports whether the voter logs the writer's batches, however slowly, and will go on doing so.

@@ -12,6 +12,8 @@ type reporter struct {
 	sentReport     Report
 	dueTime        time.Duration
 	sentTimestamps sentTimestamps
+	// copiesHistory is Health.CopiesHistory.
+	copiesHistory bool
 	// recoveredLast is the end of the log at its recovery.
 	recoveredLast batch.ID
 	// A timestamp is lastTick plus timestampOffset. Those up to resumedTimestamp are from another process's clock.
@@ -62,6 +64,7 @@ func (r *reporter) getProgress(f *follower) Progress {
 func (r *reporter) getHealth(isWriter bool) Health {
 	// A cold start ignores the log of a disk that has the mark, so that disk must not count as a copy.
 	hasLostDataMark := r.state.LostData || r.disk.state.LostData
+	writer := r.findWriter()
 	return Health{
 		Admitted:   !hasLostDataMark && !r.lacksAdmissionProof() && r.log.admitsIncarnation(r.state.Incarnation, r.log.getLastIndex()),
 		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
@@ -71,6 +74,10 @@ func (r *reporter) getHealth(isWriter bool) Health {
 		CatchingUp: r.apply.isCatchingUp,
 		Stopping:   r.isStopping,
 		Isolated:   r.now < r.isolationEndTime || !r.peers.hasAdmittedQuorum(r.peers.isConnected),
+
+		NeedsWriter:   !r.peers.hasAdmittedQuorum(func(p *peer) bool { return p != writer && r.peers.isConnected(p) }),
+		LacksRequests: r.apply.lacksRequests,
+		CopiesHistory: r.copiesHistory,
 	}
 }
 

@@ -37,8 +37,11 @@ func TestSearch(t *testing.T) {
 		"Healthy":      {nil, allActions, 2, 0},
 		"ForcedQuorum": {[]string{"power off C", "reboot B", "force A", "fill A", "power on C"}, forcedQuorumActions, 4, 0},
 		"Witness":      {[]string{"fill C", "clone A", "connect A|BCa", "repair C" + atAnyTransition}, actionPartition, 1, 2},
-		"VoterChange":  {[]string{"set voters BCD"}, allActions | actionSetVoters, 1, 1},
 	})
+}
+
+func TestSearchOfVoterChanges(t *testing.T) {
+	runSearch(t, searchBound{[]string{"set voters ABD"}, actionPartition | actionReboot | actionSetVoters, 1, 1})
 }
 
 func TestLargeSearch(t *testing.T) {

@@ -90,6 +90,7 @@ func (c *testCluster) completeCatchUp(v *testVoter) {
 }
 
 func (c *testCluster) runCycle(v *testVoter) {
+	v.stopIfOutgoing()
 	v.machine.Step()
 	c.checkWriter(v)
 	if v.machine.GetWriter().CanPropose() && !c.isQuiet && (c.now >= v.proposalTime+heartbeatInterval || v.machine.GetWriter().GetMembershipChange() != nil) {

@@ -41,13 +41,15 @@ type Writer struct {
 	requestedSlots []config.Slot
 	// jointIndex is that of the first batch which the writer sealed after a joint record became due.
 	jointIndex uint64
+	// jointTime is when this writer was elected or last had no joint record.
+	jointTime time.Duration
 }
 
 func newWriter(winner *candidate) *Writer {
 	epochStart := winner.buildEpochStart()
 	w := &Writer{
 		baseState: winner.baseState, startIndex: epochStart.GetIndex(), jointIndex: epochStart.GetIndex() + 1, quorumTime: winner.now,
-		healthyTime: winner.now, followers: map[string]*followerProgress{}, isPinned: winner.isPinned,
+		healthyTime: winner.now, jointTime: winner.now, followers: map[string]*followerProgress{}, isPinned: winner.isPinned,
 	}
 	w.appendBatch(epochStart)
 	return w
