@@ -19,7 +19,6 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
 	"github.com/dosmark/tidemark/internal/serving/forward"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -76,18 +75,31 @@ func TestFailoverEndsNoWatchThatRequiresALeader(t *testing.T) {
 	require.NoError(t, load.stopCallers())
 }
 
-func TestEtcdWatcherOfAPausedNodeGetsANotice(t *testing.T) {
+// A paused node sends nothing, and clientv3 has no timer for a watch. Only the keepalive of its connection can end the silence (K17).
+func TestEtcdWatcherOfAPausedNodeMissesNothingButGetsNoNotice(t *testing.T) {
 	s := startCluster(t, devcluster.Options{})
 	const name = "ap-south-replica-1"
 	etcdClient := testnode.ConnectEtcdClient(t, s.getNode(name).Address)
-	watch := etcdClient.Watch(clientv3.WithRequireLeader(t.Context()), "key", clientv3.WithCreatedNotify())
+	watch := etcdClient.Watch(t.Context(), "key", clientv3.WithCreatedNotify())
 	require.True(t, (<-watch).Created)
 	s.injectAction(devcluster.ActionPause, name)
-	defer s.injectAction(devcluster.ActionResume, name)
+	saved := s.runFleetCommand(0, "put key deny")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	receiveValue(ctx, watch)
-	knownbug.ExpectFailure(t, "K17", ctx.Err(), context.DeadlineExceeded.Error())
+	require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+
+	s.injectAction(devcluster.ActionResume, name)
+	var response clientv3.WatchResponse
+	for timeout := s.newContext().Done(); len(response.Events) == 0; {
+		select {
+		case response = <-watch:
+			require.NoError(t, response.Err())
+		case <-timeout:
+			require.FailNow(t, "the watch has not received the event")
+		}
+	}
+	require.EqualValues(t, saved.Cursor, response.Events[0].Kv.ModRevision)
 }
 
 // clientRound writes value, and checks that a read and a watch show it.

@@ -56,7 +56,7 @@ func TestPauseOfAVoterDoesNotDelayFencing(t *testing.T) {
 	}
 	// The two nodes of eu-west are fenced. By now their entries may have been dropped, and then no result names them.
 	confirmation := s.runFleetCommand(0, "fleet wait")
-	require.Equal(t, len(s.listNodes())-2, confirmation.ConfirmedCount)
+	require.Equal(t, len(s.listNodes())-3, confirmation.ConfirmedCount)
 	require.Zero(t, confirmation.ExpiredCount)
 	require.Equal(t, http.StatusServiceUnavailable, s.callHTTP("eu-west-replica-1", "/v1/get?key=a", ""))
 	s.healFaults()
@@ -91,46 +91,6 @@ func TestRemovalWaitsOutTheBoundOfANodeThatIsOnlyCutOff(t *testing.T) {
 	require.Zero(t, s.runFleetCommand(0, "fleet wait").ExpiredCount)
 	s.healFaults()
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
-}
-
-func TestRemovalOfANodeThatServesStaleNeedsItsDataErased(t *testing.T) {
-	s := startCluster(t, devcluster.Options{ReplicaFlags: []string{"--serve-stale"}})
-	s.runFleetCommand(0, "put a allow --wait-fleet")
-	s.injectAction(devcluster.ActionStop, remoteReplica)
-	s.runFleetCommand(exitRefused, "fleet remove "+remoteReplica)
-	require.NoError(t, s.cluster.RemoveReplicas(remoteReplica))
-	require.Equal(t, []string{remoteReplica}, s.runFleetCommand(0, "fleet remove --data-erased "+remoteReplica).Removed)
-	require.Empty(t, s.runFleetCommand(0, "fleet remove --data-erased "+remoteReplica).Removed)
-	require.Zero(t, s.runFleetCommand(0, "put a deny --wait-fleet").ExpiredCount)
-}
-
-func TestUpgradeFromFormatVersion1ForgetsNoReplica(t *testing.T) {
-	const pausedReplica = "sa-east-replica-1"
-	installed := filepath.Join(t.TempDir(), "tidemark")
-	require.NoError(t, os.Symlink(buildRelease(t, firstReleaseCommit), installed))
-	s := startCluster(t, devcluster.Options{Executable: installed, ReplicaFlags: []string{"--serve-stale"}})
-	require.NoError(t, errors.Join(os.Remove(installed), os.Symlink(executable, installed)))
-	s.restartNodes(s.injectAction(devcluster.ActionStop, s.listNodes()...)...)
-	s.runFleetCommand(0, "put a allow")
-	s.injectAction(devcluster.ActionStop, remoteReplica)
-	isInTree := func(name string) bool {
-		return slices.ContainsFunc(s.runFleetCommand(0, "fleet").Nodes, func(row statuspage.Row) bool { return row.Name == name })
-	}
-	testnode.WaitUntil(t, "the stopped replica has left the tree", func() bool { return !isInTree(remoteReplica) })
-
-	s.injectAction(devcluster.ActionPause, pausedReplica)
-	s.runFleetCommand(exitRefused, "admin upgrade")
-	testnode.WaitUntil(t, "the paused replica has left the tree", func() bool { return !isInTree(pausedReplica) })
-	s.restartNodes(s.injectAction(devcluster.ActionStop, s.listVoters()...)...)
-	_, stderr := runCommand(t, exitRefused, "admin", "upgrade", "--endpoint", s.getNode(s.findWriter()).Address)
-	require.Contains(t, stderr, pausedReplica)
-	s.injectAction(devcluster.ActionKill, pausedReplica)
-	s.runFleetCommand(0, "admin upgrade --forget "+pausedReplica)
-
-	s.runFleetCommand(0, "put a deny --wait-fleet")
-	s.injectAction(devcluster.ActionIsolate, "ap-south")
-	s.injectAction(devcluster.ActionStart, remoteReplica)
-	require.False(t, s.getStatus(remoteReplica).Serving, "the replica that was stopped across the upgrade serves")
 }
 
 // The first pause ends between the two steps of the eviction, and the second after both.

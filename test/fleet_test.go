@@ -110,7 +110,7 @@ func TestIsolatedReplicaIsNamedByEveryInterface(t *testing.T) {
 	var header metadata.MD
 	_, err := etcd.Put(metadata.AppendToOutgoingContext(s.newContext(), "wait-fleet-regions", "eu-west"), put, grpc.Header(&header))
 	require.NoError(t, err)
-	require.Equal(t, []string{"2"}, header["fleet-confirmed-count"])
+	require.Equal(t, []string{"3"}, header["fleet-confirmed-count"])
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err = etcd.Put(metadata.AppendToOutgoingContext(ctx, "wait-fleet", "true"), put)
@@ -164,23 +164,22 @@ func TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt(t *testing.T) {
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
 }
 
-func TestMemberThatServesStaleKeepsWhatItHasConfirmed(t *testing.T) {
-	s := startCluster(t, devcluster.Options{ReplicaFlags: []string{"--serve-stale"}})
+func TestReplicaThatStartsCutOffAnswersNoRead(t *testing.T) {
+	s := startCluster(t, devcluster.Options{})
 	confirmed := s.runFleetCommand(0, "put a deny --wait-fleet")
-	s.injectAction(devcluster.ActionPowerLoss, remoteReplica)
+	s.injectAction(devcluster.ActionStop, remoteReplica)
 	s.injectAction(devcluster.ActionIsolate, "ap-south")
 	s.injectAction(devcluster.ActionStart, remoteReplica)
-	response, err := api.NewTidemarkClient(s.connectNode(remoteReplica)).Get(s.newContext(), &api.GetRequest{Key: []byte("a")})
-	require.NoError(t, err)
-	require.Equal(t, confirmed.Cursor, response.Record.Version)
-
 	joiners, err := s.cluster.AddReplicas("ap-south", 1)
 	require.NoError(t, err)
-	s.waitForStatus(devcluster.GetNames(joiners), func(status *api.NodeStatus) bool { return status.Cursor >= confirmed.Cursor })
-	require.False(t, s.getStatus(joiners[0].Name).Serving, "a replica that the roster has never held serves")
-
-	stopped := s.injectAction(devcluster.ActionStop, "sa-east")
-	require.Equal(t, stopped, s.runFleetCommand(exitUnconfirmed, "fleet wait --fleet-regions sa-east --timeout 2s").Unconfirmed)
+	names := append(devcluster.GetNames(joiners), remoteReplica)
+	s.waitForStatus(names, func(status *api.NodeStatus) bool { return status.Cursor >= confirmed.Cursor })
+	for _, name := range names {
+		_, err := api.NewTidemarkClient(s.connectNode(name)).Get(s.newContext(), &api.GetRequest{Key: []byte("a")})
+		require.ErrorContains(t, err, "has not passed a read barrier", name)
+	}
+	s.healFaults()
+	s.waitUntilServing(names...)
 }
 
 // With -soak, replicas join at 400 an hour for that long. The default is a few joins without a pause.

@@ -53,7 +53,7 @@ func (s *scenario) requireOnlyLongKey(name string, isLinearizable bool) {
 }
 
 func TestTTLsCountTheTimeOfEveryOutage(t *testing.T) {
-	s, replica := startSmallCluster(t, devcluster.Options{ReplicaFlags: []string{"--serve-stale"}}), "eu-west-replica-1"
+	s, replica := startSmallCluster(t, devcluster.Options{}), "eu-west-replica-1"
 	s.putTemporaryKey("long", time.Hour)
 
 	t.Log("The quorum is lost")
@@ -73,8 +73,9 @@ func TestTTLsCountTheTimeOfEveryOutage(t *testing.T) {
 	s.injectAction(devcluster.ActionStop, replica)
 	time.Sleep(time.Until(deadline))
 	s.injectAction(devcluster.ActionStart, replica)
-	s.requireOnlyLongKey(replica, false)
 	s.injectAction(devcluster.ActionStart, s.listVoters()...)
+	s.waitUntilServing(replica)
+	s.requireOnlyLongKey(replica, false)
 	s.requireOnlyLongKey(writer, true)
 
 	t.Log("Every voter reboots, which makes its sample unreadable")

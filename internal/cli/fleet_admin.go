@@ -36,7 +36,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 	flags := addClientFlags(command)
 	flags.timeout, command.Flag("timeout").DefValue = removalTimeout, removalTimeout.String()
 	silentFor := command.Flags().Duration("silent-for", 0, "remove only nodes that have been silent for this `duration`; without NAME, all such nodes")
-	isDataErased := command.Flags().Bool("data-erased", false, "attest that the nodes' data directories are gone, which a node with --serve-stale requires")
+	isDataErased := command.Flags().Bool("data-erased", false, "attest that the nodes' data directories are gone, which the entry of an earlier release's node with --serve-stale requires")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if *silentFor < 0 || len(names) == 0 && *silentFor == 0 {
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)

@@ -165,7 +165,6 @@ func TestNodeWithARevokedCertificateStopsServing(t *testing.T) {
 	stop()
 
 	shell.runCommand("admin revoke --wait-fleet=false "+connected.TLS.CertificateFile, "", exitSuccess)
-	absent.ServeStale = true
 	restarted, _ := runReplica(t, cluster, absent)
 	for _, revoked := range []*node.Node{running, restarted} {
 		testnode.WaitUntil(t, "the replica refuses calls", func() bool {

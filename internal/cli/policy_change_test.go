@@ -23,7 +23,7 @@ func TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator(t *testing.T) {
 	}
 	shell.runCommand("admin set max-staleness 2s", "", exitSuccess)
 	former := issueCopy(t, auth.RoleAdministrator, "former")
-	settings := config.Replica{Common: config.Common{Name: "absent", DataDirectory: t.TempDir(), ServeStale: true, TLS: issueCopy(t, auth.RoleReplica, "absent")}}
+	settings := config.Replica{Common: config.Common{Name: "absent", DataDirectory: t.TempDir(), TLS: issueCopy(t, auth.RoleReplica, "absent")}}
 	replica, stop := runReplica(t, cluster, settings)
 	waitUntilServing(t, replica)
 	testnode.WaitUntil(t, "the replica has every value", func() bool { return replica.GetService().GetStatus().IsComplete })
@@ -36,10 +36,14 @@ func TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator(t *testing.T) {
 		return status == exitSuccess
 	})
 
-	require.NoError(t, cluster.Stop())
 	replica, _ = runReplica(t, cluster, settings)
+	waitUntilServing(t, replica)
+	testnode.WaitUntil(t, "the replica has every value", func() bool { return replica.GetService().GetStatus().IsComplete })
+	require.NoError(t, cluster.Stop())
+	testnode.WaitUntil(t, "the replica exceeds its bound", func() bool { return replica.GetService().GetServingState().ExceedsStalenessBound })
+	unlisted := issueCopy(t, auth.RoleAdministrator, "unlisted") // The replica cannot know whether it is revoked.
 	shell.endpoint = replica.GetService().GetStatus().Address
-	commandLine := "backup --allow-stale " + filepath.Join(t.TempDir(), "backup") + " --tls-cert " + former.CertificateFile + " --tls-key " + former.KeyFile
+	commandLine := "backup --allow-stale " + filepath.Join(t.TempDir(), "backup") + " --tls-cert " + unlisted.CertificateFile + " --tls-key " + unlisted.KeyFile
 	shell.runCommand(commandLine+" --timeout 1s", "", exitFailure)
 
 	// The recovery file admits the key that it lists, and no other.

@@ -33,7 +33,6 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/voter"
-	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // StoreDirectoryName is the subdirectory of a data directory that holds the store.
@@ -116,7 +115,8 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 	if err := n.openStore(); err != nil {
 		return err
 	}
-	return n.assembleParts(replication, entry)
+	n.assembleParts(replication, entry)
+	return nil
 }
 
 func (n *Node) openStore() (err error) {
@@ -138,7 +138,7 @@ func (n *Node) openStore() (err error) {
 	return err
 }
 
-func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) (err error) {
+func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	n.liveness = liveness.NewTracker(n.clock)
 	n.loadTTLClock()
 
@@ -154,9 +154,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) (e
 		Store: n.store.Reader, Network: n.newMemberNetwork(), Clock: n.clock, Logger: n.logger,
 		GetExpectedWriter: n.replica.GetSeedWriter,
 	})
-	if n.roster, err = n.newRosterAgent(entry); err != nil {
-		return err
-	}
+	n.roster = n.buildRosterAgent(entry)
 	n.history = history.NewFetcher(n.store.Reader, n.newMemberNetwork(), n.identity.Address)
 	n.closers = append(n.closers, n.history)
 	n.monitor = monitoring.New()
@@ -173,12 +171,10 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) (e
 		DescribeNode: n.describeNode,
 		Permissions:  n.permissions,
 		Roster:       n.roster,
-		ServeStale:   n.settings.ServeStale,
 
 		CheckRecoveryAccess:  n.checkRecoveryAccess,
 		EtcdProgressInterval: n.settings.EtcdProgressInterval.Duration,
 	})
-	return nil
 }
 
 // newNetwork returns a network that connects only to nodes with one of serverRoles.
@@ -252,10 +248,6 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-running.Done():
 		err = context.Cause(running)
 		n.logger.Error("node stops serving", "error", err)
-		// On a failed disk a voter halts without the durable mark of its retirement.
-		if store.IsMismatch(err) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, consensus.ErrRetired) {
-			n.forbidStaleStart()
-		}
 	case successor := <-n.replica.GetRejoinChannel():
 		err = &RejoiningError{Successor: successor}
 		n.logger.Warn("node stops serving", "error", err)

@@ -14,9 +14,6 @@ import (
 // maxUnflushedAge bounds the changes that a killed replica must fetch again.
 const maxUnflushedAge = 10 * time.Second
 
-// rewrittenSizeDivisor bounds the part of a segment that one sync writes again.
-const rewrittenSizeDivisor = 8
-
 // writeBuffers is the segments that are still in memory. The state's mutex guards it.
 type writeBuffers struct {
 	*state
@@ -125,25 +122,6 @@ func (w *writeBuffers) flushDueSegments() error {
 // syncSegments makes all segments durable.
 func (w *writeBuffers) syncSegments() error {
 	if err := w.flushSegments(w.sealSegments(func(*openSegment) bool { return true })); err != nil {
-		return err
-	}
-	return w.directory.Sync()
-}
-
-// syncSegmentsKeepingLog is syncSegments that leaves a small log segment open, so that frequent calls share one file.
-func (w *writeBuffers) syncSegmentsKeepingLog() error {
-	var kept *segment.Segment
-	err := w.flushSegments(w.sealSegments(func(open *openSegment) bool {
-		if open == &w.log && open.segment != nil && open.segment.GetSize() < w.options.SegmentSize/rewrittenSizeDivisor {
-			kept = open.segment
-			return false
-		}
-		return true
-	}))
-	if err == nil && kept != nil {
-		err = kept.WritePrefix()
-	}
-	if err != nil {
 		return err
 	}
 	return w.directory.Sync()

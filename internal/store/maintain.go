@@ -133,24 +133,16 @@ func (m *maintainer) abortTask() {
 
 // Sync makes everything that was applied, installed or filled before the call
 // durable, and returns a position that recovery will reach.
-func (m *maintainer) Sync() (batch.Position, error) { return m.lockAndSync(m.buffers.syncSegments) }
-
-// SyncKeepingLog is Sync for a caller that syncs several times a second. It
-// writes the newest log file again while that is small, instead of adding a file.
-func (m *maintainer) SyncKeepingLog() (batch.Position, error) {
-	return m.lockAndSync(m.buffers.syncSegmentsKeepingLog)
-}
-
-func (m *maintainer) lockAndSync(syncSegments func() error) (batch.Position, error) {
+func (m *maintainer) Sync() (batch.Position, error) {
 	m.maintenanceMutex.Lock()
 	defer m.maintenanceMutex.Unlock()
 	if m.closed.Load() {
 		return batch.Position{}, ErrClosed
 	}
-	return m.syncState(syncSegments)
+	return m.syncState()
 }
 
-func (m *maintainer) syncState(syncSegments func() error) (batch.Position, error) {
+func (m *maintainer) syncState() (batch.Position, error) {
 	position := m.GetHead().Position
 	if m.isDamagePending() {
 		if err := m.verifySuspectFiles(); err != nil {
@@ -167,7 +159,7 @@ func (m *maintainer) syncState(syncSegments func() error) (batch.Position, error
 			return batch.Position{}, err
 		}
 	}
-	if err := syncSegments(); err != nil {
+	if err := m.buffers.syncSegments(); err != nil {
 		return batch.Position{}, err
 	}
 	return position, nil

@@ -81,7 +81,7 @@ func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	_, err := s.syncState(s.buffers.syncSegments)
+	_, err := s.syncState()
 	s.abortTask()
 	return err
 }

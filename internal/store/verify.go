@@ -27,7 +27,7 @@ func (s *Store) VerifyFiles(ctx context.Context) (missingCount uint64, err error
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if (s.isDamagePending() || s.planner.checkpointRequired) && !s.closed.Load() {
-		_, err = s.syncState(s.buffers.syncSegments)
+		_, err = s.syncState()
 	}
 	return uint64(max(failedCount, s.GetHead().MissingCount)), cmp.Or(ctx.Err(), err)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
@@ -90,11 +89,7 @@ func checkVoterName(permissions *auth.Permissions, peer identity.Client, name st
 func (v *Voter) newReportDecoder(ctx context.Context) func(*peerpb.VoterReport) (consensus.Message, error) {
 	sender, permissions := auth.GetClient(ctx), v.options.Permissions
 	var replacementCount uint64
-	var observation sync.Once
 	return func(report *peerpb.VoterReport) (consensus.Message, error) {
-		if v.options.ObserveProcess != nil {
-			observation.Do(func() { v.options.ObserveProcess(&peerpb.Peer{Name: report.Name, Address: report.Address}) })
-		}
 		if err := checkVoterName(permissions, sender, report.Name); err != nil {
 			return nil, err
 		}

@@ -60,11 +60,3 @@ func TestBatchReachesOnlyTheCertificateOfItsRecipient(t *testing.T) {
 	testnode.WaitUntil(t, "a batch arrives", func() bool { return len(collector.epochs) > 0 })
 	require.EqualValues(t, 2, <-collector.epochs)
 }
-
-func TestRefusedVoterOfTheFirstReleaseIsObserved(t *testing.T) {
-	var addresses []string
-	v := &Voter{options: Options{ObserveProcess: func(process *peerpb.Peer) { addresses = append(addresses, process.Address) }}}
-	_, err := v.newReportDecoder(t.Context())(encodeReport(&consensus.Report{Name: "old", Address: "old.invalid:1", Incarnation: [16]byte{1}}))
-	require.ErrorContains(t, err, "runs release 0.1.0")
-	require.Equal(t, []string{"old.invalid:1"}, addresses)
-}

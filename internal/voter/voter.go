@@ -45,8 +45,6 @@ type Options struct {
 	Logger  *slog.Logger
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
-	// ObserveProcess, if set, gets the sender of each stream of reports, even one that is refused.
-	ObserveProcess func(*peerpb.Peer)
 	// GetArchiveBacklog is as in CoreOptions.
 	GetArchiveBacklog func() float64
 	// ResumeFile may be nil. Every start of the process is then a new incarnation.

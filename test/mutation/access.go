@@ -280,11 +280,6 @@ var accessMutations = []mutation{
 		"replica/roster.TestMemberIsProbedAfterOtherProbesHaveTimedOut",
 	},
 	{
-		"access: forget a divergence in a restart",
-		[]edit{{"node/node.go", "store.IsMismatch(err) || ", ""}},
-		"node.TestDivergedReplicaServesNoStaleReadAfterARestart",
-	},
-	{
 		"access: decide a request ID by the revocation of the node that forwards it",
 		[]edit{{"voter/sequencer/authorize.go", "if denial == nil ||", "if true || denial == nil ||"}},
 		"voter/sequencer.TestWriteThatARevokedNodeForwardsIsOrderedAfterItsRenewal",

@@ -15,11 +15,6 @@ var diskFaultMutations = []mutation{
 		"store/archive.TestCrashAfterDroppingADamagedLogFileLeavesNoGap",
 	},
 	{
-		"disk fault: let a retired voter on a full disk start stale",
-		[]edit{{"node/node.go", "errors.Is(err, consensus.ErrRetired)", "errors.Is(nil, consensus.ErrRetired)"}},
-		"node.TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart",
-	},
-	{
 		"disk faults: sync an open file that was moved",
 		[]edit{{"platform/vfs/directory_guard.go", "if f.info == nil {", "if true {"}},
 		"platform/vfs.TestGuardRefusesToSyncAnOpenFileThatWasMoved",

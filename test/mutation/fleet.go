@@ -292,16 +292,6 @@ var fleetMutations = []mutation{
 		"replica/roster.TestStopRemovesAnEntryThatTheStoreHasNotReceived",
 	},
 	{
-		"fleet: overlook a voter process without a slot",
-		[]edit{{"voter/access.go", "v.options.ObserveProcess != nil", "false"}},
-		"voter.TestRefusedVoterOfTheFirstReleaseIsObserved",
-	},
-	{
-		"fleet: confirm without writing the open log segment",
-		[]edit{{"store/flush.go", "err == nil && kept != nil", "false && kept != nil"}},
-		"store.TestSyncThatKeepsTheLogSurvivesAPowerLoss",
-	},
-	{
 		"fleet: select a cluster from the seeds after fleet rejoin",
 		[]edit{{"replica/replicator.go", "n.selectedSeed.Store(options.Successor)", "n.selectedSeed.Store(nil)"}},
 		"replica.TestRejoiningReplicaJoinsItsSuccessorWhateverItsSeedsReport",

@@ -252,9 +252,6 @@ func (f *FS) CreateDirectory(path string) error {
 // ListDirectory implements vfs.FS.
 func (f *FS) ListDirectory(path string) ([]string, error) { return f.disk.ListDirectory(path) }
 
-// ReadBirthTime implements vfs.FS.
-func (f *FS) ReadBirthTime(path string) int64 { return f.disk.ReadBirthTime(path) }
-
 // SyncDirectory implements vfs.FS.
 func (f *FS) SyncDirectory(path string) error {
 	return f.runOperation(OperationSyncDirectory, path, f.disk.SyncDirectory)

@@ -145,8 +145,6 @@ func (d *memoryDisk) CreateDirectory(path string) error {
 	return nil
 }
 
-func (*memoryDisk) ReadBirthTime(string) int64 { return 0 }
-
 func (d *memoryDisk) ListDirectory(path string) ([]string, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

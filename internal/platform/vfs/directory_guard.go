@@ -192,6 +192,3 @@ func (g *DirectoryGuard) SyncDirectory(path string) error {
 	}
 	return g.inner.SyncDirectory(path)
 }
-
-// ReadBirthTime implements FS.
-func (g *DirectoryGuard) ReadBirthTime(path string) int64 { return g.inner.ReadBirthTime(path) }

@@ -41,17 +41,12 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 // ReplaceFile durably sets the content of the file at path. After an error or a
 // crash, path has the old content or the new one, and path + ".tmp" may exist.
 func ReplaceFile(fs FS, path string, data []byte) error {
-	return ReplaceFileWith(fs, path, func(string) []byte { return data })
-}
-
-// ReplaceFileWith is ReplaceFile for content that depends on the new file, which exists at temporaryPath when buildContent is called.
-func ReplaceFileWith(fs FS, path string, buildContent func(temporaryPath string) []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fs.OpenFile(temporaryPath, ModeCreate)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(buildContent(temporaryPath), 0); err == nil {
+	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,15 +37,6 @@ func (OS) OpenFile(path string, mode Mode) (File, error) {
 
 // Rename implements FS.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-// ReadBirthTime implements FS.
-func (OS) ReadBirthTime(path string) int64 {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
-}
 
 // Remove implements FS.
 func (OS) Remove(path string) error { return os.Remove(path) }

@@ -30,9 +30,6 @@ type FS interface {
 	// ListDirectory returns the names in the directory, sorted.
 	ListDirectory(path string) ([]string, error)
 	SyncDirectory(path string) error
-	// ReadBirthTime returns the file's creation time in nanoseconds since 1970, or 0 if that is unknown.
-	// A rename keeps it, and a copy gets a new one.
-	ReadBirthTime(path string) int64
 }
 
 // File is an open file. Its methods may be called concurrently.

@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 const heartbeatInterval = 100 * time.Millisecond
@@ -231,9 +229,5 @@ func TestOutageOfAnUpstreamCountsFromItsLastProof(t *testing.T) {
 	lossTime := r.clock.GetElapsed()
 	r.applyHeartbeats(time.Second, func() { r.receiveReport(Report{HeadIndex: r.getIndex(), ProofAge: r.clock.GetElapsed() - lossTime}) })
 	r.receiveReport(Report{HeadIndex: r.getIndex(), ProofAge: time.Second, StaleReason: "no writer"})
-	var err error
-	if delay := r.GetState().LastLiveTime - lossTime; delay > 2*checkInterval {
-		err = fmt.Errorf("the outage is dated %v too late", delay)
-	}
-	knownbug.ExpectFailure(t, "K359", err, "too late")
+	require.LessOrEqual(t, r.GetState().LastLiveTime-lossTime, 2*checkInterval)
 }

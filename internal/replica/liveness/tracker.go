@@ -27,6 +27,8 @@ const (
 	// flapping while an upstream delivers only now and then.
 	recoveryDelay = 200 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
+	// safeTimeAllowance is the part of a safe time's age that does not count as an outage. With etcd's leader timeout it stays within I9.
+	safeTimeAllowance = 200 * time.Millisecond
 	// minNoticeTimeout is half of the time between maxProofAge and the bound of I9.
 	minNoticeTimeout = 50 * time.Millisecond
 
@@ -228,6 +230,8 @@ func (t *Tracker) publishStateSince(reason string, faultTime time.Duration) {
 		next.LastStaleReason, next.LastLiveTime = reason, min(t.silentAt-SilenceTimeout, faultTime)
 		if t.lag.IsUnanswered || t.clock.GetElapsed() >= t.lag.LiveUntil { // Batches that arrive without a proof may be old.
 			next.LastLiveTime = min(next.LastLiveTime, t.lag.LiveUntil-MaxLag+checkInterval)
+		} else if t.lag.StaleReason != "" { // The upstream is stale, and its outage began before it said so.
+			next.LastLiveTime = min(next.LastLiveTime, t.lag.ProvenAt+safeTimeAllowance)
 		}
 	}
 	t.state.Store(&next)

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -34,14 +35,8 @@ type pendingRenewal struct {
 	id     int64
 	result chan forward.Result
 	// release ends the charge for the request, which covers this record until its answer.
-	release func()
-	// The node's liveness has not changed since startTime while livenessChanged is open.
-	startTime       time.Time
-	livenessChanged <-chan struct{}
-}
-
-func (a *adapter) startRenewalTimer(renewal *pendingRenewal) {
-	renewal.startTime, renewal.livenessChanged = time.Now(), a.service.GetLivenessChangeChannel()
+	release   func()
+	startTime time.Time
 }
 
 // getRenewalTimeout leaves time for three attempts of a client that renews after a third of the TTL. Its second may reach this node again.
@@ -49,18 +44,24 @@ func (a *adapter) getRenewalTimeout(id int64) time.Duration {
 	return max(a.service.GetLeaseTTL(id)/5, minRenewalTimeout)
 }
 
-// checkRenewalDeadline fails if the node has been live throughout the wait, and got no result at all: it gets batches, but does not reach the writer.
-// A stale node keeps waiting, since a failover or slow disks delay a renewal on every node.
+// checkRenewalDeadline fails if the node has got no result at all during the wait, so that it probably does not reach the writer.
+// Slow disks delay a renewal on every node. A late result shows that, and extends the timeout of the client's next attempt.
 func (a *adapter) checkRenewalDeadline(renewal *pendingRenewal, timeout time.Duration) error {
-	select {
-	case <-renewal.livenessChanged:
-		a.startRenewalTimer(renewal)
-	default:
-		if len(renewal.result) == 0 && time.Since(renewal.startTime) > timeout && a.service.GetResultAge() > timeout && a.service.GetOutageDuration() == 0 {
-			return errRenewalOverdue
-		}
+	timeout = max(timeout, 2*time.Duration(a.renewalLatency.Load()))
+	if len(renewal.result) == 0 && time.Since(renewal.startTime) > timeout && a.service.GetResultAge() > timeout {
+		return errRenewalOverdue
 	}
 	return nil
+}
+
+// submitRenewal records the latency even if the stream of ctx has ended by then.
+func (a *adapter) submitRenewal(ctx context.Context, renewal pendingRenewal) {
+	a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) {
+		if result.Err == nil {
+			a.renewalLatency.Store(int64(time.Since(renewal.startTime)))
+		}
+		renewal.result <- result
+	})
 }
 
 // LeaseKeepAlive answers in order, each renewal once it is saved: a writer that has been replaced could not keep its promise.
@@ -100,10 +101,9 @@ func (a *adapter) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) (err erro
 			default:
 				id := request.Message.ID
 				request.Message = nil // request.Release copies request, and the array of pending keeps it after the charge has ended.
-				renewal := pendingRenewal{id: id, result: make(chan forward.Result, 1), release: request.Release}
+				renewal := pendingRenewal{id: id, result: make(chan forward.Result, 1), release: request.Release, startTime: time.Now()}
 				pending = append(pending, renewal)
-				a.service.SubmitWrite(ctx, newLeaseRequest(peerpb.LeaseAction_LEASE_ACTION_RENEW, renewal.id), func(result forward.Result) { renewal.result <- result })
-				a.startRenewalTimer(&pending[len(pending)-1])
+				a.submitRenewal(ctx, renewal)
 				renewalTimeout = min(renewalTimeout, a.getRenewalTimeout(id))
 			}
 		case result := <-oldest.result:

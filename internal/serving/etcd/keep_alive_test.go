@@ -95,16 +95,24 @@ func TestLiveNodeFailsARenewalThatWaitsForAFifthOfItsTTL(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startTime), 3*time.Second)
 }
 
-func TestStaleNodeKeepsWaitingForARenewal(t *testing.T) {
+func TestStaleNodeFailsARenewalUnlessTheLastOneWasAsSlow(t *testing.T) {
 	t.Parallel()
 	node := testnode.Start(t, testnode.Options{})
 	node.Liveness.SetFault("test", "slow disks")
-	stream := startHeldRenewal(t, node)
+	_, err := startHeldRenewal(t, node).Recv()
+	require.ErrorContains(t, err, "renew the lease on another")
+
+	node.Writer.SetPaused(false)
+	node.Put(t, "key", "") // The result of the renewal precedes this one.
+	node.Writer.SetPaused(true)
+	stream, err := pb.NewLeaseClient(node.Connect(t, nil)).LeaseKeepAlive(testnode.NewContext(t))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 2}))
 	time.Sleep(3500 * time.Millisecond)
 	node.Writer.SetPaused(false)
 	renewal, err := stream.Recv()
 	require.NoError(t, err)
-	require.EqualValues(t, 3600, renewal.TTL)
+	require.EqualValues(t, 15, renewal.TTL)
 }
 
 func TestNodeThatGetsOtherResultsKeepsWaitingForARenewal(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -61,14 +60,21 @@ func TestWatchWithoutAStartRevisionResumesAfterItsCreation(t *testing.T) {
 	require.EqualValues(t, revision, response.Header.Revision)
 }
 
-func TestIdleWatchIsToldItsRevisionBeforeANodeStops(t *testing.T) {
+func TestIdleWatchResumesFromBeforeTheHistoryOfANode(t *testing.T) {
 	t.Parallel()
-	node := testnode.Start(t, testnode.Options{})
-	node.Put(t, "key", "before the watch")
-	stream := openWatchStream(t, node, &pb.WatchCreateRequest{Key: []byte("key")})
-	node.StopService()
-	_, err := stream.Recv()
-	knownbug.ExpectFailure(t, "K309", err, "it is stopping")
+	node := testnode.Start(t, testnode.Options{HasArchive: true, Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}})
+	client, ctx := testnode.ConnectEtcdClient(t, node.Address), testnode.NewContext(t)
+	resumeRevision := clientv3.WithRev(int64(node.Put(t, "idle", "before the watch") + 1))
+	node.Put(t, "changed", "")
+	revision := node.Put(t, "other", "")
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return node.Store.GetHead().TrimCursor == revision })
+
+	require.EqualValues(t, revision+1, (<-client.Watch(ctx, "changed", resumeRevision)).CompactRevision)
+	idle := client.Watch(ctx, "idle", resumeRevision)
+	require.NoError(t, client.RequestProgress(ctx))
+	progress := <-idle
+	require.NoError(t, progress.Err())
+	require.EqualValues(t, revision, progress.Header.Revision)
 }
 
 func TestWatchCanStartAtTheOldestReadableRevision(t *testing.T) {

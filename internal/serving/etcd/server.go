@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -29,6 +30,8 @@ type adapter struct {
 	pb.UnimplementedMaintenanceServer
 	service  *service.Service
 	memberID uint64
+	// renewalLatency is the time in nanoseconds that the latest saved renewal took.
+	renewalLatency atomic.Int64
 }
 
 // Register adds the etcd services of backend to registrar.

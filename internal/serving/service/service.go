@@ -63,8 +63,6 @@ type Options struct {
 	Roster *roster.Agent
 	// CheckRecoveryAccess returns an error unless the administrator may read while the node exceeds its staleness bound. It is nil only in tests.
 	CheckRecoveryAccess func(administrator identity.Client) error
-	// ServeStale has no effect.
-	ServeStale bool
 	// EtcdProgressInterval is 0 for the etcd API's default.
 	EtcdProgressInterval time.Duration
 }

@@ -145,10 +145,12 @@ func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady f
 	watch.cursor = head.Cursor
 	// etcd's clients watch from the revision that they have just read, which can be the oldest one.
 	startsAtTrimCursor := !canReplay && options.Format != nil && s.hasArchives() && head.TrimCursor > batch.Genesis.Cursor && options.FirstCursor == head.TrimCursor
+	// clientv3 resumes an idle watch from its last response, which may precede the history of this node.
+	mayBeIdle := !canReplay && options.Format != nil && s.hasArchives()
 	if options.FirstCursor != 0 {
 		// A compaction keeps the changes at its own cursor, as in etcd.
 		watch.cursor = max(options.FirstCursor-1, batch.Genesis.Cursor)
-		if !canReplay && (options.FirstCursor < head.CompactCursor || watch.cursor < head.TrimCursor && !startsAtTrimCursor) {
+		if !canReplay && (options.FirstCursor < head.CompactCursor || watch.cursor < head.TrimCursor && !mayBeIdle) {
 			return nil, &store.TrimmedError{TrimCursor: getTrimCursor(head)}
 		}
 	}
@@ -163,6 +165,8 @@ func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady f
 		watch.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
 			return watch.fetchTrimmedEvents(ctx, options.FirstCursor)
 		})
+	} else if mayBeIdle && watch.cursor < head.TrimCursor {
+		watch.skipIfUnchanged(head.TrimCursor)
 	}
 	return watch, nil
 }

@@ -22,7 +22,9 @@ const maxLookaheadBatchCount = 512
 // watchFetch is the one fetch of a watch that runs, or whose result is not delivered yet.
 type watchFetch struct {
 	cancel context.CancelFunc
-	// done is closed after the other fields are set.
+	// skippedCursor, if not 0, is the cursor through which the watch has no events if the fetch succeeds.
+	skippedCursor uint64
+	// done is closed after the fields below are set.
 	done chan struct{}
 	// encoded, if not nil, holds the events at the watch's next cursor.
 	encoded []EncodedEvents
@@ -57,6 +59,9 @@ func (w *Watch) collectFetch(update *Update) error {
 	if fetch.encoded != nil {
 		w.cursor++
 		update.Encoded = fetch.encoded
+	}
+	if fetch.err == nil {
+		w.cursor = max(w.cursor, fetch.skippedCursor)
 	}
 	return fetch.err
 }

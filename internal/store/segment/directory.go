@@ -2,8 +2,7 @@
 // with direct I/O, under a temporary name, and is synced before it gets its
 // final name. So a file is never torn and never changes: a checksum mismatch
 // always means corruption, a failed write can be repeated from memory, and
-// directories can share files through hard links. Only Segment.WritePrefix
-// leaves a name that a longer file takes over.
+// directories can share files through hard links.
 package segment
 
 import (

@@ -142,16 +142,6 @@ func (s *Segment) Flush() error {
 	return s.mapFile()
 }
 
-// WritePrefix writes the file with the present contents. Appends may continue, and the next call or Flush replaces that file.
-func (s *Segment) WritePrefix() error {
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	if s.IsFlushed() {
-		return nil
-	}
-	return s.writeFile()
-}
-
 func (s *Segment) writeFile() error {
 	writer, err := s.directory.Create(s.Name)
 	if err != nil {

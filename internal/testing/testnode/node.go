@@ -46,7 +46,7 @@ const Timeout = 30 * time.Second
 
 // Options configures an Instance. The zero value is a plaintext node with the default limits.
 type Options struct {
-	// Service may set Clock, ServeStale and FetchValues.
+	// Service may set Clock and FetchValues.
 	Service service.Options
 	Limits  admission.Limits
 	// Store may set FS, Retention and SegmentSize.
