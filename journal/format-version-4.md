@@ -28,6 +28,8 @@ Recovery and the election need nothing new, because the decoders stay. A node an
 A node with old data first probes the voters, and exits if one runs 0.1.0 or 0.2.0. It has not voted by then, so an operator who began a rolling upgrade by mistake can go back.
 A node also exits if a barrier returns while the journal is unconverted, which covers a writer of 0.3.0 in a cluster that never ran `admin upgrade`.
 
+Outside the roster and the permissions, this deleted 511 lines of product code and added 224.
+
 ## A hash that is independent of encodings
 Deltas will give one batch different bytes on different nodes, so its identity cannot be the hash of its bytes. A mutation already had the hash and the size of its plain value.
 The hash of version 4 covers the batch without the stored values and the sizes that depend on them.

@@ -17,7 +17,7 @@ import (
 //     of that role and name that was issued no later. Rows are only added, so none weakens another.
 //   - reviewKey denies everyone except the voters and the key in its value.
 //
-// The value of the first two is a description for operators. The last two need format version 3.
+// The value of the first two is a description for operators.
 const (
 	namePrefix = "certificates named "
 	reviewKey  = "review"

@@ -22,7 +22,7 @@ const (
 	Leases
 	// ReportRequests never has a row. A removal in it asks the fleet to report to the member that its key names.
 	ReportRequests
-	// ExpiredMembers holds the nodes that have left Roster but may still answer reads. It needs format version 3.
+	// ExpiredMembers holds the nodes that have left Roster but may still answer reads.
 	ExpiredMembers
 	// PrefixLocks has a row for each locked key range, under its first key.
 	PrefixLocks

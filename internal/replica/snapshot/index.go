@@ -88,7 +88,7 @@ func (t IndexTransfer) checkDisk() error {
 // progress of the chunks that are already in the connection's buffers, nor that of the tail.
 func renewSnapshot(ctx context.Context, connection *grpc.ClientConn, snapshotID uint64) {
 	for clock.Sleep(ctx, renewalInterval) {
-		// Only the request matters, and the response waits behind the chunks. Release 0.2.0 lacks the method.
+		// Only the request matters, and the response waits behind the chunks.
 		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		_, _ = peerpb.NewReplicationClient(connection).RenewSnapshot(callContext, &peerpb.RenewSnapshotRequest{SnapshotId: snapshotID})
 		cancel()

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -80,8 +79,8 @@ const backupPageLimit = 4096
 func (s *Server) refuseIncompleteBackup(request *api.ListRequest) error {
 	options := request.Options
 	listsAllKeys := request.KeysOnly && request.Limit == backupPageLimit && len(request.Prefix) == 0 && len(request.StartKey) == 0
-	isBackup := listsAllKeys && options.GetClusterId() != "" && options.GetMinCursor() != 0 && options.GetAtCursor() == 0
-	if !isBackup || s.service.GetFormatVersion() < batch.FormatVersion2 {
+	isBackup := listsAllKeys && options.GetClusterId() != "" && options.GetMinCursor() != 0
+	if !isBackup || options.GetAtCursor() != 0 {
 		return nil
 	}
 	return status.Errorf(codes.InvalidArgument, "a backup by release 0.1.0 would lack this cluster's grants, revocations and leases, so upgrade the tidemark "+

@@ -61,9 +61,6 @@ func (s *Service) ExportClusterState(ctx context.Context, options ReadOptions) (
 // advanceDowntime returns the state of head with the time since that batch added to its downtime, so that the TTL clock
 // of a backup is that of the moment of the export. If the node cannot measure that time, the downtime has a gap.
 func (s *Service) advanceDowntime(head *store.Head) *clusterstate.State {
-	if head.FormatVersion < batch.FormatVersion3 {
-		return head.State
-	}
 	downtime, estimate := lease.GetDowntime(head.State), s.options.TTLClock.Estimate(s.options.Clock.GetElapsed(), head)
 	downtime.Total += max(0, estimate.Time-lease.ReadTTLClock(head.Cluster).Time)
 	downtime.HasGap = downtime.HasGap || estimate.IsLowerBound

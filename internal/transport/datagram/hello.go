@@ -21,7 +21,7 @@ import (
 // Frames follow, each a packet after its size (2, little-endian). The dialer does not wait for the answer.
 //
 // A stripe has the class stripeClass, and the session's ID and token in the last two fields. The
-// acceptor answers with the same bytes. Release 0.2.0 closes the connection instead.
+// acceptor answers with the same bytes.
 type hello [33]byte
 
 const (

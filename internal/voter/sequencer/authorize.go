@@ -43,11 +43,11 @@ type authorizer struct {
 	senderRights, clientRights access.Rights
 }
 
-// seedGrants puts the writer's permissions file in the journal, as soon as its format can hold
-// it. Every node passes a barrier before it serves, so none serves a new cluster without grants.
+// seedGrants puts the writer's permissions file in the journal if that has no grants.
+// Every node passes a barrier before it serves, so none serves a new cluster without grants.
 func (s *Sequencer) seedGrants(sender *Sender) {
 	cluster := s.builder.GetCluster()
-	if sender != nil && cluster.FormatVersion >= batch.FormatVersion2 && cluster.State.GetRows(clusterstate.Permissions).GetCount() == 0 {
+	if sender != nil && cluster.State.GetRows(clusterstate.Permissions).GetCount() == 0 {
 		s.builder.ChangeState(sender.GetFileGrants().GetRow())
 	}
 }
@@ -100,7 +100,6 @@ func (a *authorizer) checkWrite(write *peerpb.ForwardedWrite) error {
 }
 
 // getCallerRights returns the rights of the client, or those of the sender for a request of its own.
-// A node of format version 1 names no client, so such a replica cannot write once the cluster is upgraded.
 func (a *authorizer) getCallerRights() *access.Rights {
 	if a.client.GetRole() == "" && (a.sender.Identity.Role == identity.RoleVoter || !a.policy.IsInJournal) {
 		return &a.senderRights

@@ -9,7 +9,7 @@ const (
 	// DatagramSize is the most that a session sends. It fits the least MTU that IPv6 allows, so
 	// a change of the path's MTU has no effect. See journal/datagram-transport.md.
 	DatagramSize = 1232
-	// MaxDatagramSize is the most that a session accepts, and that release 0.2.0 sends.
+	// MaxDatagramSize is the most that a session accepts.
 	MaxDatagramSize = 1452
 
 	sizePrefixSize = 2
