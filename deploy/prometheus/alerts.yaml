@@ -73,6 +73,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk, which may be full."
           runbook: Failed disk
+      - alert: TidemarkHistoryGap
+        expr: tidemark_archive_gap_cursors > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No voter that {{ $labels.instance }} reaches has archived {{ $value }} cursors of the history.
+      - alert: TidemarkArchiveFailing
+        expr: increase(tidemark_archive_failures_total[30m]) > 0 or tidemark_archive_damaged_files > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or repair its history files."
+          runbook: Failed disk
+      - alert: TidemarkArchiveBehind
+        expr: tidemark_archive_backlog_ratio > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The archive of {{ $labels.instance }} is behind. Writes slow down if most archives are.
       - alert: TidemarkCorruptValues
         expr: increase(tidemark_store_corrupt_values_total[1h]) > 0
         labels: {severity: ticket}

@@ -11,6 +11,11 @@ func init() { mutations = append(mutations, historyFileMutations...) }
 // historyFileMutations removes each rule that makes the voters' files hold every saved change, and no purged one.
 var historyFileMutations = []mutation{
 	{
+		"history: leave a file unfinished that another voter needs",
+		[]edit{{archiveFile, " || a.builder.containsCursor(a.requestedCursor.Load())", ""}},
+		"store/archive.TestSourceFinishesItsNewestFileForAVoterThatLacksItsChanges",
+	},
+	{
 		"history: give the throttle no backlog",
 		[]edit{{"voter/core.go", "if c.getArchiveBacklog != nil {", "if false {"}},
 		"voter.TestWriteWaitsUntilTheArchivesCatchUp",

@@ -92,6 +92,8 @@ type Archive struct {
 	directory *segment.Directory
 	published atomic.Pointer[contents]
 	changed   syncutil.Signal
+	// requestedCursor is the newest cursor of an unfinished file that another voter has asked for.
+	requestedCursor atomic.Uint64
 	// nextMergeUptime is when CopyFiles, which owns it, may next repair a file from a damaged one.
 	nextMergeUptime time.Duration
 
@@ -274,7 +276,7 @@ func (a *Archive) isFileDue(head *store.Head) bool {
 		return true // The store has trimmed past the pin, as after damage, so a restart could not archive these changes again.
 	}
 	return a.builder.isFull() || a.builder.getCurrentSize() >= a.maxSize/minFilesRetained ||
-		head.Uptime-a.builder.firstUptime >= a.getMaxFileDuration() || a.options.Store.IsWaitingForArchive()
+		head.Uptime-a.builder.firstUptime >= a.getMaxFileDuration() || a.options.Store.IsWaitingForArchive() || a.builder.containsCursor(a.requestedCursor.Load())
 }
 
 // finishFile makes the changes through cursor durable. After an error, cursor is back at the start of the file.

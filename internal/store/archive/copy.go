@@ -169,7 +169,7 @@ func (a *Archive) finishCopies(requested spanSet, listings []*Listing, isSettled
 		}
 	}
 	a.gaps = gaps.subtractSpan(Span{LastCursor: a.startCursor})
-	if isSettled {
+	if isSettled && a.failure == nil {
 		a.uncopiable = requested
 	}
 	return errors.Join(

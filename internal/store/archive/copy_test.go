@@ -502,3 +502,16 @@ func TestFilesAreNumberedInFormatVersion3(t *testing.T) {
 	require.Equal(t, "0000000002.history", f.archive.files[1].name.String())
 	require.Regexp(t, `^0{19}3-0{19}4-[0-9a-f]{16}\.history$`, f.archive.files[2].name.String())
 }
+
+func TestSourceFinishesItsNewestFileForAVoterThatLacksItsChanges(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	peer := f.newPeer()
+	f.putOnPeers("key", "value", peer)
+	f.trimUnarchivedChanges()
+	for range 2 {
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.Empty(t, f.archive.GetStats().Gaps)
+		require.NoError(t, peer.runArchive())
+	}
+	f.checkChangesAfter(1)
+}

@@ -42,12 +42,15 @@ type ListedFile struct {
 	IsDamaged bool
 }
 
-// ListFiles implements Source.
+// ListFiles implements Source. If spans overlap the unfinished file, Maintain finishes that for a later call.
 func (a *Archive) ListFiles(_ context.Context, spans []Span) (Listing, error) {
 	current, head := a.published.Load(), a.options.Store.GetHead()
 	listing := Listing{PurgeCursor: current.purgeCursor, StartCursor: current.startCursor}
 	if current.maxSize > 0 {
 		listing.Pending = Span{max(current.durableCursor, head.TrimCursor), head.Cursor}
+	}
+	if current.unfinished != nil && spanSet(spans).findNewestCursor(current.unfinished.Span) != 0 {
+		a.requestedCursor.Store(current.unfinished.LastCursor)
 	}
 	listing.Backlog, listing.IsArchiving = a.GetBacklog()
 	for _, file := range current.files {
