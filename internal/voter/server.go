@@ -188,7 +188,7 @@ func (v *Voter) orderRequest(request sequencer.Request, isBulk bool) error {
 func (v *Voter) sendRefusals(refusals []*peerpb.ForwardRefusal) {
 	for _, refusal := range refusals {
 		for stream := range v.forwardStreams {
-			if stream.session.Load() == refusal.Session {
+			if peerpb.GetSessionKey(stream.session.Load()) == peerpb.GetSessionKey(refusal.Session) {
 				trySend(stream.refusal, refusal)
 			}
 		}

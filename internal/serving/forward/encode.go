@@ -40,7 +40,7 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 // newCloseRequest returns a new message, because a sender may still be encoding write.
 func newCloseRequest(write *peerpb.ForwardedWrite) *peerpb.ForwardedWrite {
 	return &peerpb.ForwardedWrite{
-		Sequence: write.Sequence, RequestId: write.RequestId, Fingerprint: write.Fingerprint, KeyedFingerprint: write.KeyedFingerprint,
+		Sequence: write.Sequence, Nonce: write.Nonce, RequestId: write.RequestId, Fingerprint: write.Fingerprint, KeyedFingerprint: write.KeyedFingerprint,
 		RetryAfterCursor: write.RetryAfterCursor, Kind: &peerpb.ForwardedWrite_CloseRequest{CloseRequest: true},
 	}
 }

@@ -39,6 +39,8 @@ type Session struct {
 	// failedEpoch is the latest epoch whose writer has reported a failed sync. A write that was
 	// sent to it afterwards would have to be refused, so requests wait for the next epoch.
 	failedEpoch uint64
+	// failedIndex, if not 0, is that of a batch whose sync failed. failedEpoch reaches it only if its writer was reverted to before the failure.
+	failedIndex uint64
 	// plannedSinceEpoch is the earliest epoch after which each one is known to be planned.
 	plannedSinceEpoch uint64
 	// tickTime is the argument of the last Tick.
@@ -82,6 +84,8 @@ type pendingRequest struct {
 	isAnswered bool
 	// isClosing is true if the write's sync may have failed. The session then closes its ID, however long that takes (P2).
 	isClosing bool
+	// storageFailure is set once the writer has reported that the write's sync failed.
+	storageFailure error
 }
 
 func (p *pendingRequest) getScopedID() scopedRequestID {
@@ -129,6 +133,8 @@ func (s *Session) Submit(request Request, callback func(Result), now time.Durati
 func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint64 {
 	pending.startTime = now
 	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
+	// A snapshot also restores the state of every random generator, but the clock's nanoseconds differ afterwards.
+	pending.write.Nonce = uint32(now)
 	s.window = append(s.window, pending)
 	s.pendingCount++
 	s.pendingSizes[pending.getSizeAccount()] += pending.size
@@ -195,7 +201,7 @@ func (s *Session) mayRepeatFailedWrite(pending *pendingRequest) bool {
 
 // getSendableCount returns the length of the queue of class, or 0 while its requests must wait.
 func (s *Session) getSendableCount(class writeClass) int {
-	hasWriterFailed := s.failedEpoch != 0 && s.failedEpoch == s.applied.Epoch
+	hasWriterFailed := s.failedEpoch != 0 && s.failedEpoch == s.applied.Epoch && (s.failedIndex == 0 || s.applied.Index < s.failedIndex)
 	if hasWriterFailed || class == bulkClass && s.bulkWindow.isFull() {
 		return 0
 	}
@@ -230,11 +236,11 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 	}
 	s.applied = saved.GetPosition()
 	for entry := range saved.GetEntries() {
-		if entry.Session != s.id {
+		if peerpb.GetSessionKey(entry.Session) != peerpb.GetSessionKey(s.id) {
 			continue
 		}
 		s.resultTime = now
-		if pending := s.findRequest(entry.Sequence); pending != nil {
+		if pending := s.findEntryRequest(entry.Origin); pending != nil {
 			result := newRecordedResult(&pending.Request, &entry)
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
@@ -254,7 +260,12 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 		}
 		pending.isSent = false
 		// After a failure a write is not resent, since its sync may be what failed (I3).
-		if cause.Planned || pending.isRepeatable() || s.failWrite(pending, fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason)) {
+		failure := pending.storageFailure
+		mayResend := cause.Planned || pending.isRepeatable()
+		if failure == nil && !mayResend {
+			failure = fmt.Errorf("%w: %s", ErrWriterChanged, cause.Reason)
+		}
+		if failure == nil || s.failWrite(pending, failure) {
 			s.enqueueRequest(pending)
 		}
 	})
@@ -271,16 +282,20 @@ func (s *Session) SkipTo(head batch.Position) {
 	})
 }
 
-// ObserveRefusal handles a writer's report that its sync failed. Repeatable requests wait for the
-// next epoch. So does a write with an ID, which then only closes its ID, whatever the epoch's cause (P2).
+// ObserveRefusal handles a writer's report that its sync failed. The writes are refused once the epoch has ended without
+// them, whatever its cause (P2). Until then the writer could be reverted to before the failure, and save them (I16).
 func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
-	if refusal.Session != s.id || refusal.Epoch != s.applied.Epoch {
+	if peerpb.GetSessionKey(refusal.Session) != peerpb.GetSessionKey(s.id) || refusal.Epoch != s.applied.Epoch {
 		return
 	}
-	s.failedEpoch = refusal.Epoch
+	s.failedEpoch, s.failedIndex = refusal.Epoch, refusal.Index
 	for _, sequence := range refusal.Sequences {
-		if pending := s.findRequest(sequence); pending != nil && !pending.isRepeatable() {
-			s.failWrite(pending, fmt.Errorf("%w: %s", ErrStorageFailed, refusal.Reason))
+		pending := s.findRequest(sequence)
+		if pending != nil && !pending.isRepeatable() {
+			pending.storageFailure = fmt.Errorf("%w: %s", ErrStorageFailed, refusal.Reason)
+			if pending.ID != "" {
+				s.startClose(pending)
+			}
 		}
 	}
 }
@@ -307,6 +322,16 @@ func (s *Session) findRequest(sequence uint64) *pendingRequest {
 		return s.window[index]
 	}
 	return nil
+}
+
+// findEntryRequest returns nil unless origin is that of a pending request, and not of one that
+// the node has forgotten in a revert (I16). A writer of format version 3 ignores the nonce.
+func (s *Session) findEntryRequest(origin batch.Origin) *pendingRequest {
+	pending := s.findRequest(origin.Sequence)
+	if pending == nil || origin.Session != s.id && origin.Session != peerpb.TagSession(s.id, pending.write.Nonce) {
+		return nil
+	}
+	return pending
 }
 
 // visitRequests calls visit for each pending request in order; visit may complete that request.

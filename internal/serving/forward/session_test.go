@@ -265,15 +265,15 @@ func TestRetryAfterFailoverReturnsTheFirstResult(t *testing.T) {
 	require.Equal(t, Result{Outcome: Saved, Cursor: 2}, cluster.requireResult(retrying, Saved, nil))
 }
 
-func TestFailedSyncRefusesAtOnceButOnlyInItsEpoch(t *testing.T) {
+func TestFailedSyncRefusesOnlyTheWritesOfItsEpoch(t *testing.T) {
 	cluster := newTestCluster(t)
 	refused, message := cluster.startSession(1, Request{Transaction: put})
 	resent, otherMessage := cluster.startSession(2, Request{Transaction: put})
 	refusals := sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(message), cluster.orderMessage(otherMessage)}, "sync failed")
 	refused.ObserveRefusal(refusals[0])
-	cluster.requireResult(refused, Refused, ErrStorageFailed)
 
 	cluster.startEpoch(true)
+	cluster.requireResult(refused, Refused, ErrStorageFailed)
 	require.Empty(t, cluster.readResults(resent))
 	cluster.saveMessage(resent.TakeMessage(0))
 	resent.ObserveRefusal(refusals[1])
@@ -373,12 +373,11 @@ func TestWriteAfterARefusalWaitsForTheNextEpoch(t *testing.T) {
 	request := Request{Transaction: txn.New(txn.NewPut([]byte("key"), nil))}
 	session, message := cluster.startSession(1, request)
 	session.ObserveRefusal(sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(message)}, "test")[0])
-	require.ErrorIs(t, cluster.readResults(session)[0].Err, ErrStorageFailed)
 
 	session.Submit(request, nil, 0)
 	require.Nil(t, session.TakeMessage(0))
 	cluster.startEpoch(false)
-	require.Empty(t, cluster.readResults(session))
+	cluster.requireResult(session, Refused, ErrStorageFailed)
 	cluster.saveMessage(session.TakeMessage(0))
 	require.Equal(t, Saved, cluster.readResults(session)[0].Outcome)
 }

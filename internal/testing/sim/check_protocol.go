@@ -10,7 +10,9 @@ import (
 // protocolChecker watches disk tasks and messages. It knows what is durable from
 // the tasks that succeeded, and not from what the voters believe.
 type protocolChecker struct {
-	batches map[batchID]*batchHistory
+	batches map[batch.Hash]*batchHistory
+	// sealed holds the epoch and index of each of those.
+	sealed map[batchID]bool
 	// writers holds the incarnation that was the writer of each epoch.
 	writers map[uint64]batch.Incarnation
 	// admitted holds the incarnations that a membership record names.
@@ -29,7 +31,7 @@ type vote struct {
 type batchID struct{ epoch, index uint64 }
 
 type batchHistory struct {
-	hash batch.Hash
+	id batchID
 	// isSynced is true once the writer's sync has succeeded, and hasFailed once it has failed.
 	isSynced, hasFailed bool
 	confirmedBy         []*machine
@@ -37,7 +39,8 @@ type batchHistory struct {
 
 func newProtocolChecker() protocolChecker {
 	return protocolChecker{
-		batches:  map[batchID]*batchHistory{},
+		batches:  map[batch.Hash]*batchHistory{},
+		sealed:   map[batchID]bool{},
 		writers:  map[uint64]batch.Incarnation{},
 		admitted: map[batch.Incarnation]bool{},
 
@@ -48,14 +51,14 @@ func newProtocolChecker() protocolChecker {
 
 func (s *simulation) getBatchHistory(position batch.Position) *batchHistory {
 	id := batchID{position.Epoch, position.Index}
-	history := s.protocol.batches[id]
-	if history == nil {
-		history = &batchHistory{hash: position.Hash}
-		s.protocol.batches[id] = history
+	if history := s.protocol.batches[position.Hash]; history != nil {
+		return history
 	}
-	if history.hash != position.Hash {
+	if s.protocol.sealed[id] && !s.reverts.mayFork(s.protocol.writers[id.epoch]) {
 		s.reportViolation("I5: %v has the epoch and index of another batch", position)
 	}
+	history := &batchHistory{id: id}
+	s.protocol.batches[position.Hash], s.protocol.sealed[id] = history, true
 	return history
 }
 
@@ -65,7 +68,7 @@ func (s *simulation) recordDiskTask(p *process, task *consensus.DiskTask, err er
 		for _, b := range task.Batches {
 			if history := s.getBatchHistory(b.GetPosition()); !history.isSynced {
 				history.hasFailed = true
-				s.recordFailedWrites(b)
+				s.recordFailedWrites(p, b)
 				s.countPath(pathWriterSyncFailed)
 			}
 		}
@@ -89,7 +92,8 @@ func (s *simulation) recordDiskTask(p *process, task *consensus.DiskTask, err er
 		s.recordConfirmed(p, task.Batches)
 	}
 	for _, b := range task.Batches {
-		s.getBatchHistory(b.GetPosition()).isSynced = true
+		history := s.getBatchHistory(b.GetPosition())
+		history.isSynced, history.hasFailed = true, history.hasFailed && !p.isReverted
 		if membership := b.GetMembership(); membership != nil {
 			for _, voter := range membership.Voters {
 				s.protocol.admitted[voter.Incarnation] = true
@@ -108,10 +112,10 @@ func (s *simulation) recordDurableState(p *process, state consensus.State) {
 }
 
 // recordFailedWrites marks the attempts whose changes were in b when its writer's sync failed. A deposed writer's sync can fail late.
-func (s *simulation) recordFailedWrites(b batch.Batch) {
+func (s *simulation) recordFailedWrites(p *process, b batch.Batch) {
 	for entry := range b.GetEntries() {
 		if a := s.attempts[entry.Origin]; a != nil && entry.HasMutations() {
-			a.failedBatch, a.request.hasFailedSync = b.GetPosition(), true
+			a.failedBatch, a.failedWriter, a.request.hasFailedSync = b.GetPosition(), p.machine, true
 			s.checkFailedWrite(a)
 		}
 	}
@@ -119,8 +123,9 @@ func (s *simulation) recordFailedWrites(b batch.Batch) {
 
 // checkFailedWrite checks that a write whose sync failed on the writer is not saved by a resend either (P2).
 // A client that has had no answer may send another attempt, and checkDecision requires that it was told no refusal.
+// The same holds if a revert has undone the failure.
 func (s *simulation) checkFailedWrite(a *attempt) {
-	if a.failedBatch.Index != 0 && a.savedCursor != 0 {
+	if a.failedBatch.Index != 0 && a.savedCursor != 0 && a.failedWriter != s.reverts.victim {
 		s.reportViolation("P2: request %d is saved at cursor %d, although its sync failed in %v", a.request.number, a.savedCursor, a.failedBatch)
 	}
 	if a.savedCursor != 0 && a.request.hasFailedSync {
@@ -244,6 +249,7 @@ func (s *simulation) checkVoteDurability(p *process, report *consensus.Report) {
 }
 
 func (s *simulation) checkReport(p *process, report *consensus.Report) {
+	s.checkForkEpoch(p, report)
 	if report.Ack != 0 && !s.protocol.admitted[report.Incarnation] {
 		s.reportViolation("I6: %s acknowledges index %d, but no record admits its incarnation", p.name, report.Ack)
 	}
@@ -251,7 +257,7 @@ func (s *simulation) checkReport(p *process, report *consensus.Report) {
 		s.reportViolation("I6: %s acknowledges index %d, but its disk has the mark of lost data", p.name, report.Ack)
 	}
 	if report.Ack > report.Watermark.Index {
-		if history := s.protocol.batches[batchID{report.Epoch, report.Ack}]; history == nil || !slices.Contains(history.confirmedBy, p.machine) {
+		if history := s.protocol.batches[report.AckHash]; history == nil || history.id != (batchID{report.Epoch, report.Ack}) || !slices.Contains(history.confirmedBy, p.machine) {
 			s.reportViolation("I3: %s acknowledges index %d of epoch %d, which it has not confirmed", p.name, report.Ack, report.Epoch)
 		}
 	}

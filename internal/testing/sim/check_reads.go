@@ -93,7 +93,7 @@ func (p *process) checkLiveness() {
 	if index := p.store.GetHead().Index; index < s.journal.getLast().Index {
 		lag = s.now - s.journal.publishTimes[index+1]
 	}
-	if max(silence, lag) > staleNoticeLimit && p.liveness.GetState().Live {
+	if !p.hasRevertedClock && max(silence, lag) > staleNoticeLimit && p.liveness.GetState().Live {
 		s.reportViolation("I9: %s is live %v after it last applied a batch, and is %v behind", p.name, silence, lag)
 	}
 }

@@ -43,8 +43,9 @@ type attempt struct {
 	request   *request
 	isOrdered bool
 	// failedBatch held the attempt's changes when the writer's sync failed. savedCursor is that of its saved changes. Each may be zero.
-	failedBatch batch.Position
-	savedCursor uint64
+	failedBatch  batch.Position
+	savedCursor  uint64
+	failedWriter *machine
 }
 
 type attemptTable map[batch.Origin]*attempt
@@ -164,7 +165,12 @@ func (p *process) sendAttempt(r *request) {
 	if s.drawChance(0.05) {
 		delay = s.drawDuration(0, maxMessageDelay)
 	}
-	p.scheduleStep(delay, func() { p.submitAttempt(r, attemptNumber) })
+	revertCount := p.revertCount
+	p.scheduleStep(delay, func() {
+		if p.revertCount == revertCount { // The delay is in the network, which no snapshot includes.
+			p.submitAttempt(r, attemptNumber)
+		}
+	})
 	if r.ID != "" && attemptNumber < maxAttemptCount {
 		s.scheduleEvent(s.drawDuration(0, drawElement(s.random, 300*time.Millisecond, 3*time.Second)), func() {
 			s.runOnServingNode(func(next *process) {

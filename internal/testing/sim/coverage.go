@@ -67,6 +67,12 @@ const (
 	pathJointHandover
 	pathJointFailover
 
+	// These need RevertSeedBit.
+	pathReverted
+	pathRevertDetected
+	pathEpochForked
+	pathForkUndecided
+
 	// PathCount is the number of paths.
 	PathCount
 )
@@ -121,6 +127,10 @@ var pathNames = [PathCount]string{
 	pathSnapshotAbandoned:         "snapshot abandoned",
 	pathCrashInDiskCall:           "crash between two disk calls",
 	pathBitFlipped:                "bit flipped",
+	pathReverted:                  "voter reverted with its memory",
+	pathRevertDetected:            "voter halted because it was reverted",
+	pathEpochForked:               "voter learned that an epoch has forked",
+	pathForkUndecided:             "report while a fork blocks the election",
 	pathResumed:                   "incarnation resumed",
 	pathResumptionRefused:         "resume record rejected",
 	pathWitnessVote:               "report with a witness's vote",

@@ -80,7 +80,7 @@ func (m *machine) mayLackData() bool { return m.hasLostData || m.hasFlippedBit }
 // canLoseData keeps a run within the fault model: at most a minority of the voters has lost data (I6).
 func (s *simulation) canLoseData(target *machine) bool {
 	losesHalf := func(voters []*machine) bool { return 2*s.countLossyVoters(voters, target) >= len(voters) }
-	return !target.isVoter() || !target.isRetired && !slices.ContainsFunc(s.listConfigurations(), losesHalf) && s.now >= s.faults.forcedUntil
+	return !target.isVoter() || !target.isRetired && s.reverts.allowsDataLoss(target) && !slices.ContainsFunc(s.listConfigurations(), losesHalf) && s.now >= s.faults.forcedUntil
 }
 
 func (s *simulation) flipBit(m *machine) {

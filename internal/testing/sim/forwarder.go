@@ -17,8 +17,14 @@ func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
 		p.session.SkipTo(p.store.GetHead().Position)
 	}
 	r.FingerprintKey = txn.GetFingerprintKey(p.store.GetHead().State)
-	sequence := p.session.Submit(r.Request, onResult, p.GetElapsed())
-	p.sim.attempts[batch.Origin{Session: p.sessionID, Sequence: sequence}] = &attempt{request: r}
+	revertCount, now := p.revertCount, p.GetElapsed()
+	sequence := p.session.Submit(r.Request, func(result forward.Result) {
+		if p.revertCount != revertCount { // A revert breaks the client's connection.
+			result = forward.Result{Outcome: forward.Unknown, Err: forward.ErrResultMissed}
+		}
+		onResult(result)
+	}, now)
+	p.sim.attempts[batch.Origin{Session: peerpb.TagSession(p.sessionID, uint32(now)), Sequence: sequence}] = &attempt{request: r}
 }
 
 func (p *process) runSession() {
@@ -52,7 +58,7 @@ func (p *process) runSession() {
 // recordCloseAttempts records each close that the session has resubmitted by itself, of an ID that it has sent before.
 func (p *process) recordCloseAttempts(message *peerpb.ForwardRequest) {
 	for _, write := range message.Writes {
-		origin, id := batch.Origin{Session: p.sessionID, Sequence: write.Sequence}, string(write.RequestId)
+		origin, id := batch.Origin{Session: peerpb.TagSession(p.sessionID, write.Nonce), Sequence: write.Sequence}, string(write.RequestId)
 		if a := p.sim.attempts[origin]; a != nil {
 			p.sentRequests[id] = a.request
 		} else if r := p.sentRequests[id]; r != nil && write.GetCloseRequest() {

@@ -50,7 +50,8 @@ type machine struct {
 	// omittedEpoch is that of the last cold start that was forced without this voter, or 0.
 	omittedEpoch uint64
 	// hasTwin is true while the machine that had the slot before may still be admitted.
-	hasTwin bool
+	hasTwin     bool
+	revertCount int
 
 	// durableState is the last state that a disk task or a recovery made durable.
 	durableState consensus.State
@@ -107,8 +108,12 @@ func (s *simulation) configureVoter(m *machine, slots []config.Slot) {
 func (s *simulation) startCluster() {
 	s.writeTrace("scenario %+v", s.scenario)
 	var slots []config.Slot
+	voterRegions := regions
+	if s.scenario.voterCount == 4 {
+		voterRegions = changeRegions
+	}
 	for i := range s.scenario.voterCount {
-		slots = append(slots, s.addMachine("voter", regions[i%len(regions)]).getSlot())
+		slots = append(slots, s.addMachine("voter", voterRegions[i%len(voterRegions)]).getSlot())
 	}
 	for _, m := range s.machines {
 		s.configureVoter(m, slots)

@@ -45,7 +45,7 @@ func (s *simulation) moveVoters(target *machine) {
 	var moveFrom func(index int)
 	moveFrom = func(index int) {
 		switch {
-		case index == movedCount || slices.ContainsFunc(s.listVoters(), func(m *machine) bool { return m.hasFlippedBit }):
+		case index == movedCount || !s.reverts.allowsDataLoss(voters[index]) || slices.ContainsFunc(s.listVoters(), func(m *machine) bool { return m.hasFlippedBit }):
 			s.bootOldMachines(voters[:index], voters[movedCount:])
 		case s.canMove(voters[index]):
 			s.moveVoter(voters[index], func() { moveFrom(index + 1) })

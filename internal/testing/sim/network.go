@@ -134,6 +134,7 @@ func (p *process) canReachPeer(peer *machine) bool {
 // function that handles its response in p. Either that or onTimeout runs, once.
 func (p *process) callPeer(peer *machine, serve func(server *process) (handle func()), onTimeout func()) {
 	var isServed, isFinished bool
+	revertCount := p.revertCount
 	finish := func(handle func()) {
 		if !isFinished {
 			isFinished = true
@@ -147,7 +148,7 @@ func (p *process) callPeer(peer *machine, serve func(server *process) (handle fu
 		isServed = true
 		handle := serve(server)
 		p.sim.sendMessage(peer, p.machine, func(recipient *process) {
-			if recipient == p {
+			if recipient == p && p.revertCount == revertCount {
 				finish(handle)
 			}
 		})

@@ -105,7 +105,7 @@ func (s *simulation) forceQuorum(target *machine) {
 	const commandDelay = 4500 * time.Millisecond
 	s.faults.forcedUntil = s.now + 3*commandDelay + forceQuorumHold
 	target.heldUntil = s.faults.forcedUntil
-	if len(voters) == 5 {
+	if len(voters) >= 5 {
 		drawElement(s.random, voters...).heldUntil = s.faults.forcedUntil
 	}
 	isFirstEpoch := s.journal.membership == nil
@@ -117,7 +117,9 @@ func (s *simulation) forceQuorum(target *machine) {
 	s.scheduleEvent(commandDelay, func() { s.requestForcedQuorum(drawElement(s.random, running...), pathForcedQuorum) })
 	if !isFirstEpoch {
 		s.scheduleEvent(2*commandDelay, func() {
-			s.replaceDisk(drawElement(s.random, running...), faultfs.NewMemory(s.random.Uint64()), pathDiskWiped)
+			if wiped := drawElement(s.random, running...); s.reverts.allowsDataLoss(wiped) {
+				s.replaceDisk(wiped, faultfs.NewMemory(s.random.Uint64()), pathDiskWiped)
+			}
 		})
 		s.scheduleEvent(3*commandDelay, func() {
 			for _, m := range running { // A voter without data redirects the command to the others.

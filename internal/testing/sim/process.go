@@ -52,6 +52,11 @@ type process struct {
 	catchUpSource *machine
 	// copyPass is nil while no values are being copied.
 	copyPass *copyPass
+
+	// scheduledSteps, by event sequence, is kept only in seeds with RevertSeedBit.
+	scheduledSteps map[uint64]scheduledStep
+	// A process cannot measure the time that a revert has taken from its clock.
+	isReverted, hasRevertedClock bool
 }
 
 // crash is the panic value with which a disk hook ends a process in the middle of a call.
@@ -70,6 +75,7 @@ func (s *simulation) startProcess(m *machine) {
 	p := &process{machine: m, sim: s, clockOffset: s.drawDuration(time.Millisecond, 5*time.Second), sessionID: s.random.Uint64()}
 	m.process, p.children.IsVoter = p, m.isVoter()
 	p.clockDrift, p.sentRequests = s.drawClockDrift(m), map[string]*request{}
+	p.scheduledSteps = map[uint64]scheduledStep{}
 	p.runStep(func() {
 		if err := p.openStorage(); err != nil {
 			p.requireDiskFault(err)
@@ -120,9 +126,18 @@ func (p *process) requireDiskFault(err error) {
 
 func (p *process) isRunning() bool { return p.process == p }
 
-// scheduleStep runs step after delay, unless the process has ended by then.
+// scheduleStep runs step after delay, unless the process has ended or was reverted by then.
 func (p *process) scheduleStep(delay time.Duration, step func()) {
-	p.sim.scheduleEvent(delay, func() { p.runStep(step) })
+	key, revertCount := p.sim.events.lastSequence, p.revertCount
+	if p.sim.reverts.isEnabled {
+		p.scheduledSteps[key] = scheduledStep{p.sim.now + delay, step}
+	}
+	p.sim.scheduleEvent(delay, func() {
+		if p.revertCount == revertCount {
+			delete(p.scheduledSteps, key)
+			p.runStep(step)
+		}
+	})
 }
 
 // runStep runs one input of the process and all its consequences. A paused process runs it when it resumes.

@@ -48,6 +48,7 @@ type simulation struct {
 	journal  journalChecker
 	protocol protocolChecker
 	faults   faultInjector
+	reverts  revertInjector
 	changes  voterChanges
 	fleet    fleetChecker
 	// attempts holds every request that was submitted, by its tag in the journal.
@@ -105,6 +106,9 @@ func (s *simulation) runRandomFaults() {
 	hasLastingFaults := !s.fleet.isEnabled && rand.New(rand.NewPCG(s.seed, 1)).Float64() < lastingFaultRate
 	if hasLastingFaults {
 		s.scenario.limits.ReservationDuration = consensus.DefaultLimits.ReservationDuration
+	}
+	if s.seed&RevertSeedBit != 0 {
+		s.scheduleReverts()
 	}
 	s.startCluster()
 	s.scheduleRequests()

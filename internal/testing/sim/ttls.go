@@ -103,7 +103,7 @@ func (s *simulation) checkTTLClockRate(b batch.Batch, ttlClock time.Duration) {
 		leases.leadEpoch, leases.clockLead = b.GetEpoch(), ttlClock-s.now
 	}
 	for entry := range b.GetEntries() {
-		if a := s.attempts[entry.Origin]; a != nil && ttlClock+time.Millisecond < a.request.startTime+leases.clockLead {
+		if a := s.attempts[entry.Origin]; a != nil && ttlClock+time.Millisecond+s.reverts.lostClockTime < a.request.startTime+leases.clockLead {
 			s.reportViolation("I15: the TTL clock of %v has fallen %v behind", b.GetPosition(), a.request.startTime+leases.clockLead-ttlClock)
 		}
 	}
@@ -144,7 +144,7 @@ func (s *simulation) checkFixedLeaseEnd(record kv.Record) {
 // a voter's clock makes the uptime run fast, which a node's estimate does not allow for.
 func (s *simulation) isPastTTL(record kv.Record, startTime time.Duration) bool {
 	fixed, tolerance := s.findFixedLease(record), time.Duration(len(s.journal.leases.jumpTimes))*maxJumpEffect
-	return fixed != nil && startTime >= fixed.publishTime+fixed.ttl+tolerance
+	return fixed != nil && startTime >= fixed.publishTime+fixed.ttl+tolerance+s.reverts.lostClockTime
 }
 
 // checkHiddenKeys checks that a read which began at startTime, and uses ttlClock, leaves out or refuses every key whose TTL had passed.

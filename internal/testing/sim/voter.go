@@ -80,13 +80,19 @@ func (p *process) replaceCore(disk *voter.Disk, recovered consensus.Recovered) {
 func (p *process) scheduleStoreSync() {
 	p.scheduleStep(p.sim.drawDuration(0, 2*time.Second), func() {
 		p.scheduleStoreSync()
-		durable, err := p.store.Sync()
-		if p.requireDiskFault(err); err != nil {
-			p.voter.core.Fail(err)
-		} else {
-			p.voter.core.AllowTrim(durable.Index)
-		}
+		p.syncStore()
 	})
+}
+
+func (p *process) syncStore() (hasSucceeded bool) {
+	durable, err := p.store.Sync()
+	p.requireDiskFault(err)
+	if err != nil {
+		p.voter.core.Fail(err)
+		return false
+	}
+	p.voter.core.AllowTrim(durable.Index)
+	return true
 }
 
 func (p *process) receiveForwardRequest(request *peerpb.ForwardRequest) {
@@ -116,6 +122,11 @@ func (p *process) flushCore() {
 	if (p.isRetired || p.machine == s.faults.replaced || s.changes.mayRemove(p.machine)) && errors.Is(output.Halt, consensus.ErrRetired) {
 		s.countPath(pathRetiredDiskHalted)
 		s.powerOff(p.machine)
+		return
+	}
+	if p.machine == s.reverts.victim && errors.Is(output.Halt, consensus.ErrReverted) {
+		s.countPath(pathRevertDetected)
+		s.killProcess(p.machine)
 		return
 	}
 	s.requireNoError(output.Halt, p.name+" halts")
@@ -179,7 +190,7 @@ func (p *process) reportStaleReason(staleReason string) {
 
 func (p *process) sendRefusal(refusal *peerpb.ForwardRefusal) {
 	for _, m := range p.sim.machines {
-		if m.process != nil && m.process.sessionID == refusal.Session {
+		if m.process != nil && peerpb.GetSessionKey(m.process.sessionID) == peerpb.GetSessionKey(refusal.Session) {
 			p.sim.sendMessage(p.machine, m, func(recipient *process) { recipient.session.ObserveRefusal(refusal) })
 		}
 	}
@@ -315,5 +326,6 @@ func (p *process) observeReport(report *consensus.Report) {
 		s.writeTrace("%s %x: epoch %d, role %d, vote %x, %+v, base %d, watermark %d, last %v", p.name, report.Incarnation[:2],
 			report.Epoch, report.Role, report.Vote[:2], report.Health, report.Base.Index, report.Watermark.Index, report.Last)
 		s.triggerFault(p.machine)
+		s.triggerReverts(p.machine)
 	}
 }

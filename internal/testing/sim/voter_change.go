@@ -75,6 +75,9 @@ func (s *simulation) startVoterChange() {
 // drawPlacement returns a valid placement that keeps all, some or none of the voters.
 func (s *simulation) drawPlacement() (kept []*machine, addedRegions []string) {
 	voterCount, keepRate := drawElement(s.random, 3, 4, 4, 5, 6, 6), drawElement(s.random, 0.1, 0.6, 0.9)
+	if s.reverts.isEnabled {
+		voterCount += voterCount % 2
+	}
 	for {
 		kept, addedRegions = slices.DeleteFunc(s.listVoters(), func(*machine) bool { return !s.drawChance(keepRate) }), nil
 		for range voterCount - len(kept) {

@@ -301,8 +301,10 @@ type ForwardedWrite struct {
 	ReportRecipient []byte `protobuf:"bytes,30,opt,name=report_recipient,json=reportRecipient,proto3" json:"report_recipient,omitempty"`
 	// Makes the numbers of an executed transaction's entry end with the TTL clock of its evaluation. It needs format version 3.
 	ReturnsTtlClock bool `protobuf:"varint,31,opt,name=returns_ttl_clock,json=returnsTtlClock,proto3" json:"returns_ttl_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Tells the write from one that had its sequence number before the node was reverted to a snapshot. See TagSession.
+	Nonce         uint32 `protobuf:"fixed32,40,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedWrite) Reset() {
@@ -452,6 +454,13 @@ func (x *ForwardedWrite) GetReturnsTtlClock() bool {
 		return x.ReturnsTtlClock
 	}
 	return false
+}
+
+func (x *ForwardedWrite) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type isForwardedWrite_Kind interface {
@@ -702,11 +711,13 @@ func (x *StateRow) GetValue() []byte {
 // failed on the writer. That batch never left the writer, which orders nothing
 // more in the epoch.
 type ForwardRefusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Session   uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	Sequences []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// That of the first batch with one of the writes. A release of format version 3 sends 0.
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +780,13 @@ func (x *ForwardRefusal) GetReason() string {
 	return ""
 }
 
+func (x *ForwardRefusal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
@@ -793,7 +811,7 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"connection\x18\x04 \x01(\x04R\n" +
 	"connection\x12\x1d\n" +
 	"\n" +
-	"issue_time\x18\b \x01(\x04R\tissueTime\"\x9d\x05\n" +
+	"issue_time\x18\b \x01(\x04R\tissueTime\"\xb3\x05\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
@@ -810,7 +828,8 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x11keyed_fingerprint\x18\r \x01(\aH\x01R\x10keyedFingerprint\x88\x01\x01\x12,\n" +
 	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12)\n" +
 	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipient\x12*\n" +
-	"\x11returns_ttl_clock\x18\x1f \x01(\bR\x0freturnsTtlClockB\x06\n" +
+	"\x11returns_ttl_clock\x18\x1f \x01(\bR\x0freturnsTtlClock\x12\x14\n" +
+	"\x05nonce\x18( \x01(\aR\x05nonceB\x06\n" +
 	"\x04kindB\x14\n" +
 	"\x12_keyed_fingerprintJ\x04\b\b\x10\t\"\x9c\x01\n" +
 	"\fLeaseRequest\x125\n" +
@@ -826,12 +845,13 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\bStateRow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"v\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\x8c\x01\n" +
 	"\x0eForwardRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason*p\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index*p\n" +
 	"\vLeaseAction\x12\x18\n" +
 	"\x14LEASE_ACTION_INSPECT\x10\x00\x12\x16\n" +
 	"\x12LEASE_ACTION_GRANT\x10\x01\x12\x16\n" +

@@ -5,13 +5,14 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // orderWrite appends the entry of incoming. It appends nothing if it returns an error:
 // errScanMissing, errScanOutdated or, unless areScansConclusive, errTooLarge.
 func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScansConclusive bool) error {
 	write, sender, client := incoming.ForwardedWrite, incoming.sender, incoming.client
-	entry := batch.Entry{Origin: batch.Origin{Session: incoming.session, Sequence: write.Sequence}}
+	entry := batch.Entry{Origin: batch.Origin{Session: peerpb.TagSession(incoming.session, write.Nonce), Sequence: write.Sequence}}
 	entry.Cursor = s.builder.GetCursor()
 	var changes []batch.Change
 	var lockChanges []clusterstate.Change

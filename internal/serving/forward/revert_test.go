@@ -1,0 +1,62 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
+)
+
+// The writer is reverted to before its sync failed, and the sync then succeeds.
+func TestWriteIsNotRefusedWhileARevertedWriterCanSaveIt(t *testing.T) {
+	for _, request := range []Request{{Transaction: put}, {Transaction: put, ID: "request", IsFirstAttempt: true}} {
+		cluster := newTestCluster(t)
+		session, message := cluster.startSession(1, request)
+		sealed := cluster.orderMessage(message)
+		session.ObserveRefusal(sequencer.BuildRefusals([]batch.Batch{sealed}, "sync failed")[0])
+		require.Empty(t, cluster.readResults(session))
+		cluster.saveBatch(sealed)
+		cluster.requireResult(session, Saved, nil)
+
+		session.Submit(Request{Transaction: put}, nil, time.Second)
+		require.NotNil(t, session.TakeMessage(time.Second), "the epoch continues")
+	}
+}
+
+func TestResendToARevertedWriterIsAppliedOnce(t *testing.T) {
+	cluster := newTestCluster(t)
+	head := cluster.store.GetHead()
+	session, message := cluster.startSession(1, Request{Transaction: put})
+	savedBranch := cluster.orderMessage(message)
+	cluster.writer = sequencer.New(cluster.store.Reader, head.ClusterID, head.Epoch, head.Position)
+	session.ResendAll()
+	session.ObserveRefusal(sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(session.TakeMessage(0))}, "sync failed")[0])
+
+	cluster.saveBatch(savedBranch)
+	cluster.startEpoch(true)
+	cluster.requireResult(session, Saved, nil)
+	require.Nil(t, session.TakeMessage(0))
+	require.Equal(t, head.Cursor+1, cluster.getCursor())
+}
+
+// A reverted node assigns sequence numbers again, and then reads the results of the requests that had them before.
+func TestRevertedSessionTakesNoResultOfAForgottenRequest(t *testing.T) {
+	barrier, write := Request{}, Request{Transaction: txn.New(txn.NewPut([]byte("other"), nil))}
+	for _, request := range []Request{barrier, write} {
+		cluster := newTestCluster(t)
+		original, reverted := NewSession(1), NewSession(1)
+		original.SkipTo(cluster.store.GetHead().Position)
+		reverted.SkipTo(cluster.store.GetHead().Position)
+		original.Submit(Request{Transaction: put}, nil, time.Second)
+		cluster.saveMessage(original.TakeMessage(time.Second))
+		cluster.requireResult(original, Saved, nil)
+
+		reverted.Submit(request, nil, time.Second+time.Nanosecond)
+		require.NotNil(t, reverted.TakeMessage(time.Second))
+		require.Empty(t, cluster.readResults(reverted))
+	}
+}
