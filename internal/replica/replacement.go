@@ -52,9 +52,13 @@ func (n *Replicator) monitorCluster(ctx context.Context) {
 		}
 		answers, statuses := n.probeClusters(ctx, voterPool, ownStatus)
 		own := newLineageNode(ownStatus)
-		own.IsLive = n.options.Liveness.GetState().Live
+		liveness := n.options.Liveness.GetState()
+		own.IsLive = liveness.Live
 		decision := detector.ObserveAnswers(n.options.Clock.GetElapsed(), own, answers)
 		reason := describeReplacement(own, decision.Successor)
+		if reason == "" && !isEmpty && !liveness.Live && liveness.StaleCount == 0 {
+			reason = describeForeignVoter(own, answers) // The replica has never been live, so it has yet to serve (I17).
+		}
 		if reason != "" && !wasReplaced {
 			n.options.Logger.Error("node refuses reads", "error", reason)
 		}
@@ -81,6 +85,8 @@ func (n *Replicator) probeClusters(ctx context.Context, voterPool *transport.Poo
 			n.stopOnMismatch(fmt.Errorf("%w: the data directory belongs to cluster %q, expected %q", store.ErrClusterMismatch, status.ClusterName, n.options.ClusterName))
 		case isOwn && status.IsLive():
 			return []*lineage.Node{newLineageNode(status)}, nil // No other answer can change the decision.
+		case isOwn:
+			answers = append(answers, newLineageNode(status))
 		case n.hasOtherClusterID(status):
 			foreignAddresses = append(append(foreignAddresses, addresses[result.index]), listAddresses(status.Voters)...)
 		}
@@ -120,4 +126,12 @@ func describeReplacement(own, successor *lineage.Node) string {
 	}
 	return fmt.Sprintf("%v: the data directory belongs to cluster %[2]s, but %[3]s; to discard the data and join that cluster, run tidemark fleet rejoin %[2]s",
 		store.ErrClusterMismatch, own.ClusterID, successor.Description)
+}
+
+// describeForeignVoter returns "" unless only other clusters have answered, as they do if the data directory or the seeds are wrong.
+func describeForeignVoter(own *lineage.Node, answers []*lineage.Node) string {
+	if len(answers) == 0 || slices.ContainsFunc(answers, func(node *lineage.Node) bool { return node.ClusterID == own.ClusterID }) {
+		return ""
+	}
+	return fmt.Sprintf("%v: no node of the data directory's cluster %s answers, and %s", store.ErrClusterMismatch, own.ClusterID, answers[0].Description)
 }
