@@ -14,3 +14,5 @@ catch up with an upstream that is at 95. Answering then would move its cursor ba
 The price is that a node cannot start serving without a writer. `serve_stale` waives the barrier
 for a region that must start replicas while it is isolated. It is off by default because a
 policy that goes back in time can restore a revoked permission.
+
+`--serve-stale` was later [removed](serving-state.md).

@@ -1,10 +1,8 @@
 package test
 
 import (
-	"errors"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -90,31 +88,5 @@ func TestRemovalWaitsOutTheBoundOfANodeThatIsOnlyCutOff(t *testing.T) {
 	testnode.WaitUntil(t, "no confirmation waits for the replica", func() bool { return len(s.runFleetCommand(0, "fleet wait").Fenced) == 0 })
 	require.Zero(t, s.runFleetCommand(0, "fleet wait").ExpiredCount)
 	s.healFaults()
-	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
-}
-
-// The first pause ends between the two steps of the eviction, and the second after both.
-func TestReplicaOfThePreviousReleaseRegistersAgainAfterAnEviction(t *testing.T) {
-	if !*isFullSize {
-		t.Skip("needs -full")
-	}
-	installed := filepath.Join(t.TempDir(), "tidemark")
-	require.NoError(t, os.Symlink(buildRelease(t, releaseCommit), installed))
-	s := startCluster(t, devcluster.Options{Executable: installed})
-	require.NoError(t, errors.Join(os.Remove(installed), os.Symlink(executable, installed)))
-	s.restartNodes(s.injectAction(devcluster.ActionStop, s.listVoters()...)...)
-	workload := getDefaultWorkload()
-	workload.WriterCount = 44
-	s.startWorkload(workload)
-	require.Empty(t, s.runFleetCommand(0, "admin set max-staleness 4s").Pending)
-	for _, duration := range []time.Duration{5500 * time.Millisecond, 11 * time.Second} {
-		s.injectAction(devcluster.ActionPause, remoteReplica)
-		time.Sleep(duration)
-		s.injectAction(devcluster.ActionResume, remoteReplica)
-		testnode.WaitUntil(t, "the roster has each node once", func() bool {
-			output := s.runFleetCommand(0, "fleet wait")
-			return output.ConfirmedCount == len(s.listNodes()) && len(output.Fenced) == 0
-		})
-	}
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
 }

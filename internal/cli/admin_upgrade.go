@@ -25,8 +25,8 @@ func newUpgradeCommand() *cobra.Command {
 		Short: "Raise the cluster's format version, after every node runs this release",
 		Long: `Raise the cluster's format version, after every node runs this release.
 
-It cannot be undone. It is refused while a node in the roster is too old or does
-not answer. It does not ask the expired members, so you attest that
+It cannot be undone. It is refused while a node in the roster is too old, had
+--serve-stale or does not answer. It does not ask the expired members, so you attest that
 ` + upgradeAssumption + `.
 On a terminal, the command asks for that.`,
 		Args: cobra.NoArgs,
@@ -36,7 +36,7 @@ On a terminal, the command asks for that.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {
 			nodes := listNodesToUpgrade(fleet)
-			err := checkFleetReadsLatestFormat(nodes)
+			err := errors.Join(checkNoEntryServesStale(fleet), checkFleetReadsLatestFormat(nodes))
 			if err == nil && !*isAttested && isTerminal(command.InOrStdin()) {
 				err = askForAttestation(command, len(nodes))
 			}
@@ -72,6 +72,18 @@ func checkFleetReadsLatestFormat(fleet []replica.FleetNode) error {
 			errs = append(errs, fmt.Errorf("node %q at %s does not answer: %s; if it is gone, run tidemark fleet remove", node.Peer.Name, node.Peer.Address, rpc.DescribeError(node.Err)))
 		} else if node.Status.MaxFormatVersion < batch.LatestFormatVersion {
 			errs = append(errs, fmt.Errorf("node %q runs release %q, which cannot read format version %d", node.Peer.Name, node.Status.Version, batch.LatestFormatVersion))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// checkNoEntryServesStale also covers the expired members, which an earlier release could start from their disks (I17).
+func checkNoEntryServesStale(fleet []replica.FleetNode) error {
+	var errs []error
+	for _, node := range fleet {
+		if node.Member.GetEntry().GetServesStale() {
+			errs = append(errs, fmt.Errorf("node %q last ran with --serve-stale; start it on this release without that option, "+
+				"or erase its data directory and run tidemark fleet remove --data-erased", node.Member.Entry.Name))
 		}
 	}
 	return errors.Join(errs...)

@@ -219,6 +219,7 @@ func addReplicaFlags(command *cobra.Command) *config.Replica {
 	flags.StringVar(&settings.ReadyWhen, "ready-when", config.ReadyWhenServing, "`state` in which /readyz succeeds: serving or complete")
 	flags.IntVar(&settings.MaxConnections, "max-connections", config.DefaultMaxConnections, "most open connections on each listener")
 	flags.DurationVar(&settings.EtcdProgressInterval.Duration, "etcd-progress-interval", 0, "time between the progress notifications of an idle etcd watch (default 5s)")
-	flags.BoolVar(&settings.ServeStale, "serve-stale", false, "serve reads, marked stale, before the writer has been reached; the cursor may go back after a restart")
+	flags.BoolVar(&settings.ServeStale, "serve-stale", false, "removed")
+	_ = flags.MarkHidden("serve-stale") // It remains so that config.Common.Validate can name the upgrade step.
 	return settings
 }

@@ -27,10 +27,7 @@ type Common struct {
 	ReadyWhen string `toml:"ready_when,omitempty"`
 	// MaxConnections bounds the open connections of each listener. Zero selects DefaultMaxConnections.
 	MaxConnections int `toml:"max_connections,omitempty"`
-	// ServeStale lets a node answer, marked stale, before it has passed a read barrier.
-	// It gains reads from replicas that start while their region is isolated. It is off
-	// because a restarted node's cursor may then go back (I7). Turn it on where old
-	// policy is better than none. See journal/start-barrier.md.
+	// ServeStale is a setting of earlier releases, which Validate refuses.
 	ServeStale bool `toml:"serve_stale,omitempty"`
 	// EtcdProgressInterval is the time between the responses of an idle etcd watch with progress_notify.
 	EtcdProgressInterval Duration `toml:"etcd_progress_interval,omitempty"`
@@ -89,6 +86,9 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 // Validate returns an error that names the first invalid setting.
 func (n *Common) Validate() error {
 	switch {
+	case n.ServeStale:
+		return errors.New("--serve-stale (serve_stale) was removed, because a node cannot tell whether its disk is outdated: " +
+			"start the node on the same data directory without it, while it can reach the writer")
 	case n.DataDirectory == "":
 		return errors.New("the data directory is not set")
 	case n.Retention.Duration.Duration < 0 || n.Retention.Bytes < 0 || n.Retention.Changes < 0:

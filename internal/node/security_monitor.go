@@ -48,9 +48,6 @@ func (n *Node) monitorSecurity(ctx context.Context) {
 		if status.policy.CheckRevocation(own) != nil {
 			n.permissions.MarkOwnRevoked(own)
 		}
-		if n.permissions.CheckOwnCertificate() != nil {
-			n.persistOwnRevocation() // The first attempt may have met a disk error.
-		}
 		status.refusalError = cmp.Or(n.permissions.CheckOwnCertificate(), n.checkGrantsSource())
 		n.connections.CloseInvalid()
 		// The first policy that a node gets, from its file or from the journal, is no change.

@@ -77,3 +77,8 @@ None of the four scripts shows its fault. One was adapted to continue after the 
 A replica that was restored with `cp -a` served the old rule before the birth time was checked. It now refuses after `cp -r`, `cp -a`, `tar` and a copy over the existing files,
 and still serves after a SIGKILL, a rename, a `chmod` and an upgrade.
 After a run on a copy, the confirmation reported "4 of 4" and no expired node. It now reports the original as expired, also if the copy runs without `--serve-stale`. One run each.
+
+## Closed by removal
+
+A restored disk is bit for bit that of a node which lost power, so no check closes the remainder. `--serve-stale` is [removed](../serving-state.md), with the tests above.
+Their successors are `config.TestServeStaleIsRefusedWithTheUpgradeStep`, `test.TestReplicaThatStartsCutOffAnswersNoRead` and `test.TestUpgradeWaitsForANodeThatHadServeStale`.

@@ -46,7 +46,8 @@ A change of the client alone was rejected: the watches of a healthy, distant rep
 **Real processes.** An independent model tester paused a quorum, and then replicas behind delaying proxies. Before the fix, 22 of 241 notices took over 2 s, and up to 2.19 s. After it, the latest of 268 took 1.85 s.
 The timer caused no false notice in 54 handovers, at round trips of 200 to 1,000 ms. The CPU cost with thousands of watches was not measured.
 
-## Open
+## What cannot be fixed
 
-No change of the server can help the etcd clients of a paused node, which have no such timer. An HTTP watch gets neither field.
-`test.TestEtcdWatcherOfAPausedNodeGetsANotice` is expected to fail. The time that a response spends in transit adds to the Go client's timer.
+A paused node sends nothing, and only that node has the watcher's connection. So only a timer in the client can act, and clientv3 has none for a watch:
+to it, a paused node and an idle key look the same. A second model reader checked this argument, and the fault model states it.
+`test.TestEtcdWatcherOfAPausedNodeMissesNothingButGetsNoNotice` asserts the behavior. An HTTP watcher needs its own timeout. The time that a response spends in transit adds to the Go client's timer.

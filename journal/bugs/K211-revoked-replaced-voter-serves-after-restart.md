@@ -41,9 +41,14 @@ It answered before the fix, and now refuses, also after the permission is restor
 An independent model tester of that fix unmounted the volume above the data directory instead. The missing directory read as a file that was already removed, so the node left no mark.
 The removal now also requires the directory to exist. `roster.TestMemberRetiredOnAnUnmountedVolumeServesNoStaleStart` shows it, with a mutation.
 
-## Open: a read-only disk and a reboot
+## Remainder: a read-only disk and a reboot
 No fix is possible if the machine reboots, or loses `/dev/shm`, before a start on the repaired disk. The machine's state is then identical to that of a node that was cut off before the notice, which `serve_stale` must let start.
 Refusing a stale start on a disk that is still read-only would miss a disk that was repaired, and stop healthy members.
 This breaks the promise of release 0.2.0 that a retired voter exits "at every later start", so it counts as a bug, although each answer is a saved state with its cursor.
 
 `roster.TestMemberRetiredOnAReadOnlyDiskServesNoStaleStart` is expected to fail.
+
+## Closed by removal
+
+A restored disk is bit for bit that of a node which lost power, so no check closes the remainder. `--serve-stale` is [removed](../serving-state.md), with the tests above.
+Their successors are `config.TestServeStaleIsRefusedWithTheUpgradeStep`, `test.TestReplicaThatStartsCutOffAnswersNoRead` and `test.TestUpgradeWaitsForANodeThatHadServeStale`.

@@ -17,8 +17,12 @@ It also showed that without the condition on other results, a saturated link end
 
 **Limit.** Below about 10 s, a TTL can end before the client has reached another node. Each change of the node's liveness restarts the wait.
 
-**Test.** `etcd.TestLiveNodeFailsARenewalThatWaitsForAFifthOfItsTTL`, `TestStaleNodeKeepsWaitingForARenewal` and `TestNodeThatGetsOtherResultsKeepsWaitingForARenewal`. The tester's case kept all 12 leases in 5 of 5 runs.
+**Test.** `etcd.TestLiveNodeFailsARenewalThatWaitsForAFifthOfItsTTL` and `TestNodeThatGetsOtherResultsKeepsWaitingForARenewal`. The tester's case kept all 12 leases in 5 of 5 runs.
 So does the case with longer leases. On the saturated link, four runs lost none. A fifth lost four, with puts of up to 7 s, which is over half the TTL.
 
-**Open.** A third model tester showed the same on a stale node, which holds a sent renewal for up to 15 s: without require-leader if it is isolated (3 of 3 runs), and with it while only its outbound traffic is lost (4 of 6 runs with injected faults, and 0 of 2 with packets that the kernel drops). On the cut link it lost none of 412 sessions.
-The deadline cannot apply there, since slow disks look the same. The first failed attempt might shorten the wait. `forward.TestSentRenewalFailsSoonWithoutAConnection` is expected to fail.
+**Remainder.** A third model tester showed the same on a stale node, which holds a sent renewal for up to 15 s: without require-leader if it is isolated (3 of 3 runs), and with it while only its outbound traffic is lost (4 of 6 runs with injected faults, and 0 of 2 with packets that the kernel drops). On the cut link it lost none of 412 sessions.
+
+**Second fix.** The deadline applies on a stale node too. Slow disks look the same only at first: their result arrives late, and a cut-off node gets none.
+So the timeout is at least twice the latency of the last saved renewal, which is measured even after its stream has ended. When disks become slow, a client loses one attempt.
+`etcd.TestStaleNodeFailsARenewalUnlessTheLastOneWasAsSlow` has a mutation. It replaces `TestStaleNodeKeepsWaitingForARenewal`, and `forward.TestSentRenewalFailsSoonWithoutAConnection`, which expected the first failed attempt.
+The testers' cases with real processes were not repeated.

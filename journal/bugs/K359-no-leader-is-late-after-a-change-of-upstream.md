@@ -9,5 +9,7 @@ makes it stale slightly before its newest proof expires. The tracker then dated 
 
 **Test.** `liveness.TestReturnToAnOlderReportDoesNotShortenTheOutage`. K136's case then passed its eight trials, within 1.87 s.
 
-**Open.** An independent model tester cut the outbound traffic of a replica's upstream voter too. The replica then adopts that voter's staleness, but not its date, and `no leader` takes 2.85 s (3 of 3), or 2.2 s if the kernel drops the packets.
-No fix was tried. `liveness.TestOutageOfAnUpstreamCountsFromItsLastProof` is expected to fail.
+**Remainder.** An independent model tester cut the outbound traffic of a replica's upstream voter too. The replica then adopts that voter's staleness, but not its date, and `no leader` takes 2.85 s (3 of 3), or 2.2 s if the kernel drops the packets.
+
+**Second fix.** An outage that an upstream reports counts from 200 ms after the replica's own safe time, so `no leader` follows within 1.95 s of that.
+The test is `liveness.TestOutageOfAnUpstreamCountsFromItsLastProof`. The tester's case with real processes was not repeated.
