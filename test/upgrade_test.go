@@ -103,6 +103,10 @@ func TestOldFormatIsRefusedWhileItRunsAndConvertsAfterAFullStop(t *testing.T) {
 	for commit, stopAction := range map[string]devcluster.Action{firstReleaseCommit: devcluster.ActionKill, releaseCommit: devcluster.ActionStop} {
 		t.Run(commit, func(t *testing.T) {
 			s, installThisRelease := startReleaseCluster(t, commit)
+			hasTTLs := commit != firstReleaseCommit
+			if hasTTLs {
+				runCommand(t, exitSuccess, s.listAdministratorArguments("put ban deny --ttl 1h")...)
+			}
 			s.startWorkload(getDefaultWorkload())
 
 			follower := s.listVoters(s.findWriter())[0]
@@ -120,6 +124,12 @@ func TestOldFormatIsRefusedWhileItRunsAndConvertsAfterAFullStop(t *testing.T) {
 			s.restartNodes(s.injectAction(stopAction, s.listNodes()...)...)
 			s.waitForWrites()
 			require.EqualValues(t, batch.MinRunningFormatVersion, s.getStatus(follower).FormatVersion)
+			if hasTTLs {
+				_, stderr = runCommand(t, exitFailure, s.listAdministratorArguments("get ban --linearizable")...)
+				require.Contains(t, stderr, "admin resume-ttls")
+				runCommand(t, exitSuccess, s.listAdministratorArguments("admin resume-ttls --outage 1m")...)
+				runCommand(t, exitSuccess, s.listAdministratorArguments("get ban --linearizable")...)
+			}
 			s.upgradeFormat()
 			s.waitForWrites()
 			s.checkPromises()

@@ -55,7 +55,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		return nil, fmt.Errorf("report has name %q, incarnation %x and role %d", m.Name, m.Incarnation, m.Role)
 	}
 	if m.Disk == 0 && !m.Failed {
-		return nil, fmt.Errorf("voter %s reports no disk ID, so it runs release 0.1.0; upgrade it to release 0.2.0 first", m.Name)
+		return nil, peerpb.NewReleaseError("voter " + m.Name)
 	}
 	var ackHash batch.Hash
 	copy(ackHash[:], m.AckHash)
