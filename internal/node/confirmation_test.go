@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 )
 
 func TestWriteWithoutANewCursorIsNotConfirmedBesideAStoppedNode(t *testing.T) {
-	c := startRestartableCluster(t, 3)
+	c, partition := startRestartableCluster(t, 3), &outboundPartition{}
+	c.environment.Dialer = partition
+	c.environment.WrapPacketConn = func(socket net.PacketConn) net.PacketConn { return partitionedSocket{socket, partition} }
 	replica, stopReplica := c.startOpenedNode(node.OpenReplica(c.newStaleReplicaSettings(), c.environment))
 	waitUntilServing(t, replica)
 	connection := c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[0].Listen)
@@ -33,7 +36,8 @@ func TestWriteWithoutANewCursorIsNotConfirmedBesideAStoppedNode(t *testing.T) {
 		put, putErr = keys.Put(newContext(testnode.Timeout), &pb.PutRequest{Key: []byte("key")})
 		return grantErr == nil && putErr == nil
 	})
-	require.NoError(t, stopReplica()) // It keeps its entry, because it may serve from its disk.
+	partition.blocksAll.Store(true) // The replica cannot remove its entry.
+	require.NoError(t, stopReplica())
 
 	_, err := keys.Compact(newContext(4*time.Second), &pb.CompactionRequest{Revision: put.Header.Revision})
 	require.ErrorContains(t, err, "edge")

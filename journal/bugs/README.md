@@ -308,7 +308,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K306](K306-removal-takes-the-entry-of-a-copy.md): `fleet remove --data-erased` also removes the entry of a stopped copy
 - [K307](K307-corrupt-oldest-history-file.md): a voter does not copy its oldest history file after it is corrupt
 - [K308](K308-watch-replays-its-creation-revision.md): after an outage, an etcd watch receives an event from before its creation
-- [K309](K309-live-node-sends-no-resume-revision.md): a live node that ends an etcd watch stream does not tell idle watches their revision (open)
+- [K309](K309-live-node-sends-no-resume-revision.md): a live node that ends an etcd watch stream does not tell idle watches their revision
 - [K310](K310-rejoin-ignored-at-new-addresses.md): a replica that reaches a minority of the restored voters ignores `fleet rejoin`
 - [K311](K311-delayed-attempt-undoes-a-withdrawal.md): the delayed first attempt of a successful command undoes a later change
 - [K312](K312-index-copied-from-a-voter-without-request-ids.md): a voter copies its index from a voter that lacks the request IDs

@@ -11,10 +11,11 @@
 //     it has registered again. Every result counts it.
 //
 // Membership is a lease. The writer ends that of a silent member in two steps: it marks the entry, and
-// removes it once the member's bounds have passed. A member takes no proof of being at the head from a state
+// removes it once the member's bounds have passed. A member takes no safe time from a state
 // that has its mark, so the bounds run out whether or not it sees the mark. One that does registers again.
 //
 // Member, Aggregator, PositionTable and Confirmation make the decisions, without a network or a real clock. Agent runs them in a process.
+// Package servingstate turns what a Member knows into what its node may answer.
 package roster
 
 import (

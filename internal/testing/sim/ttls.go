@@ -43,7 +43,7 @@ func (p *process) loadTTLClock() {
 	}
 }
 
-// sampleTTLClock also checks the estimate, on every node: one with --serve-stale answers before its first barrier.
+// sampleTTLClock also checks the estimate, on every node.
 func (p *process) sampleTTLClock(provenAt time.Duration) {
 	head := p.store.GetHead()
 	p.ttlClock.ObserveProof(provenAt, head)
