@@ -11,7 +11,6 @@ import (
 )
 
 func TestUpgradeWaitsForANodeThatHadServeStale(t *testing.T) {
-	t.Parallel()
 	s, installThisRelease := startReleaseCluster(t, previousReleaseCommit)
 	s.cluster.SetReplicaFlags("--serve-stale")
 	s.restartNodes(s.injectAction(devcluster.ActionStop, remoteReplica)...)
