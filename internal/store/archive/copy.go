@@ -163,7 +163,7 @@ func (a *Archive) finishCopies(requested spanSet, listings []*Listing, isSettled
 		if listing == nil {
 			continue
 		}
-		gaps = listing.subtractFrom(gaps)
+		gaps, requested = listing.subtractFrom(gaps), requested.subtractSpan(listing.Pending)
 		if isSettled { // A new voter learns where the history starts.
 			a.startCursor = max(a.startCursor, min(listing.StartCursor, oldestCursor))
 		}
