@@ -120,9 +120,9 @@ func (r *keyReader) GetLeaseGeneration(leaseID int64) uint64 {
 	return r.index.GetLeaseGeneration(leaseID)
 }
 
-// HasKeyWithTTL reports whether any key at the head has a fixed lease.
+// HasKeyWithTTL reports whether any key at the head has a TTL deadline.
 func (r *keyReader) HasKeyWithTTL() (exists bool) {
-	r.ScanLeased(lease.FirstFixedID, lease.GetFixedID(lease.EndOfTime), func(kv.Record) bool {
+	r.ScanLeased(lease.FirstTTLDeadlineID, lease.EncodeTTLDeadline(lease.EndOfTime), func(kv.Record) bool {
 		exists = true
 		return false
 	})

@@ -84,7 +84,7 @@ func (b *Backup) readClusterState(frames *frameReader, version uint32) (batch.Cl
 
 func hasLease(record *api.Record) bool { return record.GetLease() != 0 }
 
-func hasTTL(record *api.Record) bool { return lease.IsFixed(record.GetLease()) }
+func hasTTL(record *api.Record) bool { return lease.IsTTLDeadline(record.GetLease()) }
 
 func (r *sectionReader) readRecords(yield func(kv.Record, error) bool) {
 	nextBase, stop := iter.Pull2(readSectionRecords(r.base))

@@ -33,7 +33,7 @@ func (b *Backup) openSnapshot(frames *frameReader) (err error) {
 			r.tail[string(record.Key)] = position
 		}
 		for _, record := range slices.Concat(response.Snapshot, response.Tail) {
-			b.HasKeyWithTTL = b.HasKeyWithTTL || lease.IsFixed(record.Lease)
+			b.HasKeyWithTTL = b.HasKeyWithTTL || lease.IsTTLDeadline(record.Lease)
 		}
 		b.Header, r.end = response.Header, response.End
 	}

@@ -12,28 +12,34 @@ import (
 )
 
 const (
-	// FirstFixedID is the ID of the fixed lease with deadline 0. The range is negative,
+	// FirstTTLDeadlineID is the lease ID of the TTL deadline 0. The range is negative,
 	// because clients that choose their own IDs choose positive ones.
-	FirstFixedID int64 = -0x7474 << 48
-	// EndOfTime is the last value of the TTL clock, at which every fixed lease has ended.
+	FirstTTLDeadlineID int64 = -0x7474 << 48
+	// EndOfTime is the last value of the TTL clock, at which every TTL has ended.
 	EndOfTime Milliseconds = 1<<44 - 1
 
 	downtimeSetting = "downtime"
 )
 
-// GetFixedID returns the ID of the fixed lease that ends at deadline. Such IDs sort by deadline.
-func GetFixedID(deadline Milliseconds) int64 { return FirstFixedID + int64(min(deadline, EndOfTime)) }
-
-// ParseFixedID is the inverse of GetFixedID.
-func ParseFixedID(id int64) (deadline Milliseconds, isFixed bool) {
-	return Milliseconds(id - FirstFixedID), IsFixed(id)
+// EncodeTTLDeadline returns the lease ID of a key whose TTL ends at deadline. Such IDs sort by deadline.
+func EncodeTTLDeadline(deadline Milliseconds) int64 {
+	return FirstTTLDeadlineID + int64(min(deadline, EndOfTime))
 }
 
-// IsFixed reports whether id is that of a fixed lease.
-func IsFixed(id int64) bool { return FirstFixedID <= id && id <= GetFixedID(EndOfTime) }
+// DecodeTTLDeadline is the inverse of EncodeTTLDeadline.
+func DecodeTTLDeadline(id int64) (deadline Milliseconds, hasTTL bool) {
+	return Milliseconds(id - FirstTTLDeadlineID), IsTTLDeadline(id)
+}
 
-// HasExpired reports whether id is that of a fixed lease that has ended when the TTL clock reads now.
-func HasExpired(id int64, now Milliseconds) bool { return FirstFixedID <= id && id <= GetFixedID(now) }
+// IsTTLDeadline reports whether id is a TTL deadline.
+func IsTTLDeadline(id int64) bool {
+	return FirstTTLDeadlineID <= id && id <= EncodeTTLDeadline(EndOfTime)
+}
+
+// HasExpired reports whether id is a TTL deadline that has passed when the TTL clock reads now.
+func HasExpired(id int64, now Milliseconds) bool {
+	return FirstTTLDeadlineID <= id && id <= EncodeTTLDeadline(now)
+}
 
 // Downtime is a row of the cluster state.
 type Downtime struct {
@@ -96,7 +102,7 @@ func (t TTLTimestamp) GetUpperBound() Milliseconds {
 	return t.Time + t.Uncertainty
 }
 
-// IsUndecided reports whether id is that of a fixed lease that may or may not have ended.
+// IsUndecided reports whether id is a TTL deadline that may or may not have passed.
 func (t TTLTimestamp) IsUndecided(id int64) bool {
 	return HasExpired(id, t.GetUpperBound()) && !HasExpired(id, t.Time)
 }

@@ -3,7 +3,7 @@
 // A granted lease is a row of the cluster state, which its owner can renew and revoke. It must
 // never end early, so its deadline is a value of ReadLeaseClock, which never runs faster than real time.
 //
-// A fixed lease, which a put with a TTL gets, has no row: its ID encodes its deadline. It must
+// A TTL deadline, which a put with a TTL gets, has no row: the key's lease ID encodes it. It must
 // never end late, so its deadline is a value of the TTL clock, which never runs slower than real time.
 package lease
 

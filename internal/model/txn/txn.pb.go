@@ -380,7 +380,7 @@ type Operation struct {
 	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Keeps the current lease. The key must exist.
 	KeepLease bool `protobuf:"varint,8,opt,name=keep_lease,json=keepLease,proto3" json:"keep_lease,omitempty"`
-	// Gives the key a fixed lease that ends after this many milliseconds.
+	// Gives the key a TTL of this many milliseconds.
 	TtlMs uint64 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// What KIND_INCREMENT adds.
 	Delta         int64 `protobuf:"zigzag64,10,opt,name=delta,proto3" json:"delta,omitempty"`

@@ -94,7 +94,7 @@ func convertRecord(view service.View, record kv.Record) *api.Record {
 	if record.Lease != 0 {
 		converted.Lease = new(record.Lease)
 	}
-	if lease.IsFixed(record.Lease) {
+	if lease.IsTTLDeadline(record.Lease) {
 		converted.TtlMs = new(uint64(view.GetRemainingTTL(record.Lease)))
 	}
 	return converted

@@ -80,7 +80,7 @@ func (v View) isExpired(leaseID int64) (isExpired bool, err error) {
 }
 
 func (v View) checkDeadline(leaseID int64) (isExpired bool, err error) {
-	if !lease.IsFixed(leaseID) || v.showsExpired {
+	if !lease.IsTTLDeadline(leaseID) || v.showsExpired {
 		return false, nil
 	}
 	timestamp := v.GetTTLClock()
@@ -125,8 +125,8 @@ func (v View) newUndecidedError() error {
 
 // GetRemainingTTL returns the time for which a record of the view with leaseID remains, which is at least 1, or 0 if it has no TTL.
 func (v View) GetRemainingTTL(leaseID int64) lease.Milliseconds {
-	deadline, isFixed := lease.ParseFixedID(leaseID)
-	if !isFixed {
+	deadline, hasTTL := lease.DecodeTTLDeadline(leaseID)
+	if !hasTTL {
 		return 0
 	}
 	return max(1, deadline-v.GetTTLClock().Time)

@@ -37,7 +37,7 @@ type renewal struct {
 
 // checkLeaseRequest leaves the lease's owner to the writer, since this node may not know the lease yet.
 func (s *Service) checkLeaseRequest(ctx context.Context, caller auth.Access, request *peerpb.LeaseRequest) error {
-	if s.options.Permissions == nil || lease.IsFixed(request.Id) || !request.AffectsKeys() {
+	if s.options.Permissions == nil || lease.IsTTLDeadline(request.Id) || !request.AffectsKeys() {
 		return nil
 	}
 	checkKeys := func() (struct{}, int, error) {

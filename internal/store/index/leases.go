@@ -53,7 +53,7 @@ func (x *Index) detachItem(newest revisionID, version uint64) {
 }
 
 func (l *leaseIndex) updateKeySet(leaseID int64, delta int) {
-	if lease.IsFixed(leaseID) {
+	if lease.IsTTLDeadline(leaseID) {
 		return
 	}
 	keySet := l.keySets[leaseID]
@@ -71,7 +71,7 @@ func (l *leaseIndex) updateKeySet(leaseID int64, delta int) {
 func (x *Index) GetLeaseGeneration(leaseID int64) uint64 { return x.leases.keySets[leaseID].generation }
 
 func (x *Index) updateTTLCount(attachment Attachment, delta int, version uint64) {
-	if lease.IsFixed(attachment.LeaseID) {
+	if lease.IsTTLDeadline(attachment.LeaseID) {
 		l := x.leaves[x.findLeaf(x.getKey(attachment.item))]
 		l.ttlCount += delta
 		l.changedAt = max(l.changedAt, version)

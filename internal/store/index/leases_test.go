@@ -22,7 +22,7 @@ func TestCountOfUnexpiredKeysMatchesAScan(t *testing.T) {
 		case random.IntN(100) >= deletePercent:
 			x.Set(key, newPut(cursor), Position{})
 			if random.IntN(200) == 0 {
-				x.SetLease(key, lease.GetFixedID(lease.Milliseconds(random.IntN(maxDeadline))))
+				x.SetLease(key, lease.EncodeTTLDeadline(lease.Milliseconds(random.IntN(maxDeadline))))
 			}
 		case previous.IsLive():
 			x.Set(key, newTombstone(cursor), Position{})

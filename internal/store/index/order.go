@@ -20,7 +20,7 @@ const (
 type leaf struct {
 	lowerBound []byte
 	items      []itemID // sorted by key; includes deleted keys that have history
-	// At every cursor from changedAt on, liveCount keys are live, and ttlCount of those have a fixed lease.
+	// At every cursor from changedAt on, liveCount keys are live, and ttlCount of those have a TTL deadline.
 	liveCount, ttlCount int
 	changedAt           uint64
 }

@@ -155,8 +155,8 @@ func TestKeyThatFollowsAnOutageIsNeverEndedEarly(t *testing.T) {
 
 	bounds := estimator.EstimateBounds(now, resumed)
 	require.Equal(t, lease.TTLTimestamp{Time: 26_000, Uncertainty: 20_021}, bounds)
-	require.True(t, bounds.IsUndecided(lease.GetFixedID(41_000)))
-	require.False(t, bounds.IsUndecided(lease.GetFixedID(47_000)))
+	require.True(t, bounds.IsUndecided(lease.EncodeTTLDeadline(41_000)))
+	require.False(t, bounds.IsUndecided(lease.EncodeTTLDeadline(47_000)))
 	require.Equal(t, lease.TTLTimestamp{Time: 26_000, IsLowerBound: true}, estimator.Estimate(now, resumed), "a new writer")
 
 	estimator.ObserveProof(now-200*time.Millisecond, resumed)

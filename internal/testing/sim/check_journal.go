@@ -26,7 +26,7 @@ func newJournalChecker() journalChecker {
 		positions:    []batch.Position{batch.Genesis},
 		publishTimes: []time.Duration{0},
 		model:        model{cursor: batch.Genesis.Cursor, revisions: map[string][]revision{}},
-		leases:       leaseChecker{granted: map[int64]*grantedLease{}, fixed: map[fixedLeaseKey]*fixedLease{}},
+		leases:       leaseChecker{granted: map[int64]*grantedLease{}, fixed: map[ttlDeadlineKey]*ttlDeadline{}},
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *simulation) resolveTransaction(r *request, entry *batch.Entry) (*txn.Tr
 		current := s.journal.model.getRecord(operation.Key, s.journal.model.cursor)
 		return txn.New(&txn.Operation{Key: operation.Key, Value: fmt.Append(nil, sum), Lease: current.Lease}), outcome
 	case operation.TtlMs != 0:
-		return txn.New(&txn.Operation{Key: operation.Key, Value: operation.Value, Lease: s.recordFixedLease(r, entry)}), batch.OutcomeApplied
+		return txn.New(&txn.Operation{Key: operation.Key, Value: operation.Value, Lease: s.recordTTLDeadline(r, entry)}), batch.OutcomeApplied
 	case operation.Lease != 0 && !s.checkLeaseUse(operation.Lease, entry):
 		return nil, batch.OutcomeLeaseNotFound
 	}

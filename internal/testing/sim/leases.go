@@ -25,7 +25,7 @@ type leaseChecker struct {
 	granted map[int64]*grantedLease
 	// grantedIDs includes the leases that have ended.
 	grantedIDs []int64
-	fixed      map[fixedLeaseKey]*fixedLease
+	fixed      map[ttlDeadlineKey]*ttlDeadline
 	jumpTimes  []time.Duration
 	stalls     stallChecker
 	// epoch is that of the batch that is being checked. mayHaveGap is true if the downtime has a gap before or after it.
@@ -128,7 +128,7 @@ func (s *simulation) checkExpiry(entry *batch.Entry) {
 		} else if granted != nil {
 			s.checkLeaseEnd(granted)
 		} else {
-			s.checkFixedLeaseEnd(record)
+			s.checkTTLDeadlineEnd(record)
 		}
 		s.countPath(pathKeyExpired)
 		m.addRevision(kv.Record{Key: record.Key}, before+1)

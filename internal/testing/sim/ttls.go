@@ -19,13 +19,13 @@ const (
 	maxTTLRounding = 10 * time.Millisecond
 )
 
-type fixedLeaseKey struct {
+type ttlDeadlineKey struct {
 	key string
 	id  int64
 }
 
-// fixedLease is a put with a TTL.
-type fixedLease struct {
+// ttlDeadline is a put with a TTL.
+type ttlDeadline struct {
 	leasePromise
 	// publishTime is when a node first showed the put, in a batch of epoch.
 	publishTime time.Duration
@@ -115,12 +115,12 @@ func (s *simulation) isRefusedForGap(entry *batch.Entry) bool {
 	return entry.Outcome == batch.OutcomeUnreadable && s.journal.leases.mayHaveGap && string(entry.Reason) == lease.GapDescription
 }
 
-// recordFixedLease returns the lease that the writer chose for a put with a TTL.
-func (s *simulation) recordFixedLease(r *request, entry *batch.Entry) (id int64) {
+// recordTTLDeadline returns the lease that the writer chose for a put with a TTL.
+func (s *simulation) recordTTLDeadline(r *request, entry *batch.Entry) (id int64) {
 	promise := leasePromise{r.startTime, time.Duration(r.Transaction.Then[0].TtlMs) * time.Millisecond}
 	for mutation := range entry.GetMutations() {
 		id = mutation.Lease
-		s.journal.leases.fixed[fixedLeaseKey{string(mutation.Key), id}] = &fixedLease{promise, s.now, s.journal.leases.epoch, s.journal.leases.ttlAllowance}
+		s.journal.leases.fixed[ttlDeadlineKey{string(mutation.Key), id}] = &ttlDeadline{promise, s.now, s.journal.leases.epoch, s.journal.leases.ttlAllowance}
 	}
 	if id == 0 {
 		s.reportViolation("I15: request %d has a TTL, but its key has no lease", r.number)
@@ -128,14 +128,14 @@ func (s *simulation) recordFixedLease(r *request, entry *batch.Entry) (id int64)
 	return id
 }
 
-// findFixedLease returns nil if record has no TTL.
-func (s *simulation) findFixedLease(record kv.Record) *fixedLease {
-	return s.journal.leases.fixed[fixedLeaseKey{string(record.Key), record.Lease}]
+// findTTLDeadline returns nil if record has no TTL.
+func (s *simulation) findTTLDeadline(record kv.Record) *ttlDeadline {
+	return s.journal.leases.fixed[ttlDeadlineKey{string(record.Key), record.Lease}]
 }
 
-// checkFixedLeaseEnd checks that a TTL ends early only by the allowance since its put.
-func (s *simulation) checkFixedLeaseEnd(record kv.Record) {
-	fixed := s.findFixedLease(record)
+// checkTTLDeadlineEnd checks that a TTL ends early only by the allowance since its put.
+func (s *simulation) checkTTLDeadlineEnd(record kv.Record) {
+	fixed := s.findTTLDeadline(record)
 	allowance := maxTTLRounding + s.journal.leases.ttlAllowance - fixed.initialAllowance
 	s.checkPromiseEnd(leasePromise{fixed.startTime, fixed.ttl - allowance}, maxClockJump)
 }
@@ -143,15 +143,15 @@ func (s *simulation) checkFixedLeaseEnd(record kv.Record) {
 // isPastTTL reports whether no call that began at startTime may see record. A jump of
 // a voter's clock makes the uptime run fast, which a node's estimate does not allow for.
 func (s *simulation) isPastTTL(record kv.Record, startTime time.Duration) bool {
-	fixed, tolerance := s.findFixedLease(record), time.Duration(len(s.journal.leases.jumpTimes))*maxJumpEffect
+	fixed, tolerance := s.findTTLDeadline(record), time.Duration(len(s.journal.leases.jumpTimes))*maxJumpEffect
 	return fixed != nil && startTime >= fixed.publishTime+fixed.ttl+tolerance+s.reverts.lostClockTime
 }
 
 // checkHiddenKeys checks that a read which began at startTime, and uses ttlClock, leaves out or refuses every key whose TTL had passed.
 func (p *process) checkHiddenKeys(ttlClock lease.TTLTimestamp, startTime time.Duration) {
 	s := p.sim
-	p.store.ScanLeased(lease.FirstFixedID, lease.GetFixedID(lease.EndOfTime), func(record kv.Record) bool {
-		switch fixed, isPast := s.findFixedLease(record), s.isPastTTL(record, startTime); {
+	p.store.ScanLeased(lease.FirstTTLDeadlineID, lease.EncodeTTLDeadline(lease.EndOfTime), func(record kv.Record) bool {
+		switch fixed, isPast := s.findTTLDeadline(record), s.isPastTTL(record, startTime); {
 		case fixed == nil: // The journal checker has not seen this step's batches yet.
 		case ttlClock.IsUndecided(record.Lease):
 			s.countPath(pathTTLUndecided)

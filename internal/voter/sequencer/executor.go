@@ -265,7 +265,7 @@ func (e *executor) selectLease(put *txn.Operation, currentID int64) (int64, erro
 	case put.KeepValue && e.ttlClock.IsUndecided(currentID), put.TtlMs != 0 && e.ttlClock.IsLowerBound:
 		return 0, errTTLsSuspended // Filling the gap would shorten a new TTL.
 	case put.TtlMs != 0:
-		return lease.GetFixedID(e.ttlClock.Time + lease.Milliseconds(put.TtlMs)), nil
+		return lease.EncodeTTLDeadline(e.ttlClock.Time + lease.Milliseconds(put.TtlMs)), nil
 	case put.Lease != 0:
 		if granted, _ := lease.FindGranted(e.builder.GetCluster().State, put.Lease); !granted.IsActive() {
 			return 0, errLeaseNotFound

@@ -35,7 +35,7 @@ type expiryPacer struct {
 	// allowance is what remains until refillTime. A large lease makes it negative.
 	allowance  int
 	refillTime time.Duration
-	// hasDueKeys is true if the last search for the keys of fixed leases may have left some.
+	// hasDueKeys is true if the last search for the keys with a TTL may have left some.
 	hasDueKeys bool
 	// Two such searches resume at these deadlines, to skip the keys whose deletes are pending.
 	// They start over at restartTime of the TTL clock, for keys that were saved after their deadline.
@@ -49,7 +49,7 @@ func (s *Sequencer) ExpireLeases(emit func(batch.Batch)) {
 		pacer.allowance, pacer.refillTime = min(pacer.allowance, 0), uptime+expiryInterval
 		if s.state.older.expiryCost+s.state.newer.expiryCost < maxPendingExpiryCost {
 			pacer.allowance += expiryAllowance
-			s.expireFixedLeases()
+			s.expireKeysWithTTL()
 			s.closeUnusedGap()
 			s.sealIfFull(emit)
 		}
@@ -71,9 +71,9 @@ func (s *Sequencer) hasDueLease() bool {
 	return exists && first.deadline <= s.getLastDueDeadline()
 }
 
-// expireFixedLeases leaves half of the allowance to granted leases that are due. The keys that have just
+// expireKeysWithTTL leaves half of the allowance to granted leases that are due. The keys that have just
 // expired get half of the rest, so that watchers do not wait for the backlog of an earlier deadline.
-func (s *Sequencer) expireFixedLeases() {
+func (s *Sequencer) expireKeysWithTTL() {
 	pacer, now, reserve := &s.expiry, s.readTTLClock().Time, 0
 	if s.hasDueLease() {
 		reserve = expiryAllowance / 2
@@ -90,8 +90,8 @@ func (s *Sequencer) expireFixedLeases() {
 // searchExpiredKeys deletes expired keys from the deadline at position on, up to a cost of allowance, and advances position.
 func (s *Sequencer) searchExpiredKeys(position *lease.Milliseconds, allowance int) (hasMore bool) {
 	var deletes []batch.Change
-	s.state.visitLeased(lease.GetFixedID(*position), lease.GetFixedID(s.readTTLClock().Time), maxScannedKeyCount, func(record kv.Record) bool {
-		*position, _ = lease.ParseFixedID(record.Lease)
+	s.state.visitLeased(lease.EncodeTTLDeadline(*position), lease.EncodeTTLDeadline(s.readTTLClock().Time), maxScannedKeyCount, func(record kv.Record) bool {
+		*position, _ = lease.DecodeTTLDeadline(record.Lease)
 		hasMore = allowance <= 0
 		if !hasMore {
 			deletes = append(deletes, newDelete(record))

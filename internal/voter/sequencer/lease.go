@@ -16,13 +16,13 @@ func (s *Sequencer) orderLeaseRequest(request *peerpb.LeaseRequest, client *peer
 	cluster := s.builder.GetCluster()
 	now, ttlClock := lease.RoundDown(s.readLeaseClock()), s.readTTLClock()
 	granted, _ := lease.FindGranted(cluster.State, request.Id)
-	fixedDeadline, isFixed := lease.ParseFixedID(request.Id)
+	fixedDeadline, hasTTL := lease.DecodeTTLDeadline(request.Id)
 	switch {
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_GRANT:
 		return s.grantLease(request, identity.Client{Role: client.GetRole(), Name: client.GetName()})
 	case request.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT && ttlClock.IsUndecided(request.Id):
 		return batch.OutcomeUnreadable, nil
-	case request.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT && isFixed && fixedDeadline > ttlClock.Time:
+	case request.Action == peerpb.LeaseAction_LEASE_ACTION_INSPECT && hasTTL && fixedDeadline > ttlClock.Time:
 		remaining := getRemainingTime(fixedDeadline, ttlClock.Time)
 		numbers = numbers.AppendNumber(remaining).AppendNumber(remaining)
 	case !granted.IsActive():
@@ -45,7 +45,7 @@ func (s *Sequencer) grantLease(request *peerpb.LeaseRequest, owner identity.Clie
 	cluster, id := s.builder.GetCluster(), request.Id
 	isInUse := func() bool {
 		_, hasRow := s.leases.deadlines[id]
-		return hasRow || lease.IsFixed(id)
+		return hasRow || lease.IsTTLDeadline(id)
 	}
 	switch {
 	case isInUse():

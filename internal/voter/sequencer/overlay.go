@@ -74,7 +74,7 @@ func (o *overlay) setRecord(record kv.Record) {
 		index = len(o.records)
 		o.indexByKey[string(record.Key)], o.records = index, append(o.records, kv.Record{})
 	}
-	if record.Lease != 0 && !lease.IsFixed(record.Lease) && record.Lease != o.records[index].Lease {
+	if record.Lease != 0 && !lease.IsTTLDeadline(record.Lease) && record.Lease != o.records[index].Lease {
 		o.indexesByLease[record.Lease] = append(o.indexesByLease[record.Lease], index)
 	}
 	o.records[index] = record

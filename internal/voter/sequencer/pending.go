@@ -165,7 +165,7 @@ func (p *pendingState) visitRecords(keys *kv.RangeSet, visit func(kv.Record)) {
 }
 
 // visitLeased calls visit for each key whose lease is from firstID through lastID, until it returns false.
-// It may repeat a key. It finds every key of one granted lease, but those of fixed leases only once they are saved.
+// It may repeat a key. It finds every key of one granted lease, but those with a TTL only once they are saved.
 // It gives up after maxScannedCount keys, which include those that a pending write has taken from the lease.
 func (p *pendingState) visitLeased(firstID, lastID int64, maxScannedCount int, visit func(kv.Record) bool) (scannedCount int) {
 	visitLatest := func(record kv.Record) bool {
