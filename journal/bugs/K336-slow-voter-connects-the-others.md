@@ -4,11 +4,14 @@
 
 **Cause.** A new writer steps down during the sync of its first batch if a quorum has faster disks. Those voters need not reach each other, and its longer log then wins the next election too.
 
-**Fix.** After three epochs without a saved batch, a new writer waits up to 5 s for its disk. It saves that batch, and can then hand over.
+**First fix.** After three epochs without a saved batch, a new writer waits up to 5 s for its disk. On real processes, writes then resumed after 22 s with syncs of 1.3 s, and 30 s with 2 s.
+An independent model tester measured 103 s with 2.6 s, and no write in 100 s with 3 s.
 
-**Cost.** After three such epochs, a new writer whose disk hangs holds the role for 5 s instead of 1.
+**Fix.** Each voter reports whether it reaches a quorum without the writer. A writer whose sync has taken 1 s, or whose first slow sync has not ended, steps down or hands over only if a faster voter does.
+The first fix stays for followers of the previous release, which do not report that.
 
-**Still open.** On real processes, writes resume only after 22 s with syncs of 1.3 s, and 30 s with 2 s, one run each. An independent model tester of the fix measured 103 s with 2.6 s, and no write in 100 s with 3 s.
-The writer would need to know which voters reach each other, which has not been tried.
+**A failed attempt.** Applying the condition to every slow writer also prevented a handover with syncs of 900 ms, which works and has a test.
 
-**Test.** `consensus.TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood` fails without the fix. Its check of the first 8 s is expected to fail.
+**Limit.** A cut link is noticed after 600 ms. A handover that begins earlier, like any election under both faults, needs up to three syncs of the slow disk.
+
+**Test.** `consensus.TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood`, `TestWriterThatEveryQuorumNeedsDoesNotHandOverDuringItsFirstSlowSync` and `TestSlowWriterKeepsItsRoleWhileNoOtherVoterReachesAQuorumWithoutIt`. The fix was not run on real processes.

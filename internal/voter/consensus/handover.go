@@ -152,8 +152,10 @@ func (w *Writer) planHandover() Handover {
 	case w.apply.lacksRequests: // Only a follower can copy them.
 		return Handover{Successor: w.findSuccessor(w.isQualifiedSuccessor), Reason: "the store of writer " + name + " lacks the request IDs"}
 	case w.now >= w.healthyTime+slowHandoverDelay || w.starvation.isStarved():
+		// A slow task that has not ended may last for longer than the successor's election.
+		canVoteInTime := w.self.report.DiskLatency < diskStallTimeout && (w.disk.slowDuration > 0 || w.starvation.isStarved())
 		isEligible := func(voter batch.Voter) bool {
-			return w.hasKeptUp(voter) && (w.self.report.DiskLatency < diskStallTimeout || !w.peers.findPeer(voter.Name).report.NeedsWriter)
+			return w.hasKeptUp(voter) && (canVoteInTime || !w.peers.findPeer(voter.Name).report.NeedsWriter)
 		}
 		return Handover{Successor: w.findSuccessor(isEligible), Reason: "the disk or CPU of writer " + name + " is slow"}
 	case !w.isPinned && w.preferredRegion != "" && w.peers.getRegion(name) != w.preferredRegion:

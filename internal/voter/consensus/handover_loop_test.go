@@ -84,6 +84,19 @@ func TestSlowVoterThatAloneConnectsTheOthersDoesNotStopWritesForGood(t *testing.
 	}
 }
 
+func TestWriterThatEveryQuorumNeedsDoesNotHandOverDuringItsFirstSlowSync(t *testing.T) {
+	c := newCluster(t, 3)
+	c.blockLinks("BC CB")
+	c.advanceTime(2 * successorTrialDuration)
+	c.isQuiet = true
+	c.proposeBatch("A")
+	writer := c.getVoter("A")
+	c.waitUntil("A confirms its last batch", func() bool { return writer.task != nil && len(writer.task.Batches) == 0 })
+	writer.isDiskStalled = true
+	c.advanceTime(3 * time.Second)
+	require.EqualValues(t, 1, writer.machine.state.Epoch)
+}
+
 func TestSlowWriterKeepsItsRoleWhileNoOtherVoterReachesAQuorumWithoutIt(t *testing.T) {
 	c := newCluster(t, 3)
 	c.blockLinks("BC CB")
