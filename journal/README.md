@@ -71,3 +71,13 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The caveats of release 0.2.0](caveats.md)
 - [A review of changed tests](test-changes.md)
 - [The original cases, run on the fixed code](reproductions.md)
+- [Throttling writes by the archives' backlog](archive-throttle.md)
+- [One decoded change set for each batch](change-set.md)
+- [Each call of the Go client shows its own progress](client-chunks.md)
+- [Format version 4, and the end of running in versions 1 and 2](format-version-4.md)
+- [Copying history files whole](history-files.md)
+- [Changing the voters by joint consensus](joint-consensus.md)
+- [Lineage](lineage.md)
+- [Leads on security](security-leads.md)
+- [One serving state](serving-state.md)
+- [Versioned rows, and one header for administrators' commands](versioned-rows.md)

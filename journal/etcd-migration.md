@@ -1,5 +1,7 @@
 # migrate-etcd keeps its progress in the destination
 
+The [redesign](#redesign-one-writer-for-the-prefix) at the end replaces the tracking of copies that the earlier sections describe.
+
 ## Problem
 Release 0.2.0 kept its progress in a file in the working directory, and wrote without conditions. An audit found five faults:
 
@@ -51,3 +53,27 @@ command too. Otherwise every difference is a put that followed the restore, and 
 | From one delete of all keys in etcd to "lag 0" | 56.2 s | 3.0 s, of which etcd took 1.1 s |
 
 The delete's chunks are concurrent now, and the watch no longer asks for previous values. The two were not timed apart.
+
+## Redesign: one writer for the prefix
+Release 0.3.0 let clients write under a prefix during its migration, and tried to keep their changes. That took chunk logs, a conflict log, two digests and reads of the history,
+and each fix of [K242](bugs/K242-migration-undoes-rewritten-key.md) exposed another interleaving.
+
+Now each transaction of the migration locks the prefix, and the writer refuses every write there that does not name the lock. `--finish` or `--abort` unlocks it.
+Every key is therefore a copy, and the progress is only etcd's cluster ID, the last whole revision, a pending revision and an overwrite flag.
+The prefix must be empty at first, so a run after `--finish` locks and undoes nothing. Once etcd has compacted the copied revision, any difference is refused ([K270](bugs/K270-migration-follows-restored-etcd.md)).
+
+In the CLI's product code, the change deleted 1,043 lines and added 309. The numbers above were not measured again. The costs:
+
+- All writers of a prefix move at once, and the cluster needs format version 4.
+- A transaction holds 998 changes instead of 999.
+- Ordinary changes in a compacted period need `--overwrite`, which is not atomic.
+- Lease revocation and expiry do not check locks. A locked prefix has no leased key once its first copy or overwrite is whole.
+
+| Deleted tests | Successor |
+|---|---|
+| `conflicts_test.go`, `rewritten_keys_test.go`, `state_test.go`, most of `resume_test.go`, `TestMigrationNeverUndoesAChangeInTidemark`, and their mutations | Merging is removed. `TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished`, `TestRunAfterFinishLocksAndUndoesNothing` |
+| `TestMigrationFollowsResumesAndKeepsOtherKeys` | `TestMigrationFollowsAndResumes` |
+| `TestKeyLostByASourceRestoredDuringAnOverwriteIsNotDeleted` | `TestInterruptedOverwriteNeedsTheFlagAgain` |
+| Both `TestTakeoverAfterAnEarlierRunSaved...` tests | `TestTakeoverWhileAnEarlierRunSavesNewerRevisionsReportsNoRestore` |
+| The compaction and overwrite cases of `TestOrdinaryChangesDuringAnUnfinishedCopyAreNoRestore` | None: both are refusals now |
+| `TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt` | None, although the timeout remains |

@@ -10,7 +10,11 @@ If etcd's last value was `allow`, that value stayed. A running migration did the
 ## Cause
 A comparison identified a copy by its value alone.
 
-## Fix
+## Final fix
+The migration locks its prefix, so no client can change a copied key. The test is `TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished`.
+The mechanisms, limits and tests in the remaining sections are those of 0.3.0, and [were deleted](../etcd-migration.md#redesign-one-writer-for-the-prefix).
+
+## Earlier fixes
 A key whose version is above that of the last progress write is no copy, unless a chunk log lists it. Each run writes the state when it starts, so `copy_cursor` keeps that version until the next progress write.
 A run that compares again also uses the versions in its memory. A replay saves such keys in the conflict log before its first progress write, which would hide them from the next run.
 A key is a copy again once a comparison finds it equal to etcd's current value.

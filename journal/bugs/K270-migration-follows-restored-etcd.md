@@ -21,7 +21,10 @@ and a copy's version then identifies its attempt. Before a run undoes a put or d
 That costs one serial read of etcd for each copied key that has changed since. The progress keeps the latest 4,096 attempts.
 The tests are `cli/migration.TestKeyLostByASourceRestoredDuringTheFirstCopyIsNotDeleted`, with a mutation, and the three after it. With real processes the key was deleted before the fix, and the command now stops.
 
-**Still open.** If the restored etcd has compacted the copied revision and put every key that differs, those puts are copied; real processes show that too. No check can tell: etcd keeps its cluster ID,
+**Open in 0.3.0.** If the restored etcd has compacted the copied revision and put every key that differs, those puts are copied; real processes show that too. No check can tell: etcd keeps its cluster ID,
 and an etcd that was never restored reaches the same keys, values and revisions by ordinary puts. A fix would require `--overwrite` for all of those.
 The same holds for an unfinished copy once etcd has compacted an attempt's revision, or an earlier build has dropped the list of attempts.
-`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` is expected to fail. The second reader agrees that only refusing every changed key after a compaction is left, which would turn each such resume into a non-atomic `--overwrite`.
+`cli/migration.TestPutsOfARestoredAndCompactedSourceAreNotCopied` was expected to fail. The second reader agrees that only refusing every changed key after a compaction is left, which would turn each such resume into a non-atomic `--overwrite`.
+
+**Final fix.** The migration now does that: once etcd has compacted the copied revision, any difference needs `--overwrite`. The list of attempts is removed.
+The test is `cli/migration.TestAnyDifferenceIsRefusedOnceTheCopiedRevisionIsCompacted`. [The redesign](../etcd-migration.md#redesign-one-writer-for-the-prefix) lists the deleted tests.

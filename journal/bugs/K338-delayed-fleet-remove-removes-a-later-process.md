@@ -28,7 +28,7 @@ Other commands need no search, because they succeed only if they remove every li
 
 **Cost.** Those commands search twice, which usually takes 2 s more. With `--silent-for` it took 5.8 s in all, and up to 10.2 s while voters were paused. The default `--timeout` of `fleet remove` is therefore 20 s instead of 10 s.
 
-**Open.** A process that was silent when it was listed stays in the condition, even if it returns before the command ends. `roster.TestDelayedRemovalKeepsAProcessThatReturnedDuringTheCommand` is expected to fail.
+**Open in 0.3.0.** A process that was silent when it was listed stays in the condition, even if it returns before the command ends. `roster.TestDelayedRemovalKeepsAProcessThatReturnedDuringTheCommand` was expected to fail.
 Two rows of one process, under different certificate names, share an ID.
 
 **Tests.** `roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand`, with a mutation, and `roster.TestRemovalBySilenceSkipsAnUnlistedProcess`. In the first, the running process now reports throughout the listing, which takes time.
@@ -36,3 +36,8 @@ Both real-process cases pass, with the proxy holding the removal and not the lis
 
 An independent model tester showed the open case on real processes, in 2 of 2 runs. It judged the first test weaker than the one that it replaced, whose process reported only before the listing.
 Silence during the listing is what the expected-to-fail test now has. No test notices if `listSilentProcessIDs` ignores the duration.
+
+## Final fix
+
+All attempts of the command share a request ID, and the removal is one write, which is saved even if it is empty. A delayed attempt is therefore a repeat, and changes nothing.
+`ListProcessIDs` and its second search are removed. The test is `cli.TestDelayedRemovalKeepsAProcessThatRanDuringTheCommand`. [Versioned rows](../versioned-rows.md) has the design, and the successors of the tests above.
