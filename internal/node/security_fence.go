@@ -26,9 +26,12 @@ var copyMethods = []string{
 }
 
 // checkFence returns an error if method would give caller the data of a fenced node.
-// A voter exempts the other voters, which must catch up to regain the quorum that ends the fence. They never copy from a replica.
 func (n *Node) checkFence(caller identity.Client, method string) error {
-	if n.identity.IsVoter && caller.Role == identity.RoleVoter || !slices.Contains(copyMethods, method) || !n.service.GetServingState().ExceedsStalenessBound {
+	if !slices.Contains(copyMethods, method) || !n.service.GetServingState().ExceedsStalenessBound {
+		return nil
+	}
+	// Voters must catch up to regain the quorum that ends the fence. They never copy from a replica.
+	if n.identity.IsVoter && caller.Role == identity.RoleVoter && n.voter.IsKnownUnrevoked(caller) {
 		return nil
 	}
 	return n.checkRecoveryAccess(caller)

@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
@@ -31,7 +32,7 @@ const (
 // generation seed that, so a record from another boot, machine or snapshot reads as a torn one.
 type ResumeFile struct {
 	file    *os.File
-	vmClock vmClock
+	vmClock vmgeneration.Counter
 	// generation is that of vmClock when the file was opened.
 	generation uint64
 	seed       uint64
@@ -68,7 +69,9 @@ func MoveResumeFile(directory, name, dataDirectory string) error {
 }
 
 // OpenResumeFile creates the file if needed, and locks it: two processes must never be one incarnation.
-func OpenResumeFile(path string) (*ResumeFile, error) { return openResumeFile(path, vmClockPath) }
+func OpenResumeFile(path string) (*ResumeFile, error) {
+	return openResumeFile(path, vmgeneration.DevicePath)
+}
 
 func openResumeFile(path, vmClockPath string) (*ResumeFile, error) {
 	bootID, err := os.ReadFile(bootIDPath)
@@ -79,8 +82,8 @@ func openResumeFile(path, vmClockPath string) (*ResumeFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &ResumeFile{file: file, vmClock: openVMClock(vmClockPath)}
-	f.generation = f.vmClock.getGeneration()
+	f := &ResumeFile{file: file, vmClock: vmgeneration.OpenCounter(vmClockPath)}
+	f.generation = f.vmClock.GetGeneration()
 	f.seed = xxh3.Hash(bootID) + f.generation
 	if err := f.claimFile(); err != nil {
 		return nil, errors.Join(fmt.Errorf("resume file %s: %w", path, err), f.Close())
@@ -134,7 +137,7 @@ func (f *ResumeFile) writeRecord(record *consensus.ResumeRecord) error {
 
 // checkGeneration returns an error if the machine was restored from a snapshot while this process ran.
 func (f *ResumeFile) checkGeneration() error {
-	if generation := f.vmClock.getGeneration(); generation != f.generation {
+	if generation := f.vmClock.GetGeneration(); generation != f.generation {
 		return fmt.Errorf("%w: its generation went from %d to %d", consensus.ErrReverted, f.generation, generation)
 	}
 	return nil
@@ -142,5 +145,5 @@ func (f *ResumeFile) checkGeneration() error {
 
 // Close releases the lock, and leaves the record for the next process.
 func (f *ResumeFile) Close() error {
-	return errors.Join(vfs.CloseLockedFile(f.file), f.vmClock.unmapPage())
+	return errors.Join(vfs.CloseLockedFile(f.file), f.vmClock.Close())
 }

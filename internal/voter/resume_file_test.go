@@ -13,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
@@ -72,22 +73,22 @@ func TestResumeFileMustBeOnTmpfs(t *testing.T) {
 
 // A regular file stands in for the hypervisor's page.
 func TestSnapshotOfTheMachineEndsTheIncarnation(t *testing.T) {
-	for _, flags := range []uint64{vmClockHasGeneration, 0} {
+	for _, flags := range []uint64{vmgeneration.FlagHasGeneration, 0} {
 		device, err := os.Create(filepath.Join(t.TempDir(), "vmclock"))
 		require.NoError(t, err)
 		writeField := func(offset int64, value uint64) {
 			_, err := device.WriteAt(binary.LittleEndian.AppendUint64(nil, value), offset)
 			require.NoError(t, err)
 		}
-		writeField(vmClockFlagsOffset, flags)
-		writeField(vmClockGenerationOffset, 1)
+		writeField(vmgeneration.FlagsOffset, flags)
+		writeField(vmgeneration.GenerationOffset, 1)
 		path, record := newResumePath(t), consensus.ResumeRecord{Incarnation: batch.Incarnation{1}}
 		file, err := openResumeFile(path, device.Name())
 		require.NoError(t, err)
 		running := Voter{options: Options{ResumeFile: file}}
 		require.NoError(t, running.storeResumeRecord(&record))
 
-		writeField(vmClockGenerationOffset, 2)
+		writeField(vmgeneration.GenerationOffset, 2)
 		cycleErr := running.storeResumeRecord(nil)
 		require.NoError(t, file.Close())
 		file, err = openResumeFile(path, device.Name())

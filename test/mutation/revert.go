@@ -57,3 +57,26 @@ var revertMutations = []mutation{
 		[]edit{{echoFile, "w == nil ||", "true ||"}},
 		"voter/consensus.TestRevertedWriterHaltsAtABatchThatItHasForgotten"},
 }
+
+func init() { mutations = append(mutations, revertedNodeMutations...) }
+
+var revertedNodeMutations = []mutation{
+	{"refuse a failed write before its epoch ends",
+		[]edit{{"serving/forward/session.go", "			if pending.ID != \"\" {\n				s.startClose(pending)\n			}", "			s.failWrite(pending, pending.storageFailure)"}},
+		"serving/forward.TestWriteIsNotRefusedWhileARevertedWriterCanSaveIt"},
+	{"take the result of a forgotten request",
+		[]edit{{"serving/forward/session.go", "pending.write.Nonce = uint32(now)", ""}},
+		"serving/forward.TestRevertedSessionTakesNoResultOfAForgottenRequest"},
+	{"keep the session in a new generation of the machine",
+		[]edit{{"serving/forward/forwarder.go", "generation != f.generation", "false"}},
+		"serving/forward.TestNewGenerationOfTheMachineStartsANewSession"},
+	{"serve in a new generation of the machine",
+		[]edit{{"serving/service/availability.go", "generation != s.generation.Load()", "false"}},
+		"serving/service.TestNewGenerationOfTheMachineNeedsANewBarrier"},
+	{"let any voter key copy a fenced voter",
+		[]edit{{"node/security_fence.go", " && n.voter.IsKnownUnrevoked(caller)", ""}},
+		"node.TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile"},
+	{"rule out a revocation in another voter's log",
+		[]edit{{"voter/consensus/unapplied.go", "voter.Name == exemptName", "true"}},
+		"voter/consensus.TestUnappliedBatchesAreCompleteOnlyBesideAQuorumThatHasNoOthers"},
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -49,10 +50,13 @@ type Options struct {
 type Forwarder struct {
 	options Options
 
-	mutex     sync.Mutex
-	session   *Session
-	isStopped bool
-	barriers  barrierQueue
+	mutex   sync.Mutex
+	session *Session
+	// generation is the value of vmCounter at the start of session.
+	vmCounter  vmgeneration.Counter
+	generation uint64
+	isStopped  bool
+	barriers   barrierQueue
 	// isGathering is true for a class while a timer is set to notify its sendable.
 	isGathering [writeClassCount]bool
 
@@ -64,7 +68,11 @@ type Forwarder struct {
 
 // New returns a forwarder, which sends nothing until Run is called.
 func New(options Options) *Forwarder {
-	return &Forwarder{options: options, session: NewSession(rand.Uint64()), sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()}}
+	vmCounter := vmgeneration.GetSystemCounter()
+	return &Forwarder{
+		options: options, session: NewSession(rand.Uint64()), vmCounter: vmCounter, generation: vmCounter.GetGeneration(),
+		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()},
+	}
 }
 
 // Submit forwards request and calls callback once, within ResultTimeout.
@@ -121,6 +129,11 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
 	f.session.ClusterID = f.options.Store.GetHead().ClusterID[:]
+	generation := f.vmCounter.GetGeneration()
+	if generation != f.generation {
+		f.generation = generation
+		f.session.restartAfterRevert(rand.Uint64() + generation + uint64(f.options.Clock.GetElapsed()))
+	}
 	update(f.session)
 	completions, isLiveDue, isBulkDue := f.session.TakeCompletions(), f.scheduleSend(liveClass), f.scheduleSend(bulkClass)
 	f.mutex.Unlock()

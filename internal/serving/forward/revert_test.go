@@ -8,6 +8,8 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
@@ -59,4 +61,19 @@ func TestRevertedSessionTakesNoResultOfAForgottenRequest(t *testing.T) {
 		require.NotNil(t, reverted.TakeMessage(time.Second))
 		require.Empty(t, cluster.readResults(reverted))
 	}
+}
+
+func TestNewGenerationOfTheMachineStartsANewSession(t *testing.T) {
+	cluster := newTestCluster(t)
+	forwarder := New(Options{Store: cluster.store.Reader, Clock: &clock.Manual{}})
+	forwarder.vmCounter = make(vmgeneration.Counter, vmgeneration.GenerationOffset+8)
+	var result Result
+	forwarder.Submit(Request{Transaction: put}, func(answer Result) { result = answer })
+	previousID := forwarder.session.id
+
+	forwarder.vmCounter[vmgeneration.GenerationOffset]++
+	forwarder.Submit(Request{Transaction: put}, func(Result) {})
+	require.Equal(t, Result{Outcome: Unknown, Err: ErrResultMissed}, result)
+	require.NotEqual(t, previousID, forwarder.session.id)
+	require.Equal(t, 1, forwarder.GetPendingCount())
 }

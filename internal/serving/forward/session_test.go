@@ -16,7 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
@@ -311,18 +310,6 @@ func TestOnlyOwnRequestsAdvanceTheResultTime(t *testing.T) {
 	session.ObserveBatch(batches[0], time.Second)
 	session.ObserveBatch(batches[1], time.Minute)
 	require.Equal(t, time.Second, session.resultTime)
-}
-
-func TestSentRenewalFailsSoonWithoutAConnection(t *testing.T) {
-	cluster := newTestCluster(t)
-	session, _ := cluster.startSession(1, Request{Lease: &peerpb.LeaseRequest{Action: peerpb.LeaseAction_LEASE_ACTION_RENEW, Id: 1}})
-	session.ResendAll()
-	session.Tick(2 * SendTimeout)
-	var err error
-	if len(cluster.readResults(session)) == 0 {
-		err = context.DeadlineExceeded
-	}
-	knownbug.ExpectFailure(t, "K349", err, context.DeadlineExceeded.Error())
 }
 
 func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {

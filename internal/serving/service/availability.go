@@ -20,7 +20,14 @@ func newServingMachine(options Options) *servingstate.Machine {
 }
 
 // GetServingState returns what the node may answer now (I17).
-func (s *Service) GetServingState() *servingstate.State { return s.serving.GetState() }
+func (s *Service) GetServingState() *servingstate.State {
+	generation := s.vmCounter.GetGeneration()
+	if generation != s.generation.Load() {
+		s.InvalidateSafeTime()
+		s.generation.Store(generation)
+	}
+	return s.serving.GetState()
+}
 
 // CheckServing returns the Refusal of the serving state.
 func (s *Service) CheckServing() error { return s.GetServingState().Refusal }

@@ -15,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
@@ -72,6 +73,9 @@ type Service struct {
 	options Options
 	// clusterID caches the text of the store's cluster ID, which never changes once it is set.
 	clusterID atomic.Pointer[string]
+	// generation is the value of vmCounter for which serving is valid.
+	vmCounter  vmgeneration.Counter
+	generation atomic.Uint64
 	// serving is stopped before lifetime ends.
 	serving     *servingstate.Machine
 	lifetime    context.Context
@@ -91,6 +95,7 @@ func New(options Options) *Service {
 	events := newEventCache(options.Store, options.Admission.WatchCacheSize)
 	return &Service{
 		options:         options,
+		vmCounter:       vmgeneration.GetSystemCounter(),
 		serving:         newServingMachine(options),
 		lifetime:        lifetime,
 		endLifetime:     endLifetime,

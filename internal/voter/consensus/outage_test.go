@@ -1,14 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestResumedVoterRecordsItsNewAddress(t *testing.T) {
@@ -175,7 +172,7 @@ func TestUnsavedAdmissionCannotBeDistinguishedFromAMovedCluster(t *testing.T) {
 }
 
 // TestUnsavedAdmissionCannotBeDistinguishedFromAMovedCluster shows why this fails.
-func TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission(t *testing.T) {
+func TestColdStartWaitsWhenAnOldDiskReturnsDuringAnUnsavedAdmission(t *testing.T) {
 	c := newCluster(t, 3)
 	previous := c.getVoter("C").disk.cloneDisk()
 	c.wipeDisks("C")
@@ -187,11 +184,12 @@ func TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission(t *testi
 	c.startVoters("ABC")
 	c.healNetwork()
 	c.advanceTime(time.Minute)
-	var err error
-	if c.findWriter("ABC") == nil {
-		err = errors.New(c.getMachine("B").GetStaleReason())
-	}
-	knownbug.ExpectFailure(t, "K34", err, "voter C is on a disk that was replaced")
+	require.Nil(t, c.findWriter("ABC"))
+	require.Contains(t, c.getMachine("B").GetStaleReason(), "voter C is on a disk that was replaced")
+
+	c.wipeDisks("C")
+	c.startVoters("C")
+	c.waitForWriter("ABC")
 }
 
 func TestVoterWithoutDataNamesTheCurrentAddressesOfTheIntactOnes(t *testing.T) {
