@@ -112,6 +112,10 @@ func (c *stallChecker) addSeal(id batchID, record sealRecord) {
 	if c.seals == nil {
 		c.seals = map[batchID]sealRecord{}
 	}
+	// A reverted writer seals an index again, and either batch may be saved.
+	if other, found := c.seals[id]; found {
+		record = sealRecord{outageTime: max(record.outageTime, other.outageTime), confirmedIndex: max(record.confirmedIndex, other.confirmedIndex)}
+	}
 	c.seals[id] = record
 }
 

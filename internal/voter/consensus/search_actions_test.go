@@ -21,6 +21,8 @@ const (
 	actionHandover
 	actionForceQuorum
 	actionOneWayLink
+	// actionRevert makes the search begin with four voters.
+	actionRevert
 	// actionSetVoters needs the fourth machine, and so excludes actionClone.
 	actionSetVoters
 
@@ -63,6 +65,9 @@ func (s *searchState) listActions(kinds actionKind) (actions []action) {
 		for _, names := range []string{"ABC", "ABD", "BCD", "ABCD"} {
 			actions = append(actions, action{"set voters " + names, func(s *searchState) bool { return s.changeVoters(names) }})
 		}
+	}
+	if kinds&actionRevert != 0 {
+		actions = append(actions, s.listRevertActions()...)
 	}
 	if kinds&actionOneWayLink != 0 {
 		actions = append(actions, s.listLinkActions()...)

@@ -39,6 +39,7 @@ func (s *searchState) getKey(records recordCache) stateKey {
 			k.addNumbers(slices.Index(s.voters, p.from), slices.Index(s.voters, p.to))
 		}
 	}
+	k.addSnapshotAndBranches()
 	k.addRanks(k.epochs)
 	k.addRanks(k.indexes)
 	return stateKey(xxh3.Hash(k.data))

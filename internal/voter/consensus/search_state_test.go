@@ -31,6 +31,8 @@ type searchState struct {
 	omittedEpochs [maxMachineCount]uint64
 	// failedEpochs are those in which the writer's sync of a write has failed.
 	failedEpochs []uint64
+	// snapshot has no voter before one is taken.
+	snapshot machineSnapshot
 
 	views      [maxMachineCount]voterView
 	changeTime time.Duration
@@ -146,7 +148,7 @@ func (s *searchState) runRound() {
 		v.isCatchingUp = true
 	}
 	for _, v := range s.voters {
-		if v.halt != nil && !errors.Is(v.halt, ErrRetired) {
+		if v.halt != nil && !s.isHaltedByRevert(v) && !errors.Is(v.halt, ErrRetired) {
 			s.t.Fatalf("%s halts: %v", v.Name, v.halt)
 		}
 	}

@@ -125,6 +125,9 @@ func runSearches(t *testing.T, bounds map[string]searchBound) {
 // runSearch fails the test with the shortest schedule that breaks a check of testCluster or searchState.
 func runSearch(t *testing.T, bound searchBound) {
 	root := searchNode{state: newSearchState(t)}
+	if bound.kinds&actionRevert != 0 {
+		root.state = newRevertSearchState(t)
+	}
 	root.state.runUntilSettled()
 	s, frontier := search{searchBound: bound}, []searchNode{root}
 	for depth := range len(bound.start) + bound.actionCount {
@@ -162,7 +165,7 @@ func (s *search) listActions(state *searchState, depth int) []action {
 		return state.listActions(s.kinds)
 	}
 	name := strings.TrimSuffix(s.start[depth], atAnyTransition)
-	return slices.DeleteFunc(state.listActions(allActions|actionOneWayLink|actionSetVoters), func(a action) bool { return a.name != name })
+	return slices.DeleteFunc(state.listActions(allActions|actionOneWayLink|actionSetVoters|actionRevert), func(a action) bool { return a.name != name })
 }
 
 // allowsAction reports whether the bound allows an action in state, after depth others with preemptionCount preemptions.
