@@ -7,9 +7,8 @@
 **Partly fixed** in 6146573. The voter exits if the hypervisor's generation counter has changed, or if a peer echoes a report that it does not remember; see [voter identity](../voter-identity.md#a-machine-that-is-reverted-with-its-memory).
 The tests are `voter.TestSnapshotOfTheMachineEndsTheIncarnation` and `consensus.TestRevertedMachineHaltsWhenAPeerRemembersMore`.
 
-**Still open** without that counter. A and B save a write while C is cut off. B is reverted and then reaches only C. Both are in exactly the state in which A had crashed before the write,
+**It stayed open** without that counter. A and B save a write while C is cut off. B is reverted and then reaches only C. Both are in exactly the state in which A had crashed before the write,
 where they must elect a writer. Only the wall clock differs, and it may step by any amount. A fix needs state outside the machine, or elections that include every voter.
-`consensus.TestRevertedMachineLosesNoBatchWhenNoPeerRemembersMore` shows the loss, and is expected to fail.
 
 `deploy/compose.yaml` passes the device only if the operator uncomments it, since a container does not start if a listed device is absent. That was not run.
 
@@ -19,3 +18,7 @@ Requiring every voter in each write would work as well as requiring all in elect
 With the counter, a snapshot between its check and the sending of a cycle's messages is harmless: those messages repeat what was true at the snapshot, and the next cycle halts.
 
 **Third reading.** Another model reader looked for a refusal. B would have to require an admission after every lost connection or pause, so the crash of A would stop writes while B and C are intact. No fix is left to try.
+
+**Fixed** for four and six voters. All three readings assumed that two quorums share one voter, and missed that a reverted writer also forks its epoch. See [the design](../reverted-voter.md).
+The argument still holds for three and five voters, which `init` refuses unless the operator waives the protection.
+The tests are in `consensus/revert_test.go` and `forward/revert_test.go`, with the mutations of `test/mutation/revert.go`, and `sim.TestRevertSeeds`.

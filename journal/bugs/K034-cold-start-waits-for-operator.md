@@ -11,7 +11,7 @@ The wait remains if, for every other intact voter, the first conflicting batch i
 
 **Tests.** `consensus.TestWitnessWithAConflictingLogBlocksNoColdStart` and `TestExtensionReplacesNoBatchOfALaterEpoch`, each with a mutation. There is no case with real processes.
 
-## An old disk during an unsaved admission: open
+## An old disk during an unsaved admission: required
 
 A voter returns on its old disk while another voter's log has the admission of a newer one. The cold start waits until that disk is wiped, and every status names it.
 
@@ -45,4 +45,6 @@ it acts when a disk is restored without a reboot. `consensus.TestResumeRecordPro
 
 ### Test
 
-`consensus.TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission` is expected to fail. The manual's row and the simulator's wipe stay.
+A third model reader agrees for three voters. With four or six, an admission is saved by more voters than may be restored, so a rule might prove some admissions unsaved. None was built, since the wait loses nothing.
+
+`consensus.TestColdStartWaitsWhenAnOldDiskReturnsDuringAnUnsavedAdmission` asserts the wait, its status, and that the wipe ends it. The manual's row and the simulator's wipe stay.

@@ -15,13 +15,16 @@ if the log contains it, hash included, as it does for a resume record. No rule o
 **Cost.** One more sync of each voter's store, and one of the admitted voter's log, for each such admission. Failovers and ordinary reboots add none.
 The state gains an optional field, without a format version. Earlier releases ignore it and drop it with their next write.
 
-**Still open** if a cold start admits the voter. That record is saved by the voter's own acknowledgement, so the voter cannot withhold it until it has a proof. The proof is the next batch
+**The wait remains** if a cold start admits the voter. That record is saved by the voter's own acknowledgement, so the voter cannot withhold it until it has a proof. The proof is the next batch
 ([K250](K250-second-force-quorum-refused.md)), so the window is one commit, in which no write has been saved yet. A second power loss in it, together with a lost or full disk, needs `force-quorum`. With a full disk the status then says only `missing voters`. If the voter's process restarts during the sync of its proof, the window of one store sync remains.
 
 No rule can end that wait. Let A and C hold the record, with no proof, and let B be blank. Either B had it too and it was saved, or B never got it, was forced to continue with a new disk for A,
 saved more writes and then lost its disk. The three disks are the same in both histories, and a cold start in the second loses writes. Only a new field in the report could keep `admin voters` from showing the admission before its proof is durable.
 
 **Tests.** `voter.TestReadmittedVoterCountsInAColdStart` and `TestReadmittedVoterCountsInAColdStartBeforeTheStoreSyncs`. `consensus.TestExcludedVoterCountsInAColdStartOnceItIsAdmitted` and
-`TestAdmissionProofSavesNoOtherBatchAtItsIndex` have three mutations. `consensus.TestExcludedVoterThatAColdStartAdmitsCountsInTheNextOne` shows what is open, and is expected to fail.
+`TestAdmissionProofSavesNoOtherBatchAtItsIndex` have three mutations. `consensus.TestColdStartNeedsForceWhileAnAdmissionHasNoProof` asserts the wait, and that `force-quorum` ends it.
+
+**Second reading.** Another model reader agrees. In the second history B is in every quorum of the forced record, so its `force-quorum` is accepted and meets the command's assumptions.
+A's old machine may boot again, and only B has lost data, so that history is within the fault model.
 
 **Real processes.** With slow disks, all voters lost power as soon as the admission was reported. A writer is elected with an empty and with a full disk. With only the first fix, none was in 20 s.
