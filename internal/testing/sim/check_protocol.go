@@ -211,7 +211,7 @@ func (s *simulation) checkElection(p *process, report *consensus.Report) {
 	if report.Epoch < previous.Epoch || report.Timestamp < previous.Timestamp {
 		s.reportViolation("I5: %s reports epoch %d at %v after epoch %d at %v", p.name, report.Epoch, report.Timestamp, previous.Epoch, previous.Timestamp)
 	}
-	if s.protocol.witnesses[report.Incarnation] && !report.Failed {
+	if s.protocol.witnesses[report.Incarnation] && !report.Failed && !s.reverts.mayFork(report.Incarnation) {
 		s.reportViolation("I5: %s resumes an incarnation that has voted as a witness", p.name)
 	}
 	if !report.Vote.IsZero() {

@@ -79,7 +79,13 @@ func (m *machine) mayLackData() bool { return m.hasLostData || m.hasFlippedBit }
 
 // canLoseData keeps a run within the fault model: at most a minority of the voters has lost data (I6).
 func (s *simulation) canLoseData(target *machine) bool {
-	losesHalf := func(voters []*machine) bool { return 2*s.countLossyVoters(voters, target) >= len(voters) }
+	losesHalf := func(voters []*machine) bool {
+		slotCount := len(voters)
+		if slices.Contains(voters, s.faults.replaced) && slices.Contains(voters, s.faults.replacement) {
+			slotCount--
+		}
+		return 2*s.countLossyVoters(voters, target) >= slotCount
+	}
 	return !target.isVoter() || !target.isRetired && s.reverts.allowsDataLoss(target) && !slices.ContainsFunc(s.listConfigurations(), losesHalf) && s.now >= s.faults.forcedUntil
 }
 
