@@ -147,13 +147,19 @@ When a majority of voters have restarted, an election needs every voter. This
 command holds it without the absent ones, which rejoin when they return.
 
 Saved writes can be lost unless
-` + forceQuorumAssumptions + ".",
+` + forceQuorumAssumptions + `.
+With four or six voters, one running voter may be on an older copy.
+
+After the writer was restored from a snapshot, the running voters can have
+different logs, and only an absent voter knows which was saved. The command then
+needs --keep-log-of, and loses the saved writes of any other log.`,
 		Args: cobra.NoArgs,
 	}
+	chosenVoter := command.Flags().String("keep-log-of", "", "after a fork, continue with the log of this `voter`")
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return changeMembership(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) error {
-			change, err := voters.ForceQuorum(ctx, &peerpb.ForceQuorumRequest{ExpectedVersion: version})
+			change, err := voters.ForceQuorum(ctx, &peerpb.ForceQuorumRequest{ExpectedVersion: version, ChosenVoter: *chosenVoter})
 			if err != nil {
 				return err
 			}

@@ -22,7 +22,6 @@ import (
 	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -212,11 +211,7 @@ func TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile(t *testing.T) {
 		require.ErrorContains(t, callMethod(testnode.NewContext(t), connection, "/tidemark.peer.v1."+method), node.RecoveryFileName, method)
 	}
 
-	var err error
-	if openSnapshot(voterConnection) == nil {
-		err = errors.New("a revoked voter key has opened a snapshot of the fenced node")
-	}
-	knownbug.ExpectFailure(t, "K161", err, "a revoked voter key")
+	require.ErrorContains(t, openSnapshot(voterConnection), node.RecoveryFileName)
 }
 
 func TestDivergedReplicaServesNoStaleReadAfterARestart(t *testing.T) {

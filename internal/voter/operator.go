@@ -73,10 +73,10 @@ func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot, expected *
 	return v.runAtVersion(expected, func(core *Core) error { return core.ReplaceVoter(oldName, replacement) })
 }
 
-// ForceQuorum calls consensus.StateMachine.ForceQuorum if expected is nil or the current version.
-func (v *Voter) ForceQuorum(expected *peerpb.MembershipVersion) (absentNames []string, epoch uint64, err error) {
+// ForceQuorum calls consensus.StateMachine.ForceQuorumWithLogOf if expected is nil or the current version.
+func (v *Voter) ForceQuorum(chosenVoter string, expected *peerpb.MembershipVersion) (absentNames []string, epoch uint64, err error) {
 	err = v.runAtVersion(expected, func(core *Core) (err error) {
-		absentNames, epoch, err = core.ForceQuorum()
+		absentNames, epoch, err = core.machine.ForceQuorumWithLogOf(chosenVoter)
 		return err
 	})
 	return absentNames, epoch, err

@@ -731,8 +731,10 @@ func (x *ChangeVotersResponse) GetAddresses() []string {
 type ForceQuorumRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion *MembershipVersion     `protobuf:"bytes,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the voter whose log continues, if a fork leaves several that may hold saved writes.
+	ChosenVoter   string `protobuf:"bytes,2,opt,name=chosen_voter,json=chosenVoter,proto3" json:"chosen_voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForceQuorumRequest) Reset() {
@@ -770,6 +772,13 @@ func (x *ForceQuorumRequest) GetExpectedVersion() *MembershipVersion {
 		return x.ExpectedVersion
 	}
 	return nil
+}
+
+func (x *ForceQuorumRequest) GetChosenVoter() string {
+	if x != nil {
+		return x.ChosenVoter
+	}
+	return ""
 }
 
 type UpgradeRequest struct {
@@ -1190,9 +1199,10 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x06 \x01(\tR\vclusterName\"W\n" +
 	"\x14ChangeVotersResponse\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"d\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x87\x01\n" +
 	"\x12ForceQuorumRequest\x12N\n" +
-	"\x10expected_version\x18\x01 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"7\n" +
+	"\x10expected_version\x18\x01 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\x12!\n" +
+	"\fchosen_voter\x18\x02 \x01(\tR\vchosenVoter\"7\n" +
 	"\x0eUpgradeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
 	"\x0fUpgradeResponse\x12%\n" +

@@ -690,6 +690,13 @@ func (m *ForceQuorumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChosenVoter) > 0 {
+		i -= len(m.ChosenVoter)
+		copy(dAtA[i:], m.ChosenVoter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChosenVoter)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.ExpectedVersion != nil {
 		size, err := m.ExpectedVersion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1287,6 +1294,10 @@ func (m *ForceQuorumRequest) SizeVT() (n int) {
 	_ = l
 	if m.ExpectedVersion != nil {
 		l = m.ExpectedVersion.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChosenVoter)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2992,6 +3003,38 @@ func (m *ForceQuorumRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.ExpectedVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChosenVoter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChosenVoter = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

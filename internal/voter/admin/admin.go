@@ -145,7 +145,7 @@ func (s *Server) ForceQuorum(ctx context.Context, request *peerpb.ForceQuorumReq
 	if s.Voter == nil {
 		return nil, s.convertError(errNotVoter)
 	}
-	absentNames, epoch, err := s.Voter.ForceQuorum(request.ExpectedVersion)
+	absentNames, epoch, err := s.Voter.ForceQuorum(request.ChosenVoter, request.ExpectedVersion)
 	if lostData, hasLostData := errors.AsType[*consensus.LostDataError](err); hasLostData && len(lostData.IntactAddresses) > 0 {
 		return nil, newRedirectError(err, lostData.IntactAddresses)
 	}
