@@ -25,6 +25,7 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 var discardingLogger = slog.New(slog.DiscardHandler)
@@ -173,7 +174,7 @@ func TestWatchFromBeforeTheJoinResumesFromAVoterUntilAPurge(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	testnode.WaitUntil(t, "the purge is saved", func() bool {
-		_, err := peerpb.NewAdminClient(connection).PurgeHistory(ctx, &peerpb.PurgeHistoryRequest{})
+		_, err := peerpb.NewAdminClient(new(admin.Attempts).TrackCalls(connection)).PurgeHistory(ctx, &peerpb.PurgeHistoryRequest{})
 		return err == nil
 	})
 	testnode.WaitUntil(t, "the watch fails as trimmed", func() bool {
@@ -288,7 +289,7 @@ func TestWatchResumesAfterTheReplicaWasFenced(t *testing.T) {
 		require.NoError(t, err)
 		defer connection.Close()
 		testnode.WaitUntil(t, "every node has the bound", func() bool {
-			response, err := peerpb.NewFleetAdminClient(connection).SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(2 * time.Second)})
+			response, err := peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(connection)).SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(2 * time.Second)})
 			return err == nil && len(response.PendingNames) == 0
 		})
 	})

@@ -197,18 +197,6 @@ func changeMembership(ctx context.Context, flags *clientFlags, call func(context
 	})
 }
 
-// callWithStateVersion is callAdmin with the version from before each attempt, so that a delayed attempt
-// does not act on a later state. The version is nil if the voter's release has none.
-func callWithStateVersion(ctx context.Context, flags *clientFlags, call func(context.Context, peerpb.AdminClient, *peerpb.StateVersion) error) error {
-	return callAdmin(ctx, flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-		version, err := voters.GetStateVersion(ctx, &peerpb.GetStateVersionRequest{})
-		if err != nil && status.Code(err) != codes.Unimplemented {
-			return err
-		}
-		return call(ctx, voters, version)
-	})
-}
-
 // callAdmin calls call with the voter that can carry it out, and maps the answer to an exit status.
 func callAdmin(ctx context.Context, flags *clientFlags, call func(context.Context, peerpb.AdminClient) error) error {
 	network, endpoints, err := flags.resolveTarget()

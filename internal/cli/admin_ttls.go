@@ -26,8 +26,8 @@ writes were saved again. Round it up: with too short a DURATION, keys are served
 		if *outage <= 0 {
 			return newUsageError("--outage is %v, expected the positive duration for which the cluster saved no writes", *outage)
 		}
-		return callWithStateVersion(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.StateVersion) error {
-			response, err := voters.ResumeTTLs(ctx, &peerpb.ResumeTTLsRequest{OutageNanos: int64(*outage), ExpectedVersion: version})
+		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+			response, err := voters.ResumeTTLs(ctx, &peerpb.ResumeTTLsRequest{OutageNanos: int64(*outage)})
 			if err != nil {
 				return err
 			}

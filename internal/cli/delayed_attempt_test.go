@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net"
 	"os"
 	"path/filepath"
@@ -9,15 +11,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -112,7 +118,9 @@ func TestDelayedRequestUndoesNoSetting(t *testing.T) {
 		for range 2 { // The second iteration changes the setting back to the value that the request has replaced.
 			replayRequest := recordLastRequest(t, cluster.Endpoints[0], "admin set "+setting+" 0s")
 			shell.runCommand("admin set "+setting+" 1h", "", exitSuccess)
-			require.ErrorContains(t, replayRequest(), "was saved first", setting)
+			expected := readSettings(t, cluster.Endpoints[0])
+			require.NoError(t, replayRequest(), setting)
+			require.Equal(t, expected, readSettings(t, cluster.Endpoints[0]))
 		}
 	}
 }
@@ -208,6 +216,48 @@ func TestDelayedRequestEndsNoLaterSuspension(t *testing.T) {
 	replayRequest := recordLastRequest(t, shell.endpoint, "admin resume-ttls --outage 1m")
 	shell.runCommand("get grant --linearizable", "", exitSuccess)
 	rebootVoters()
-	require.Error(t, replayRequest())
+	require.NoError(t, replayRequest())
 	require.Contains(t, shell.runCommand("get grant --linearizable", "", exitFailure), "admin resume-ttls")
+}
+
+// readSettings returns the settings of the voter at address, as JSON.
+func readSettings(t *testing.T, address string) string {
+	network := transport.Network{Dialer: new(net.Dialer), TLS: testtls.Current.NewClientConfig(auth.RoleAdministrator, "reader")}
+	voter, err := network.Connect(address)
+	require.NoError(t, err)
+	defer voter.Close()
+	var file bytes.Buffer
+	source := backup.Source{Node: api.NewTidemarkClient(voter), Timeout: time.Minute, Progress: func(int) {}}
+	_, err = source.Write(t.Context(), &file)
+	require.NoError(t, err)
+	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
+	require.NoError(t, err)
+	encoded, err := json.Marshal(roster.GetSettings(opened.Cluster.State))
+	require.NoError(t, err)
+	return string(encoded)
+}
+
+func TestDelayedRequestOfAnAbandonedCommandUndoesNoSetting(t *testing.T) {
+	shell := startVoterShell(t)
+	delayedCalls := make(chan func() error, 1)
+	shell.interceptFirstChange("admin set max-staleness 0s", exitUnknown, func(callVoter func() error) error {
+		delayedCalls <- callVoter
+		return context.DeadlineExceeded
+	})
+	shell.runCommand("admin set max-staleness 1h", "", exitSuccess)
+	require.ErrorContains(t, (<-delayedCalls)(), "was saved first")
+}
+
+func TestDelayedRemovalKeepsAProcessThatRanDuringTheCommand(t *testing.T) {
+	shell, cluster := formatSecuredCluster(t)
+	majority, stopMajority := runVoters(shell, cluster, cluster.Voters[:2]...)
+	others, stopOthers := runVoters(shell, cluster, cluster.Voters[2:]...)
+	waitUntilServing(t, append(majority, others...)...)
+	replayRequest := recordLastRequest(t, shell.endpoint, "fleet remove --silent-for 1ms")
+	stopMajority()
+	stopOthers() // Without a quorum, voter-3 cannot remove its own entry.
+	startBareMajority(shell, cluster)
+	shell.repeatWhileRefused("admin force-quorum")
+	require.NoError(t, replayRequest())
+	require.Contains(t, shell.runCommand("fleet remove --silent-for 1ms", "", exitSuccess), "voter-3")
 }

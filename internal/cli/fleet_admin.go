@@ -18,7 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
-// removalTimeout is the default --timeout of fleet remove. It covers two searches for running members while a voter does not answer.
+// removalTimeout is the default --timeout of fleet remove. It covers the repeated searches for running members while an eviction changes their rows.
 const removalTimeout = 20 * time.Second
 
 func newFleetRemoveCommand() *cobra.Command {
@@ -42,13 +42,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)
 		}
 		request := &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased}
-		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
-			if request.ExpectedProcesses == nil {
-				request.ExpectedProcesses, err = voter.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: names, SilentForNanos: request.SilentForNanos})
-			}
-			if err != nil {
-				return err
-			}
+		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
 			response, err := voter.RemoveMembers(ctx, request)
 			if err != nil {
 				return err
@@ -136,14 +130,14 @@ func (f *clientFlags) setMaxStaleness(command *cobra.Command, prefix string, bou
 	if err := roster.ValidateMaxStaleness(bound); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.changeSetting(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) (err error) {
+	return f.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
 		var response *peerpb.SetMaxStalenessResponse
 		fields := []field{{"max_staleness", bound.String()}}
 		if prefix == "" {
-			response, err = voter.SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(bound), ExpectedVersion: versions.GetMaxStaleness()})
+			response, err = voter.SetMaxStaleness(ctx, &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(bound)})
 		} else {
 			response, err = voter.SetPrefixStaleness(ctx, &peerpb.SetPrefixStalenessRequest{
-				Prefix: []byte(prefix), MaxStalenessNanos: int64(bound), ExpectedVersion: versions.GetPrefixStaleness(),
+				Prefix: []byte(prefix), MaxStalenessNanos: int64(bound),
 			})
 			fields = append(fields, field{"prefix", prefix})
 		}
@@ -158,26 +152,12 @@ func (f *clientFlags) setMemberTimeout(command *cobra.Command, timeout time.Dura
 	if err := roster.ValidateMemberTimeout(timeout); err != nil {
 		return newUsageError("%w", err)
 	}
-	return f.changeSetting(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient, versions *peerpb.SettingVersions) error {
-		request := &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout), ExpectedVersion: versions.GetMemberTimeout()}
+	return f.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
+		request := &peerpb.SetMemberTimeoutRequest{MemberTimeoutNanos: int64(timeout)}
 		if _, err := voter.SetMemberTimeout(ctx, request); err != nil {
 			return err
 		}
 		return printFields(command.OutOrStdout(), f.isJSON(), []field{{"member_timeout", timeout.String()}})
-	})
-}
-
-// changeSetting is callFleetAdmin with the versions from before the first attempt, so that a delayed or repeated attempt undoes no later change.
-func (f *clientFlags) changeSetting(ctx context.Context, call func(context.Context, peerpb.FleetAdminClient, *peerpb.SettingVersions) error) error {
-	var versions *peerpb.SettingVersions
-	return f.callFleetAdmin(ctx, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
-		if versions == nil {
-			versions, err = voter.GetSettingVersions(ctx, &peerpb.GetSettingVersionsRequest{})
-		}
-		if err != nil {
-			return err
-		}
-		return call(ctx, voter, versions)
 	})
 }
 

@@ -25,30 +25,14 @@ func (v fakeFleetVoter) Probe(context.Context, *peerpb.ProbeRequest) (*peerpb.No
 	return v.status, nil
 }
 
-// ListProcessIDs answers as an older release does, except for the name "restarted" or a silence of 7 s.
-func (v fakeFleetVoter) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
-	if len(request.Names) == 1 && request.Names[0] == "restarted" || request.SilentForNanos == 7e9 {
-		return new(peerpb.ProcessIDs), nil
-	}
-	return v.UnimplementedFleetAdminServer.ListProcessIDs(ctx, request)
-}
-
-func TestFleetRemoveSendsTheExpectedProcesses(t *testing.T) {
-	t.Parallel()
-	endpoint := serveFleetVoters(t, batch.FormatVersion3)
-	require.NotContains(t, runWithoutTLS(t, exitSuccess, "fleet", "remove", "restarted", "--endpoint", endpoint), "voter-0")
-	require.NotContains(t, runWithoutTLS(t, exitSuccess, "fleet", "remove", "--silent-for", "7s", "--endpoint", endpoint), "voter-0")
-}
-
-func (v fakeFleetVoter) RemoveMembers(_ context.Context, request *peerpb.RemoveMembersRequest) (*peerpb.RemoveMembersResponse, error) {
-	if request.ExpectedProcesses != nil {
-		return new(peerpb.RemoveMembersResponse), nil
-	}
-	return &peerpb.RemoveMembersResponse{RemovedNames: []string{v.status.Peer.Name}}, nil
-}
-
 func (v fakeFleetVoter) SetMaxStaleness(context.Context, *peerpb.SetMaxStalenessRequest) (*peerpb.SetMaxStalenessResponse, error) {
 	return &peerpb.SetMaxStalenessResponse{PendingNames: []string{v.status.Peer.Name}}, nil
+}
+
+func TestCommandIsNotSentToAVoterThatWouldIgnoreItsHeader(t *testing.T) {
+	t.Parallel()
+	endpoint := serveFleetVoters(t, batch.FormatVersion3)
+	require.Contains(t, runWithoutTLS(t, exitFailure, "admin", "set", "max-staleness", "0s", "--endpoint", endpoint), "upgrade one voter")
 }
 
 // serveFleetVoters returns the address of the first voter.

@@ -110,8 +110,8 @@ This cannot be undone: history, revert, watches and reads at a cursor no longer 
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return callWithStateVersion(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.StateVersion) error {
-			response, err := voters.PurgeHistory(ctx, &peerpb.PurgeHistoryRequest{MaxVersion: version})
+		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
+			response, err := voters.PurgeHistory(ctx, &peerpb.PurgeHistoryRequest{})
 			if err != nil {
 				return err
 			}

@@ -68,13 +68,6 @@ func TestRepeatAfterLostResponseUndoesNoWithdrawal(t *testing.T) {
 	shell.dropFirstResponse(grant, "admin permissions show", exitSuccess)
 }
 
-func TestRepeatAfterLostResponseUndoesNoSetting(t *testing.T) {
-	shell := startVoterShell(t)
-	for _, setting := range []string{"max-staleness", "max-staleness --prefix access/", "member-timeout"} {
-		shell.dropFirstResponse("admin set "+setting+" 0s", "admin set "+setting+" 1h", exitUnknown)
-	}
-}
-
 func TestRepeatAfterLostResponseUndoesNoReplacement(t *testing.T) {
 	shell, cluster := formatSecuredCluster(t)
 	startBareMajority(shell, cluster)
@@ -127,4 +120,12 @@ func TestApplyDownloadsNoGrants(t *testing.T) {
 	}
 	shell.assertSuccess(buildApplyCommand(t, grants.String()))
 	shell.interceptFirstChange(buildApplyCommand(t, contractorGrant), exitSuccess, func(callVoter func() error) error { return callVoter() })
+}
+
+func TestRepeatAfterLostResponseUndoesNoSetting(t *testing.T) {
+	shell := startVoterShell(t)
+	for index, setting := range []string{"max-staleness", "max-staleness --prefix access/", "member-timeout"} {
+		shell.dropFirstResponse("admin set "+setting+" 0s", "admin set "+setting+" 1h", exitSuccess)
+		require.Equal(t, index+1, strings.Count(readSettings(t, shell.endpoint), fmt.Sprint(time.Hour.Nanoseconds())), setting)
+	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
@@ -177,7 +178,7 @@ func TestRevokedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
 
 func TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile(t *testing.T) {
 	c := startRestartableCluster(t, 3)
-	fleet := peerpb.NewFleetAdminClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen))
+	fleet := peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen)))
 	testnode.WaitUntil(t, "the bound is set", func() bool {
 		_, err := fleet.SetMaxStaleness(testnode.NewContext(t), &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(time.Second)})
 		return err == nil
@@ -246,7 +247,7 @@ func TestFencedReplicaIsNotCopiedWithAVoterKey(t *testing.T) {
 	settings := c.newStaleReplicaSettings()
 	replica := c.runNode(node.OpenReplica(settings, c.environment))
 	waitUntilServing(t, replica)
-	fleet := peerpb.NewFleetAdminClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen))
+	fleet := peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen)))
 	testnode.WaitUntil(t, "the replica has the bound", func() bool {
 		response, err := fleet.SetMaxStaleness(testnode.NewContext(t), &peerpb.SetMaxStalenessRequest{MaxStalenessNanos: int64(time.Second)})
 		return err == nil && len(response.PendingNames) == 0

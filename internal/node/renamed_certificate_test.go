@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 // renameReplica replaces the files of c.replica by a certificate with name.
@@ -46,7 +47,7 @@ func TestReplicaWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 func TestEntryOfARevokedNameIsRemovedWhileItsProcessRuns(t *testing.T) {
 	c := startTestCluster(t)
 	connection := c.connectWith(c.issueFiles(auth.RoleAdministrator, "remover"), c.voters[0].Listen)
-	fleet, fleetAdmin := peerpb.NewFleetClient(connection), peerpb.NewFleetAdminClient(connection)
+	fleet, fleetAdmin := peerpb.NewFleetClient(connection), peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(connection))
 	require.NoError(t, c.revokeCertificate(c.readCertificate(c.replica.TLS)))
 	c.renameReplica("fleet")
 	testnode.WaitUntil(t, "the new name has an entry", func() bool { return slices.Contains(c.listReplicaOwners(fleet), "replica fleet") })

@@ -78,9 +78,12 @@ func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 		},
 		GetServer:   auth.GetServer,
 		SaveRequest: n.saveRosterRequest,
-		GetParents:  n.replica.GetParents,
-		Network:     n.newNetwork(auth.RoleVoter, auth.RoleReplica),
-		Logger:      n.logger,
+		SaveCommand: func(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (bool, error) {
+			return n.newAdminServer().SaveCommand(ctx, header, update)
+		},
+		GetParents: n.replica.GetParents,
+		Network:    n.newNetwork(auth.RoleVoter, auth.RoleReplica),
+		Logger:     n.logger,
 	})
 }
 

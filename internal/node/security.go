@@ -33,6 +33,7 @@ var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
 // rolesByMethodPrefix says who may call each gRPC service. The longest prefix counts, and a method that matches none is denied.
 var rolesByMethodPrefix = map[string][]auth.Role{
 	consensusPrefix:                                 {auth.RoleVoter},
+	"/tidemark.peer.v1.VoterSecrets/":               {auth.RoleVoter},
 	"/tidemark.peer.v1.Forwarding/":                 nodeRoles,
 	replicationPrefix:                               nodeRoles,
 	"/tidemark.peer.v1.History/":                    nodeRoles,
@@ -44,9 +45,9 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
 	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
 	// A remover probes to find a voter.
-	peerpb.Inspection_Probe_FullMethodName:          {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
-	peerpb.FleetAdmin_ListProcessIDs_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},
-	peerpb.FleetAdmin_RemoveMembers_FullMethodName:  {auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.Inspection_Probe_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.Admin_GetCommandHeader_FullMethodName:   {auth.RoleAdministrator, auth.RoleRemover},
+	peerpb.FleetAdmin_RemoveMembers_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},
 	// The service checks these against the permissions.
 	"/tidemark.v1.":  auth.Roles,
 	"/etcdserverpb.": auth.Roles,

@@ -136,7 +136,7 @@ func (n *Node) newServers() (*servers, error) {
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
 	n.roster.Register(grpcServer)
-	(&admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter, Permissions: n.permissions, Network: n.newNetwork(auth.RoleVoter), Logger: n.logger}).Register(grpcServer)
+	n.newAdminServer().Register(grpcServer)
 	if n.voter != nil {
 		n.voter.Register(grpcServer)
 		n.history.Local.Register(grpcServer)
@@ -253,4 +253,8 @@ func (s *servers) stopServing() {
 	if errors.Is(s.http.Shutdown(ctx), context.DeadlineExceeded) {
 		_ = s.http.Close() // Shutdown has closed the listener, the only source of an error.
 	}
+}
+
+func (n *Node) newAdminServer() *admin.Server {
+	return &admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter, Permissions: n.permissions, Network: n.newNetwork(auth.RoleVoter), Logger: n.logger}
 }

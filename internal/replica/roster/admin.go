@@ -1,9 +1,7 @@
 package roster
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
@@ -24,8 +22,6 @@ import (
 const (
 	// responseTimeout is ample time for every member that runs to report, or to renew its entry.
 	responseTimeout = 2 * time.Second
-	// maxRemovalAttemptCount bounds the attempts of a removal whose rows an eviction changes first.
-	maxRemovalAttemptCount = 5
 )
 
 type adminServer struct {
@@ -60,97 +56,14 @@ func (s adminServer) saveUpdate(ctx context.Context, update *peerpb.StateUpdate)
 	return convertSaveError(err)
 }
 
-// readLatestState returns a state with every change that was saved before the call.
-func (s adminServer) readLatestState(ctx context.Context) (*clusterstate.State, error) {
-	if _, err := s.agent.options.SaveRequest(ctx, Request{}); err != nil { // An empty request is a read barrier.
-		return nil, convertSaveError(err)
-	}
-	return s.agent.options.Store.GetHead().State, nil
-}
-
-// computeSettingVersion hashes the row of key, which includes the nonce of its latest change. The result is never empty.
-func computeSettingVersion(state *clusterstate.State, key string) []byte {
-	hash := sha256.Sum256([]byte(state.GetRows(clusterstate.Settings).GetValue(key)))
-	return hash[:]
-}
-
-func (s adminServer) GetSettingVersions(ctx context.Context, _ *peerpb.GetSettingVersionsRequest) (*peerpb.SettingVersions, error) {
-	if err := s.checkIsVoter(); err != nil {
-		return nil, err
-	}
-	state, err := s.readLatestState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &peerpb.SettingVersions{
-		MaxStaleness:    computeSettingVersion(state, maxStalenessKey),
-		PrefixStaleness: computeSettingVersion(state, prefixBoundsKey),
-		MemberTimeout:   computeSettingVersion(state, memberTimeoutKey),
-	}, nil
-}
-
-// saveSetting saves update only if its row still has expectedVersion, so that a delayed attempt of a command undoes no later change.
-// An empty expectedVersion, as from an older CLI, stands for the version at the time of the call.
-func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate, expectedVersion []byte) error {
-	state, err := s.readLatestState(ctx)
-	if err != nil {
-		return err
-	}
-	change := newUpdate(state)
+// saveSetting saves update as a command. It expects the current values too, because format version 3 has no row versions.
+func (s adminServer) saveSetting(ctx context.Context, update *peerpb.StateUpdate, header *peerpb.CommandHeader) error {
+	state := s.agent.options.Store.GetHead().State
 	for _, row := range peerpb.DecodeStateRows(update.Changes) {
-		if len(expectedVersion) > 0 && !bytes.Equal(expectedVersion, computeSettingVersion(state, row.Key)) {
-			return status.Errorf(codes.FailedPrecondition, "a concurrent change of %s was saved first; repeat the command to replace it", row.Key)
-		}
-		change.setRow(row.Table, row.Key, row.Value)
+		update.Expected = append(update.Expected, peerpb.EncodeStateRows(state.GetRow(row.Table, row.Key))...)
 	}
-	change.Expected = append(change.Expected, update.Expected...)
-	return s.saveUpdate(ctx, change.StateUpdate)
-}
-
-// ListProcessIDs returns the condition for a RemoveMembers with the same selection. It omits
-// the processes that a successful attempt would keep, so that a delayed one cannot remove them.
-func (s adminServer) ListProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest) (*peerpb.ProcessIDs, error) {
-	if err := s.checkIsVoter(); err != nil {
-		return nil, err
-	}
-	index, err := s.agent.PassBarrier(ctx)
-	if err != nil {
-		return nil, status.FromContextError(ctx.Err()).Err()
-	}
-	state, processes, isNameListed := s.agent.options.Store.GetHead().State, new(peerpb.ProcessIDs), map[string]bool{}
-	for _, table := range clusterstate.MemberTables {
-		for _, value := range state.GetRows(table).ListFrom("") {
-			if entry := peerpb.DecodeRosterEntry(value); len(request.Names) == 0 || slices.Contains(request.Names, entry.GetName()) {
-				processes.Ids, isNameListed[entry.GetName()] = append(processes.Ids, entry.GetProcessID()), true
-			}
-		}
-	}
-	// If each name has one row, a removal by name alone either removes all of them or is refused.
-	hasSharedName := len(request.Names) > 0 && len(processes.Ids) > len(isNameListed)
-	if hasSharedName || request.SilentForNanos > 0 {
-		if processes.Ids, err = s.listSilentProcessIDs(ctx, request, index); err != nil {
-			return nil, err
-		}
-	}
-	slices.Sort(processes.Ids)
-	return processes, nil
-}
-
-// listSilentProcessIDs returns the processes that RemoveMembers would remove after the barrier at index.
-func (s adminServer) listSilentProcessIDs(ctx context.Context, request *peerpb.ListProcessIDsRequest, index uint64) (processIDs []uint64, err error) {
-	a, removal := s.agent, Removal{RemoveMembersRequest: &peerpb.RemoveMembersRequest{Names: request.Names, SilentForNanos: request.SilentForNanos}}
-	if err := a.findRunningMembers(ctx, &removal, index); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
-	var rows []removedRow
-	a.usePositions(func(now time.Duration) { rows, err = a.positions.selectRows(removal, now) })
-	if err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
-	for _, row := range rows {
-		processIDs = append(processIDs, row.GetProcessID())
-	}
-	return processIDs, nil
+	_, err := s.agent.options.SaveCommand(ctx, header, update)
+	return err
 }
 
 // RemoveMembers first asks the fleet to report, to find the members that are running.
@@ -174,19 +87,18 @@ func (s adminServer) RemoveMembers(ctx context.Context, request *peerpb.RemoveMe
 	if err := a.findRunningMembers(ctx, &removal, index); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	for attemptCount := 1; ; attemptCount++ {
-		var plan RemovalPlan
-		a.usePositions(func(now time.Duration) { plan, err = a.positions.PlanRemoval(removal, now, a.random) })
-		if err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
-		}
-		err = a.saveUpdates(ctx, caller, plan.Updates)
-		a.options.Logger.Info("removal of members", "role", caller.Role, "name", caller.Name,
-			"removed", plan.RemovedNames, "pending", plan.PendingNames, "data_erased", request.IsDataErased, "error", err)
-		if !errors.Is(err, ErrRefused) || attemptCount == maxRemovalAttemptCount {
-			return plan.RemoveMembersResponse, convertSaveError(err)
-		}
+	var plan RemovalPlan
+	a.usePositions(func(now time.Duration) { plan, err = a.positions.PlanRemoval(removal, now, a.random) })
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
+	isRepeat, err := a.options.SaveCommand(ctx, request.Header, plan.Update)
+	if isRepeat { // The first attempt may have had another plan.
+		return &peerpb.RemoveMembersResponse{PendingNames: plan.alreadyPendingNames}, err
+	}
+	a.options.Logger.Info("removal of members", "role", caller.Role, "name", caller.Name,
+		"removed", plan.RemovedNames, "pending", plan.PendingNames, "data_erased", request.IsDataErased, "error", err)
+	return plan.RemoveMembersResponse, err
 }
 
 func (s adminServer) SetMemberTimeout(ctx context.Context, request *peerpb.SetMemberTimeoutRequest) (*peerpb.SetMemberTimeoutResponse, error) {
@@ -197,7 +109,7 @@ func (s adminServer) SetMemberTimeout(ctx context.Context, request *peerpb.SetMe
 	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
-	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()), request.ExpectedVersion)
+	return &peerpb.SetMemberTimeoutResponse{}, s.saveSetting(ctx, NewMemberTimeoutUpdate(timeout, rand.Uint64()), request.Header)
 }
 
 func (s adminServer) AllowRejoin(ctx context.Context, request *peerpb.AllowRejoinRequest) (*peerpb.AllowRejoinResponse, error) {
@@ -227,7 +139,7 @@ func (s adminServer) SetMaxStaleness(ctx context.Context, request *peerpb.SetMax
 	if err := s.checkIsVoter(); err != nil {
 		return nil, err
 	}
-	return s.saveBound(ctx, NewMaxStalenessUpdate(bound, rand.Uint64()), request.ExpectedVersion)
+	return s.saveBound(ctx, NewMaxStalenessUpdate(bound, rand.Uint64()), request.Header)
 }
 
 func (s adminServer) SetPrefixStaleness(ctx context.Context, request *peerpb.SetPrefixStalenessRequest) (*peerpb.SetMaxStalenessResponse, error) {
@@ -239,12 +151,12 @@ func (s adminServer) SetPrefixStaleness(ctx context.Context, request *peerpb.Set
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return s.saveBound(ctx, update, request.ExpectedVersion)
+	return s.saveBound(ctx, update, request.Header)
 }
 
 // saveBound saves update, and gives the members time to adopt it.
-func (s adminServer) saveBound(ctx context.Context, update *peerpb.StateUpdate, expectedVersion []byte) (*peerpb.SetMaxStalenessResponse, error) {
-	if err := s.saveSetting(ctx, update, expectedVersion); err != nil {
+func (s adminServer) saveBound(ctx context.Context, update *peerpb.StateUpdate, header *peerpb.CommandHeader) (*peerpb.SetMaxStalenessResponse, error) {
+	if err := s.saveSetting(ctx, update, header); err != nil {
 		return nil, err
 	}
 	a := s.agent

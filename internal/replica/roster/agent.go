@@ -55,6 +55,8 @@ type Options struct {
 	GetServer func(context.Context) identity.Client
 	// SaveRequest returns once the store has applied request. reportIndex is its batch, if it has a ReportRecipient.
 	SaveRequest func(ctx context.Context, request Request) (reportIndex uint64, err error)
+	// SaveCommand is admin.Server.SaveCommand. Only a voter calls it.
+	SaveCommand func(context.Context, *peerpb.CommandHeader, *peerpb.StateUpdate) (isRepeat bool, err error)
 	// ObserveStateChanges, if set, also gets the changes of each batch that the store applies. It must not block.
 	ObserveStateChanges func([]clusterstate.Change)
 	// GetParents returns the nodes that feed this one, the primary first.
@@ -291,7 +293,7 @@ func (a *Agent) runEvictions(ctx context.Context) {
 				updates = a.positions.PlanEvictions(now, a.random)
 			}
 		})
-		err := a.saveUpdates(ctx, identity.Client{}, updates)
+		err := a.saveUpdates(ctx, updates)
 		if err != nil {
 			a.options.Logger.Debug("an eviction failed and will be planned again", "error", err)
 		}
@@ -299,11 +301,11 @@ func (a *Agent) runEvictions(ctx context.Context) {
 }
 
 // saveUpdates submits updates concurrently, and returns the first error.
-func (a *Agent) saveUpdates(ctx context.Context, client identity.Client, updates []*peerpb.StateUpdate) error {
+func (a *Agent) saveUpdates(ctx context.Context, updates []*peerpb.StateUpdate) error {
 	var group errgroup.Group
 	for _, change := range updates {
 		group.Go(func() error {
-			_, err := a.options.SaveRequest(ctx, Request{StateUpdate: change, Client: client})
+			_, err := a.options.SaveRequest(ctx, Request{StateUpdate: change})
 			return err
 		})
 	}

@@ -74,6 +74,10 @@ func (v *testVoter) newAgent(entry *peerpb.RosterEntry, saveRequest func(context
 			GetSafeTime: func() time.Duration { return 0 }, GetOwner: func() string { return "" },
 		},
 		Store: v.store, Clock: &v.clock, SaveRequest: saveRequest, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
+		SaveCommand: func(ctx context.Context, _ *peerpb.CommandHeader, update *peerpb.StateUpdate) (bool, error) {
+			_, err := v.admin.agent.options.SaveRequest(ctx, Request{StateUpdate: update, Client: testAdministrator})
+			return false, err
+		},
 		Authenticate: func(context.Context) (identity.Client, error) { return testAdministrator, nil },
 		GetServer:    func(context.Context) identity.Client { return identity.Client{} },
 		GetParents:   func() ([]*peerpb.Peer, bool) { return nil, false },
@@ -158,34 +162,6 @@ func TestSilentMemberThatAnswersAProbeIsNotRemoved(t *testing.T) {
 			require.NoError(t, v.removeReplica(func() {}), "another process has its address")
 			require.Zero(t, v.store.GetHead().State.GetRows(table).GetCount())
 		})
-	}
-}
-
-func TestDelayedRemovalLeavesALaterProcessListed(t *testing.T) {
-	v := startTestVoter(t, batchtest.NewJournal())
-	buildRequest := func() *peerpb.RemoveMembersRequest {
-		request := &peerpb.RemoveMembersRequest{Names: []string{"replica"}}
-		require.NoError(t, v.runWithHeartbeats(func() {}, func(ctx context.Context) (err error) {
-			request.ExpectedProcesses, err = v.admin.ListProcessIDs(ctx, &peerpb.ListProcessIDsRequest{Names: request.Names})
-			return err
-		}))
-		return request
-	}
-	planRemoval := func(request *peerpb.RemoveMembersRequest) (RemovalPlan, error) {
-		j := newTestJournal(t)
-		j.head.State = v.store.GetHead().State
-		return j.planRemoval(request)
-	}
-	for index, table := range clusterstate.MemberTables {
-		delayed := buildRequest()
-		entry := &peerpb.RosterEntry{MemberId: uint64(9 - 2*index), Name: "replica"}
-		_, err := v.saveRequest(t.Context(), Request{StateUpdate: peerpb.NewStateUpdate(clusterstate.Change{Table: table, Key: fmt.Sprint(index), Value: entry.Encode()})})
-		require.NoError(t, err)
-		_, err = planRemoval(delayed)
-		require.ErrorContains(t, err, "has registered since")
-		plan, err := planRemoval(buildRequest())
-		require.NoError(t, err)
-		require.Len(t, plan.RemovedNames, index+1)
 	}
 }
 

@@ -186,7 +186,7 @@ func TestOldestExpiredMembersBecomeACount(t *testing.T) {
 	}
 	plan, err := j.planRemoval(&peerpb.RemoveMembersRequest{SilentForNanos: int64(time.Second)})
 	require.NoError(t, err)
-	j.applyUpdates(plan.Updates)
+	j.applyUpdate(plan.Update)
 	j.requireRowCounts(0, 0)
 }
 
@@ -205,7 +205,7 @@ func TestRemovalWaitsOutTheBounds(t *testing.T) {
 		j.removeMembers("a") // A repetition does not restart the time.
 		j.runWriter(time.Second)
 		j.requireRowCounts(0, 0)
-		require.Empty(t, j.removeMembers("a").Updates)
+		require.Empty(t, j.removeMembers("a").Update.Changes)
 	}
 }
 

@@ -147,6 +147,6 @@ func (j *testJournal) planRemoval(request *peerpb.RemoveMembersRequest) (Removal
 func (j *testJournal) removeMembers(names ...string) RemovalPlan {
 	plan, err := j.planRemoval(&peerpb.RemoveMembersRequest{Names: names})
 	require.NoError(j.t, err)
-	j.applyUpdates(plan.Updates)
+	j.applyUpdate(plan.Update)
 	return plan
 }

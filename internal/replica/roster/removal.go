@@ -21,10 +21,12 @@ type Removal struct {
 	MayRemovePlaceholders bool
 }
 
-// RemovalPlan holds the updates that carry out a Removal.
+// RemovalPlan holds the update that carries out a Removal.
 type RemovalPlan struct {
-	Updates []*peerpb.StateUpdate
+	Update *peerpb.StateUpdate
 	*peerpb.RemoveMembersResponse
+	// alreadyPendingNames are the PendingNames that an earlier removal has marked.
+	alreadyPendingNames []string
 }
 
 // removedRow is a row that a Removal selects.
@@ -41,25 +43,14 @@ func (r Removal) selectsEntry(entry *peerpb.RosterEntry, silence time.Duration) 
 	return !isPlaceholder && silence >= time.Duration(r.SilentForNanos)
 }
 
-// expectsProcess is false for a process that registered or was running after the attestation, which a delayed request must not remove.
-func (r Removal) expectsProcess(processID uint64) bool {
-	_, isListed := slices.BinarySearch(r.ExpectedProcesses.GetIds(), processID)
-	return isListed || r.ExpectedProcesses == nil
-}
-
 // PlanRemoval returns an error if removal must be refused. Several entries can share a name, and only the silent ones are removed.
 func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *rand.Rand) (RemovalPlan, error) {
 	rows, err := t.selectRows(removal, now)
 	if err != nil {
 		return RemovalPlan{}, err
 	}
-	if removal.SilentForNanos != 0 { // A member can reach that silence after ListProcessIDs, which is no error.
-		rows = slices.DeleteFunc(rows, func(selected removedRow) bool { return !removal.expectsProcess(selected.GetProcessID()) })
-	}
 	for _, row := range rows {
 		switch {
-		case !removal.expectsProcess(row.GetProcessID()):
-			return RemovalPlan{}, fmt.Errorf("node %q has registered since the command started, or was running then; repeat the command if that process is gone too", row.Name)
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:
 			return RemovalPlan{}, fmt.Errorf("only an administrator may remove %q, which stands for nodes that the cluster does not know", row.Name)
 		case row.ServesStale && row.MaxStalenessNanos == 0 && !removal.IsDataErased:
@@ -67,8 +58,9 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 				"while cut off; erase its data directory, then pass --data-erased", row.Name)
 		}
 	}
-	plan := RemovalPlan{RemoveMembersResponse: new(peerpb.RemoveMembersResponse)}
-	plan.Updates = buildUpdates(t.head.State, rows, func(change update, row removedRow) {
+	change := newUpdate(t.head.State)
+	plan := RemovalPlan{Update: change.StateUpdate, RemoveMembersResponse: new(peerpb.RemoveMembersResponse)}
+	for _, row := range rows {
 		// The attestation may be wrong, so a member's bounds must pass first.
 		hasBound := row.MaxStalenessNanos != 0 || len(row.PrefixBounds) > 0
 		if row.table == clusterstate.Roster && hasBound {
@@ -76,11 +68,17 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 			evicted.IsRemoved = true
 			change.setEntry(row.table, row.Location, evicted)
 			plan.PendingNames = append(plan.PendingNames, row.Name)
+			if row.IsRemoved {
+				plan.alreadyPendingNames = append(plan.alreadyPendingNames, row.Name)
+			}
 		} else {
 			change.removeEntry(row.table, row.Location)
 			plan.RemovedNames = append(plan.RemovedNames, row.Name)
 		}
-	})
+	}
+	if err := plan.Update.Validate(); err != nil {
+		return RemovalPlan{}, fmt.Errorf("%d nodes are too many for one command, so name some of them first: %w", len(rows), err)
+	}
 	return plan, nil
 }
 

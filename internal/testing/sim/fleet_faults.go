@@ -103,8 +103,10 @@ func (s *simulation) removeMember(target *machine) {
 func (p *process) submitRemoval(request *peerpb.RemoveMembersRequest) {
 	positions, now := p.getPositions(), p.GetElapsed()
 	liveness := roster.NewConfirmation(roster.Target{Index: p.store.GetHead().Index}, positions, now)
-	plan, _ := positions.PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness}, now, p.sim.random) // A refusal has no updates.
-	p.submitUpdates(plan.Updates...)
+	plan, err := positions.PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness}, now, p.sim.random)
+	if err == nil && len(plan.Update.Expected) > 0 {
+		p.submitUpdates(plan.Update)
+	}
 }
 
 // forgeReport has a key that has registered no member report that every member has reached the head, to a waiting node or as its child.

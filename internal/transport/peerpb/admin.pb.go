@@ -869,109 +869,18 @@ func (x *UpgradeResponse) GetFormatVersion() uint32 {
 	return 0
 }
 
-type GetStateVersionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type ResumeTTLsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least the length of the outage that no voter could measure.
+	OutageNanos   int64          `protobuf:"varint,1,opt,name=outage_nanos,json=outageNanos,proto3" json:"outage_nanos,omitempty"`
+	Header        *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GetStateVersionRequest) Reset() {
-	*x = GetStateVersionRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStateVersionRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStateVersionRequest) ProtoMessage() {}
-
-func (x *GetStateVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStateVersionRequest.ProtoReflect.Descriptor instead.
-func (*GetStateVersionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
-}
-
-// StateVersion identifies the state that a command applies to, so that a delayed attempt does not act on a later one.
-type StateVersion struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// It changes with the cluster ID and with the downtime row.
-	DowntimeVersion []byte `protobuf:"bytes,2,opt,name=downtime_version,json=downtimeVersion,proto3" json:"downtime_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *StateVersion) Reset() {
-	*x = StateVersion{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StateVersion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StateVersion) ProtoMessage() {}
-
-func (x *StateVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StateVersion.ProtoReflect.Descriptor instead.
-func (*StateVersion) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *StateVersion) GetCursor() uint64 {
-	if x != nil {
-		return x.Cursor
-	}
-	return 0
-}
-
-func (x *StateVersion) GetDowntimeVersion() []byte {
-	if x != nil {
-		return x.DowntimeVersion
-	}
-	return nil
-}
-
-type ResumeTTLsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least the length of the outage that no voter could measure.
-	OutageNanos int64 `protobuf:"varint,1,opt,name=outage_nanos,json=outageNanos,proto3" json:"outage_nanos,omitempty"`
-	// If set, and TTLs are suspended under another downtime_version, the request is redirected.
-	ExpectedVersion *StateVersion `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
 func (x *ResumeTTLsRequest) Reset() {
 	*x = ResumeTTLsRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +892,7 @@ func (x *ResumeTTLsRequest) String() string {
 func (*ResumeTTLsRequest) ProtoMessage() {}
 
 func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +905,7 @@ func (x *ResumeTTLsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
@@ -1006,9 +915,9 @@ func (x *ResumeTTLsRequest) GetOutageNanos() int64 {
 	return 0
 }
 
-func (x *ResumeTTLsRequest) GetExpectedVersion() *StateVersion {
+func (x *ResumeTTLsRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.ExpectedVersion
+		return x.Header
 	}
 	return nil
 }
@@ -1023,7 +932,7 @@ type ResumeTTLsResponse struct {
 
 func (x *ResumeTTLsResponse) Reset() {
 	*x = ResumeTTLsResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +944,7 @@ func (x *ResumeTTLsResponse) String() string {
 func (*ResumeTTLsResponse) ProtoMessage() {}
 
 func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +957,7 @@ func (x *ResumeTTLsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeTTLsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeTTLsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumeTTLsResponse) GetWasSuspended() bool {
@@ -1059,16 +968,15 @@ func (x *ResumeTTLsResponse) GetWasSuspended() bool {
 }
 
 type PurgeHistoryRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, no change after its cursor is purged.
-	MaxVersion    *StateVersion `protobuf:"bytes,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *CommandHeader         `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeHistoryRequest) Reset() {
 	*x = PurgeHistoryRequest{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +988,7 @@ func (x *PurgeHistoryRequest) String() string {
 func (*PurgeHistoryRequest) ProtoMessage() {}
 
 func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,12 +1001,12 @@ func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *PurgeHistoryRequest) GetMaxVersion() *StateVersion {
+func (x *PurgeHistoryRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.MaxVersion
+		return x.Header
 	}
 	return nil
 }
@@ -1113,7 +1021,7 @@ type PurgeHistoryResponse struct {
 
 func (x *PurgeHistoryResponse) Reset() {
 	*x = PurgeHistoryResponse{}
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1033,7 @@ func (x *PurgeHistoryResponse) String() string {
 func (*PurgeHistoryResponse) ProtoMessage() {}
 
 func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1046,7 @@ func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeHistoryResponse) GetCursor() uint64 {
@@ -1206,21 +1114,17 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x0eUpgradeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"8\n" +
 	"\x0fUpgradeResponse\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"\x18\n" +
-	"\x16GetStateVersionRequest\"Q\n" +
-	"\fStateVersion\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12)\n" +
-	"\x10downtime_version\x18\x02 \x01(\fR\x0fdowntimeVersion\"\x81\x01\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"u\n" +
 	"\x11ResumeTTLsRequest\x12!\n" +
-	"\foutage_nanos\x18\x01 \x01(\x03R\voutageNanos\x12I\n" +
-	"\x10expected_version\x18\x02 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\x0fexpectedVersion\"9\n" +
+	"\foutage_nanos\x18\x01 \x01(\x03R\voutageNanos\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x02\x10\x03\"9\n" +
 	"\x12ResumeTTLsResponse\x12#\n" +
-	"\rwas_suspended\x18\x01 \x01(\bR\fwasSuspended\"V\n" +
-	"\x13PurgeHistoryRequest\x12?\n" +
-	"\vmax_version\x18\x01 \x01(\v2\x1e.tidemark.peer.v1.StateVersionR\n" +
-	"maxVersion\".\n" +
+	"\rwas_suspended\x18\x01 \x01(\bR\fwasSuspended\"T\n" +
+	"\x13PurgeHistoryRequest\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x01\x10\x02\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xb7\v\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xda\n" +
+	"\n" +
 	"\x05Admin\x12^\n" +
 	"\x10GetCommandHeader\x12).tidemark.peer.v1.GetCommandHeaderRequest\x1a\x1f.tidemark.peer.v1.CommandHeader\x12W\n" +
 	"\n" +
@@ -1235,8 +1139,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12]\n" +
 	"\fChangeVoters\x12%.tidemark.peer.v1.ChangeVotersRequest\x1a&.tidemark.peer.v1.ChangeVotersResponse\x12R\n" +
 	"\vForceQuorum\x12$.tidemark.peer.v1.ForceQuorumRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12N\n" +
-	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12[\n" +
-	"\x0fGetStateVersion\x12(.tidemark.peer.v1.GetStateVersionRequest\x1a\x1e.tidemark.peer.v1.StateVersion\x12W\n" +
+	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12W\n" +
 	"\n" +
 	"ResumeTTLs\x12#.tidemark.peer.v1.ResumeTTLsRequest\x1a$.tidemark.peer.v1.ResumeTTLsResponse\x12]\n" +
 	"\fPurgeHistory\x12%.tidemark.peer.v1.PurgeHistoryRequest\x1a&.tidemark.peer.v1.PurgeHistoryResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
@@ -1253,7 +1156,7 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*AdminRedirect)(nil),               // 0: tidemark.peer.v1.AdminRedirect
 	(*ListVotersRequest)(nil),           // 1: tidemark.peer.v1.ListVotersRequest
@@ -1270,22 +1173,20 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ForceQuorumRequest)(nil),          // 12: tidemark.peer.v1.ForceQuorumRequest
 	(*UpgradeRequest)(nil),              // 13: tidemark.peer.v1.UpgradeRequest
 	(*UpgradeResponse)(nil),             // 14: tidemark.peer.v1.UpgradeResponse
-	(*GetStateVersionRequest)(nil),      // 15: tidemark.peer.v1.GetStateVersionRequest
-	(*StateVersion)(nil),                // 16: tidemark.peer.v1.StateVersion
-	(*ResumeTTLsRequest)(nil),           // 17: tidemark.peer.v1.ResumeTTLsRequest
-	(*ResumeTTLsResponse)(nil),          // 18: tidemark.peer.v1.ResumeTTLsResponse
-	(*PurgeHistoryRequest)(nil),         // 19: tidemark.peer.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),        // 20: tidemark.peer.v1.PurgeHistoryResponse
-	(*GetCommandHeaderRequest)(nil),     // 21: tidemark.peer.v1.GetCommandHeaderRequest
-	(*GetPolicyRequest)(nil),            // 22: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),        // 23: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil),   // 24: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),        // 25: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil),   // 26: tidemark.peer.v1.GetPermissionsFileRequest
-	(*CommandHeader)(nil),               // 27: tidemark.peer.v1.CommandHeader
-	(*Policy)(nil),                      // 28: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 29: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),             // 30: tidemark.peer.v1.PermissionsFile
+	(*ResumeTTLsRequest)(nil),           // 15: tidemark.peer.v1.ResumeTTLsRequest
+	(*ResumeTTLsResponse)(nil),          // 16: tidemark.peer.v1.ResumeTTLsResponse
+	(*PurgeHistoryRequest)(nil),         // 17: tidemark.peer.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),        // 18: tidemark.peer.v1.PurgeHistoryResponse
+	(*CommandHeader)(nil),               // 19: tidemark.peer.v1.CommandHeader
+	(*GetCommandHeaderRequest)(nil),     // 20: tidemark.peer.v1.GetCommandHeaderRequest
+	(*GetPolicyRequest)(nil),            // 21: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 22: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 23: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 24: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil),   // 25: tidemark.peer.v1.GetPermissionsFileRequest
+	(*Policy)(nil),                      // 26: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 27: tidemark.peer.v1.PolicyChange
+	(*PermissionsFile)(nil),             // 28: tidemark.peer.v1.PermissionsFile
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
@@ -1294,42 +1195,40 @@ var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 3: tidemark.peer.v1.ChangeVotersRequest.slots:type_name -> tidemark.peer.v1.VoterSlot
 	7,  // 4: tidemark.peer.v1.ChangeVotersRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
 	7,  // 5: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	16, // 6: tidemark.peer.v1.ResumeTTLsRequest.expected_version:type_name -> tidemark.peer.v1.StateVersion
-	16, // 7: tidemark.peer.v1.PurgeHistoryRequest.max_version:type_name -> tidemark.peer.v1.StateVersion
-	21, // 8: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
+	19, // 6: tidemark.peer.v1.ResumeTTLsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	19, // 7: tidemark.peer.v1.PurgeHistoryRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	20, // 8: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
 	1,  // 9: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	22, // 10: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	23, // 11: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	24, // 12: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	25, // 13: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	26, // 14: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
+	21, // 10: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	22, // 11: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	23, // 12: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	24, // 13: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	25, // 14: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
 	4,  // 15: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
 	6,  // 16: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
 	8,  // 17: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
 	10, // 18: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
 	12, // 19: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
 	13, // 20: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	15, // 21: tidemark.peer.v1.Admin.GetStateVersion:input_type -> tidemark.peer.v1.GetStateVersionRequest
-	17, // 22: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	19, // 23: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	27, // 24: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
-	2,  // 25: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	28, // 26: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	29, // 27: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	29, // 28: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	29, // 29: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	30, // 30: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 31: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 32: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 33: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	11, // 34: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
-	5,  // 35: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	14, // 36: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	16, // 37: tidemark.peer.v1.Admin.GetStateVersion:output_type -> tidemark.peer.v1.StateVersion
-	18, // 38: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	20, // 39: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	24, // [24:40] is the sub-list for method output_type
-	8,  // [8:24] is the sub-list for method input_type
+	15, // 21: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 22: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	19, // 23: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 24: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	26, // 25: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	27, // 26: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	27, // 27: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	27, // 28: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 29: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
+	5,  // 30: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 31: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 32: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	11, // 33: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
+	5,  // 34: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	14, // 35: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	16, // 36: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 37: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	23, // [23:38] is the sub-list for method output_type
+	8,  // [8:23] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1348,7 +1247,7 @@ func file_internal_transport_peerpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,7 +32,6 @@ const (
 	Admin_ChangeVoters_FullMethodName         = "/tidemark.peer.v1.Admin/ChangeVoters"
 	Admin_ForceQuorum_FullMethodName          = "/tidemark.peer.v1.Admin/ForceQuorum"
 	Admin_Upgrade_FullMethodName              = "/tidemark.peer.v1.Admin/Upgrade"
-	Admin_GetStateVersion_FullMethodName      = "/tidemark.peer.v1.Admin/GetStateVersion"
 	Admin_ResumeTTLs_FullMethodName           = "/tidemark.peer.v1.Admin/ResumeTTLs"
 	Admin_PurgeHistory_FullMethodName         = "/tidemark.peer.v1.Admin/PurgeHistory"
 )
@@ -63,8 +62,6 @@ type AdminClient interface {
 	ChangeVoters(ctx context.Context, in *ChangeVotersRequest, opts ...grpc.CallOption) (*ChangeVotersResponse, error)
 	ForceQuorum(ctx context.Context, in *ForceQuorumRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
-	// GetStateVersion is linearizable. Older releases answer UNIMPLEMENTED, and ignore a request's StateVersion.
-	GetStateVersion(ctx context.Context, in *GetStateVersionRequest, opts ...grpc.CallOption) (*StateVersion, error)
 	ResumeTTLs(ctx context.Context, in *ResumeTTLsRequest, opts ...grpc.CallOption) (*ResumeTTLsResponse, error)
 	PurgeHistory(ctx context.Context, in *PurgeHistoryRequest, opts ...grpc.CallOption) (*PurgeHistoryResponse, error)
 }
@@ -207,16 +204,6 @@ func (c *adminClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...g
 	return out, nil
 }
 
-func (c *adminClient) GetStateVersion(ctx context.Context, in *GetStateVersionRequest, opts ...grpc.CallOption) (*StateVersion, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StateVersion)
-	err := c.cc.Invoke(ctx, Admin_GetStateVersion_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *adminClient) ResumeTTLs(ctx context.Context, in *ResumeTTLsRequest, opts ...grpc.CallOption) (*ResumeTTLsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResumeTTLsResponse)
@@ -263,8 +250,6 @@ type AdminServer interface {
 	ChangeVoters(context.Context, *ChangeVotersRequest) (*ChangeVotersResponse, error)
 	ForceQuorum(context.Context, *ForceQuorumRequest) (*EpochChange, error)
 	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
-	// GetStateVersion is linearizable. Older releases answer UNIMPLEMENTED, and ignore a request's StateVersion.
-	GetStateVersion(context.Context, *GetStateVersionRequest) (*StateVersion, error)
 	ResumeTTLs(context.Context, *ResumeTTLsRequest) (*ResumeTTLsResponse, error)
 	PurgeHistory(context.Context, *PurgeHistoryRequest) (*PurgeHistoryResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -315,9 +300,6 @@ func (UnimplementedAdminServer) ForceQuorum(context.Context, *ForceQuorumRequest
 }
 func (UnimplementedAdminServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
-}
-func (UnimplementedAdminServer) GetStateVersion(context.Context, *GetStateVersionRequest) (*StateVersion, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetStateVersion not implemented")
 }
 func (UnimplementedAdminServer) ResumeTTLs(context.Context, *ResumeTTLsRequest) (*ResumeTTLsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResumeTTLs not implemented")
@@ -580,24 +562,6 @@ func _Admin_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_GetStateVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetStateVersionRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).GetStateVersion(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_GetStateVersion_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetStateVersion(ctx, req.(*GetStateVersionRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Admin_ResumeTTLs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResumeTTLsRequest)
 	if err := dec(in); err != nil {
@@ -692,10 +656,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Upgrade",
 			Handler:    _Admin_Upgrade_Handler,
-		},
-		{
-			MethodName: "GetStateVersion",
-			Handler:    _Admin_GetStateVersion_Handler,
 		},
 		{
 			MethodName: "ResumeTTLs",

@@ -660,11 +660,10 @@ type RemoveMembersRequest struct {
 	// Only the members that have been silent for at least this long are removed.
 	SilentForNanos int64 `protobuf:"varint,2,opt,name=silent_for_nanos,json=silentForNanos,proto3" json:"silent_for_nanos,omitempty"`
 	// The caller attests that no process will start from the members' data directories.
-	IsDataErased bool `protobuf:"varint,3,opt,name=is_data_erased,json=isDataErased,proto3" json:"is_data_erased,omitempty"`
-	// If set, no other process is removed. Without silent_for_nanos, a request that selects one is refused. Older releases ignore it.
-	ExpectedProcesses *ProcessIDs `protobuf:"bytes,4,opt,name=expected_processes,json=expectedProcesses,proto3" json:"expected_processes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IsDataErased  bool           `protobuf:"varint,3,opt,name=is_data_erased,json=isDataErased,proto3" json:"is_data_erased,omitempty"`
+	Header        *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveMembersRequest) Reset() {
@@ -718,109 +717,9 @@ func (x *RemoveMembersRequest) GetIsDataErased() bool {
 	return false
 }
 
-func (x *RemoveMembersRequest) GetExpectedProcesses() *ProcessIDs {
+func (x *RemoveMembersRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.ExpectedProcesses
-	}
-	return nil
-}
-
-// ListProcessIDsRequest has the selection of a RemoveMembersRequest. If both fields are empty, all members are listed.
-type ListProcessIDsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// Older releases ignore it.
-	SilentForNanos int64 `protobuf:"varint,2,opt,name=silent_for_nanos,json=silentForNanos,proto3" json:"silent_for_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ListProcessIDsRequest) Reset() {
-	*x = ListProcessIDsRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListProcessIDsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListProcessIDsRequest) ProtoMessage() {}
-
-func (x *ListProcessIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListProcessIDsRequest.ProtoReflect.Descriptor instead.
-func (*ListProcessIDsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ListProcessIDsRequest) GetNames() []string {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
-func (x *ListProcessIDsRequest) GetSilentForNanos() int64 {
-	if x != nil {
-		return x.SilentForNanos
-	}
-	return 0
-}
-
-// ProcessIDs identifies rows of the roster and of the expired members.
-type ProcessIDs struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In ascending order. 0 stands for every placeholder and every merged row.
-	Ids           []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProcessIDs) Reset() {
-	*x = ProcessIDs{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProcessIDs) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProcessIDs) ProtoMessage() {}
-
-func (x *ProcessIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProcessIDs.ProtoReflect.Descriptor instead.
-func (*ProcessIDs) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ProcessIDs) GetIds() []uint64 {
-	if x != nil {
-		return x.Ids
+		return x.Header
 	}
 	return nil
 }
@@ -836,7 +735,7 @@ type RemoveMembersResponse struct {
 
 func (x *RemoveMembersResponse) Reset() {
 	*x = RemoveMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +747,7 @@ func (x *RemoveMembersResponse) String() string {
 func (*RemoveMembersResponse) ProtoMessage() {}
 
 func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +760,7 @@ func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveMembersResponse) GetRemovedNames() []string {
@@ -878,117 +777,18 @@ func (x *RemoveMembersResponse) GetPendingNames() []string {
 	return nil
 }
 
-type GetSettingVersionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetSettingVersionsRequest) Reset() {
-	*x = GetSettingVersionsRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetSettingVersionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetSettingVersionsRequest) ProtoMessage() {}
-
-func (x *GetSettingVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetSettingVersionsRequest.ProtoReflect.Descriptor instead.
-func (*GetSettingVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
-}
-
-// SettingVersions has a version of each setting that does not recur, even if the setting is changed back.
-// A request whose expected_version is neither empty nor the current version fails with FAILED_PRECONDITION.
-type SettingVersions struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	MaxStaleness    []byte                 `protobuf:"bytes,1,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
-	PrefixStaleness []byte                 `protobuf:"bytes,2,opt,name=prefix_staleness,json=prefixStaleness,proto3" json:"prefix_staleness,omitempty"`
-	MemberTimeout   []byte                 `protobuf:"bytes,3,opt,name=member_timeout,json=memberTimeout,proto3" json:"member_timeout,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *SettingVersions) Reset() {
-	*x = SettingVersions{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SettingVersions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SettingVersions) ProtoMessage() {}
-
-func (x *SettingVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SettingVersions.ProtoReflect.Descriptor instead.
-func (*SettingVersions) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *SettingVersions) GetMaxStaleness() []byte {
-	if x != nil {
-		return x.MaxStaleness
-	}
-	return nil
-}
-
-func (x *SettingVersions) GetPrefixStaleness() []byte {
-	if x != nil {
-		return x.PrefixStaleness
-	}
-	return nil
-}
-
-func (x *SettingVersions) GetMemberTimeout() []byte {
-	if x != nil {
-		return x.MemberTimeout
-	}
-	return nil
-}
-
 type SetMaxStalenessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 removes the bound.
-	MaxStalenessNanos int64 `protobuf:"varint,1,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
-	// SettingVersions.max_staleness.
-	ExpectedVersion []byte `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MaxStalenessNanos int64          `protobuf:"varint,1,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
+	Header            *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SetMaxStalenessRequest) Reset() {
 	*x = SetMaxStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +800,7 @@ func (x *SetMaxStalenessRequest) String() string {
 func (*SetMaxStalenessRequest) ProtoMessage() {}
 
 func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +813,7 @@ func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
@@ -1023,9 +823,9 @@ func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
 	return 0
 }
 
-func (x *SetMaxStalenessRequest) GetExpectedVersion() []byte {
+func (x *SetMaxStalenessRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.ExpectedVersion
+		return x.Header
 	}
 	return nil
 }
@@ -1035,15 +835,14 @@ type SetPrefixStalenessRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Prefix            []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	MaxStalenessNanos int64                  `protobuf:"varint,2,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
-	// SettingVersions.prefix_staleness.
-	ExpectedVersion []byte `protobuf:"bytes,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Header            *CommandHeader         `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SetPrefixStalenessRequest) Reset() {
 	*x = SetPrefixStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +854,7 @@ func (x *SetPrefixStalenessRequest) String() string {
 func (*SetPrefixStalenessRequest) ProtoMessage() {}
 
 func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +867,7 @@ func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefixStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetPrefixStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetPrefixStalenessRequest) GetPrefix() []byte {
@@ -1085,9 +884,9 @@ func (x *SetPrefixStalenessRequest) GetMaxStalenessNanos() int64 {
 	return 0
 }
 
-func (x *SetPrefixStalenessRequest) GetExpectedVersion() []byte {
+func (x *SetPrefixStalenessRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.ExpectedVersion
+		return x.Header
 	}
 	return nil
 }
@@ -1102,7 +901,7 @@ type SetMaxStalenessResponse struct {
 
 func (x *SetMaxStalenessResponse) Reset() {
 	*x = SetMaxStalenessResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +913,7 @@ func (x *SetMaxStalenessResponse) String() string {
 func (*SetMaxStalenessResponse) ProtoMessage() {}
 
 func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +926,7 @@ func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMaxStalenessResponse) GetPendingNames() []string {
@@ -1140,16 +939,15 @@ func (x *SetMaxStalenessResponse) GetPendingNames() []string {
 type SetMemberTimeoutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 lets no member expire.
-	MemberTimeoutNanos int64 `protobuf:"varint,1,opt,name=member_timeout_nanos,json=memberTimeoutNanos,proto3" json:"member_timeout_nanos,omitempty"`
-	// SettingVersions.member_timeout.
-	ExpectedVersion []byte `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MemberTimeoutNanos int64          `protobuf:"varint,1,opt,name=member_timeout_nanos,json=memberTimeoutNanos,proto3" json:"member_timeout_nanos,omitempty"`
+	Header             *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SetMemberTimeoutRequest) Reset() {
 	*x = SetMemberTimeoutRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +959,7 @@ func (x *SetMemberTimeoutRequest) String() string {
 func (*SetMemberTimeoutRequest) ProtoMessage() {}
 
 func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +972,7 @@ func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
@@ -1184,9 +982,9 @@ func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
 	return 0
 }
 
-func (x *SetMemberTimeoutRequest) GetExpectedVersion() []byte {
+func (x *SetMemberTimeoutRequest) GetHeader() *CommandHeader {
 	if x != nil {
-		return x.ExpectedVersion
+		return x.Header
 	}
 	return nil
 }
@@ -1199,7 +997,7 @@ type SetMemberTimeoutResponse struct {
 
 func (x *SetMemberTimeoutResponse) Reset() {
 	*x = SetMemberTimeoutResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1009,7 @@ func (x *SetMemberTimeoutResponse) String() string {
 func (*SetMemberTimeoutResponse) ProtoMessage() {}
 
 func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1022,7 @@ func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutResponse.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 type AllowRejoinRequest struct {
@@ -1237,7 +1035,7 @@ type AllowRejoinRequest struct {
 
 func (x *AllowRejoinRequest) Reset() {
 	*x = AllowRejoinRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1047,7 @@ func (x *AllowRejoinRequest) String() string {
 func (*AllowRejoinRequest) ProtoMessage() {}
 
 func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1060,7 @@ func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinRequest.ProtoReflect.Descriptor instead.
 func (*AllowRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AllowRejoinRequest) GetClusterId() string {
@@ -1280,7 +1078,7 @@ type AllowRejoinResponse struct {
 
 func (x *AllowRejoinResponse) Reset() {
 	*x = AllowRejoinResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1090,7 @@ func (x *AllowRejoinResponse) String() string {
 func (*AllowRejoinResponse) ProtoMessage() {}
 
 func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1103,7 @@ func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinResponse.ProtoReflect.Descriptor instead.
 func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 type ForwardRegistrationRequest struct {
@@ -1318,7 +1116,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1128,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1141,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1368,7 +1166,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1178,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,14 +1191,14 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/forward.proto\"\xec\x03\n" +
+	"%internal/transport/peerpb/fleet.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\x1a'internal/transport/peerpb/forward.proto\"\xec\x03\n" +
 	"\vRosterEntry\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1452,38 +1250,27 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"is_expired\x18\x04 \x01(\bR\tisExpired\x12\x1f\n" +
 	"\vlacks_bound\x18\x05 \x01(\bR\n" +
-	"lacksBound\"\xc9\x01\n" +
+	"lacksBound\"\xbb\x01\n" +
 	"\x14RemoveMembersRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x10silent_for_nanos\x18\x02 \x01(\x03R\x0esilentForNanos\x12$\n" +
-	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\x12K\n" +
-	"\x12expected_processes\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.ProcessIDsR\x11expectedProcesses\"W\n" +
-	"\x15ListProcessIDsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
-	"\x10silent_for_nanos\x18\x02 \x01(\x03R\x0esilentForNanos\"\x1e\n" +
-	"\n" +
-	"ProcessIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03ids\"a\n" +
+	"\x0eis_data_erased\x18\x03 \x01(\bR\fisDataErased\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x04\x10\x05\"a\n" +
 	"\x15RemoveMembersResponse\x12#\n" +
 	"\rremoved_names\x18\x01 \x03(\tR\fremovedNames\x12#\n" +
-	"\rpending_names\x18\x02 \x03(\tR\fpendingNames\"\x1b\n" +
-	"\x19GetSettingVersionsRequest\"\x88\x01\n" +
-	"\x0fSettingVersions\x12#\n" +
-	"\rmax_staleness\x18\x01 \x01(\fR\fmaxStaleness\x12)\n" +
-	"\x10prefix_staleness\x18\x02 \x01(\fR\x0fprefixStaleness\x12%\n" +
-	"\x0emember_timeout\x18\x03 \x01(\fR\rmemberTimeout\"s\n" +
+	"\rpending_names\x18\x02 \x03(\tR\fpendingNames\"\x87\x01\n" +
 	"\x16SetMaxStalenessRequest\x12.\n" +
-	"\x13max_staleness_nanos\x18\x01 \x01(\x03R\x11maxStalenessNanos\x12)\n" +
-	"\x10expected_version\x18\x02 \x01(\fR\x0fexpectedVersion\"\x8e\x01\n" +
+	"\x13max_staleness_nanos\x18\x01 \x01(\x03R\x11maxStalenessNanos\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x02\x10\x03\"\xa2\x01\n" +
 	"\x19SetPrefixStalenessRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12.\n" +
-	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\x12)\n" +
-	"\x10expected_version\x18\x03 \x01(\fR\x0fexpectedVersion\">\n" +
+	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x03\x10\x04\">\n" +
 	"\x17SetMaxStalenessResponse\x12#\n" +
-	"\rpending_names\x18\x01 \x03(\tR\fpendingNames\"v\n" +
+	"\rpending_names\x18\x01 \x03(\tR\fpendingNames\"\x8a\x01\n" +
 	"\x17SetMemberTimeoutRequest\x120\n" +
-	"\x14member_timeout_nanos\x18\x01 \x01(\x03R\x12memberTimeoutNanos\x12)\n" +
-	"\x10expected_version\x18\x02 \x01(\fR\x0fexpectedVersion\"\x1a\n" +
+	"\x14member_timeout_nanos\x18\x01 \x01(\x03R\x12memberTimeoutNanos\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x02\x10\x03\"\x1a\n" +
 	"\x18SetMemberTimeoutResponse\"3\n" +
 	"\x12AllowRejoinRequest\x12\x1d\n" +
 	"\n" +
@@ -1497,12 +1284,10 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x05Fleet\x12U\n" +
 	"\vSendReports\x12\x1d.tidemark.peer.v1.FleetReport\x1a%.tidemark.peer.v1.SendReportsResponse(\x01\x12Z\n" +
 	"\vListMembers\x12$.tidemark.peer.v1.ListMembersRequest\x1a%.tidemark.peer.v1.ListMembersResponse\x12r\n" +
-	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\xca\x05\n" +
+	"\x13ForwardRegistration\x12,.tidemark.peer.v1.ForwardRegistrationRequest\x1a-.tidemark.peer.v1.ForwardRegistrationResponse2\x8b\x04\n" +
 	"\n" +
-	"FleetAdmin\x12W\n" +
-	"\x0eListProcessIDs\x12'.tidemark.peer.v1.ListProcessIDsRequest\x1a\x1c.tidemark.peer.v1.ProcessIDs\x12`\n" +
-	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12d\n" +
-	"\x12GetSettingVersions\x12+.tidemark.peer.v1.GetSettingVersionsRequest\x1a!.tidemark.peer.v1.SettingVersions\x12f\n" +
+	"FleetAdmin\x12`\n" +
+	"\rRemoveMembers\x12&.tidemark.peer.v1.RemoveMembersRequest\x1a'.tidemark.peer.v1.RemoveMembersResponse\x12f\n" +
 	"\x0fSetMaxStaleness\x12(.tidemark.peer.v1.SetMaxStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12l\n" +
 	"\x12SetPrefixStaleness\x12+.tidemark.peer.v1.SetPrefixStalenessRequest\x1a).tidemark.peer.v1.SetMaxStalenessResponse\x12i\n" +
 	"\x10SetMemberTimeout\x12).tidemark.peer.v1.SetMemberTimeoutRequest\x1a*.tidemark.peer.v1.SetMemberTimeoutResponse\x12Z\n" +
@@ -1520,7 +1305,7 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
@@ -1532,21 +1317,18 @@ var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*ListMembersResponse)(nil),         // 7: tidemark.peer.v1.ListMembersResponse
 	(*FleetMember)(nil),                 // 8: tidemark.peer.v1.FleetMember
 	(*RemoveMembersRequest)(nil),        // 9: tidemark.peer.v1.RemoveMembersRequest
-	(*ListProcessIDsRequest)(nil),       // 10: tidemark.peer.v1.ListProcessIDsRequest
-	(*ProcessIDs)(nil),                  // 11: tidemark.peer.v1.ProcessIDs
-	(*RemoveMembersResponse)(nil),       // 12: tidemark.peer.v1.RemoveMembersResponse
-	(*GetSettingVersionsRequest)(nil),   // 13: tidemark.peer.v1.GetSettingVersionsRequest
-	(*SettingVersions)(nil),             // 14: tidemark.peer.v1.SettingVersions
-	(*SetMaxStalenessRequest)(nil),      // 15: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetPrefixStalenessRequest)(nil),   // 16: tidemark.peer.v1.SetPrefixStalenessRequest
-	(*SetMaxStalenessResponse)(nil),     // 17: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),     // 18: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil),    // 19: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),          // 20: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),         // 21: tidemark.peer.v1.AllowRejoinResponse
-	(*ForwardRegistrationRequest)(nil),  // 22: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 23: tidemark.peer.v1.ForwardRegistrationResponse
-	(*StateUpdate)(nil),                 // 24: tidemark.peer.v1.StateUpdate
+	(*RemoveMembersResponse)(nil),       // 10: tidemark.peer.v1.RemoveMembersResponse
+	(*SetMaxStalenessRequest)(nil),      // 11: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetPrefixStalenessRequest)(nil),   // 12: tidemark.peer.v1.SetPrefixStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 13: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 14: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 15: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 16: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 17: tidemark.peer.v1.AllowRejoinResponse
+	(*ForwardRegistrationRequest)(nil),  // 18: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 19: tidemark.peer.v1.ForwardRegistrationResponse
+	(*CommandHeader)(nil),               // 20: tidemark.peer.v1.CommandHeader
+	(*StateUpdate)(nil),                 // 21: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
@@ -1555,33 +1337,32 @@ var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	8,  // 3: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
 	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
 	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	11, // 6: tidemark.peer.v1.RemoveMembersRequest.expected_processes:type_name -> tidemark.peer.v1.ProcessIDs
-	24, // 7: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
-	3,  // 8: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	6,  // 9: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	22, // 10: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	10, // 11: tidemark.peer.v1.FleetAdmin.ListProcessIDs:input_type -> tidemark.peer.v1.ListProcessIDsRequest
-	9,  // 12: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	13, // 13: tidemark.peer.v1.FleetAdmin.GetSettingVersions:input_type -> tidemark.peer.v1.GetSettingVersionsRequest
-	15, // 14: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	16, // 15: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	18, // 16: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	20, // 17: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	5,  // 18: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 19: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	23, // 20: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	11, // 21: tidemark.peer.v1.FleetAdmin.ListProcessIDs:output_type -> tidemark.peer.v1.ProcessIDs
-	12, // 22: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	14, // 23: tidemark.peer.v1.FleetAdmin.GetSettingVersions:output_type -> tidemark.peer.v1.SettingVersions
-	17, // 24: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	17, // 25: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	19, // 26: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	21, // 27: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 6: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	20, // 7: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	20, // 8: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	20, // 9: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	21, // 10: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 11: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	6,  // 12: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	18, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	9,  // 14: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	11, // 15: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	12, // 16: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	14, // 17: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	16, // 18: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	5,  // 19: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	7,  // 20: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	19, // 21: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	10, // 22: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	13, // 23: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	13, // 24: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	15, // 25: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	17, // 26: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1589,6 +1370,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 	if File_internal_transport_peerpb_fleet_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_command_proto_init()
 	file_internal_transport_peerpb_forward_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1596,7 +1378,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

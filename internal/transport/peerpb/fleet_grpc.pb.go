@@ -203,9 +203,7 @@ var Fleet_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	FleetAdmin_ListProcessIDs_FullMethodName     = "/tidemark.peer.v1.FleetAdmin/ListProcessIDs"
 	FleetAdmin_RemoveMembers_FullMethodName      = "/tidemark.peer.v1.FleetAdmin/RemoveMembers"
-	FleetAdmin_GetSettingVersions_FullMethodName = "/tidemark.peer.v1.FleetAdmin/GetSettingVersions"
 	FleetAdmin_SetMaxStaleness_FullMethodName    = "/tidemark.peer.v1.FleetAdmin/SetMaxStaleness"
 	FleetAdmin_SetPrefixStaleness_FullMethodName = "/tidemark.peer.v1.FleetAdmin/SetPrefixStaleness"
 	FleetAdmin_SetMemberTimeout_FullMethodName   = "/tidemark.peer.v1.FleetAdmin/SetMemberTimeout"
@@ -218,12 +216,8 @@ const (
 //
 // FleetAdmin changes the roster and its settings. A replica answers UNAVAILABLE.
 type FleetAdminClient interface {
-	// ListProcessIDs is linearizable. Older releases answer UNIMPLEMENTED or PERMISSION_DENIED.
-	ListProcessIDs(ctx context.Context, in *ListProcessIDsRequest, opts ...grpc.CallOption) (*ProcessIDs, error)
-	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
+	// RemoveMembers fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(ctx context.Context, in *RemoveMembersRequest, opts ...grpc.CallOption) (*RemoveMembersResponse, error)
-	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
-	GetSettingVersions(ctx context.Context, in *GetSettingVersionsRequest, opts ...grpc.CallOption) (*SettingVersions, error)
 	SetMaxStaleness(ctx context.Context, in *SetMaxStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error)
 	// SetPrefixStaleness is SetMaxStaleness for the keys with one prefix. It needs format version 3.
 	SetPrefixStaleness(ctx context.Context, in *SetPrefixStalenessRequest, opts ...grpc.CallOption) (*SetMaxStalenessResponse, error)
@@ -240,30 +234,10 @@ func NewFleetAdminClient(cc grpc.ClientConnInterface) FleetAdminClient {
 	return &fleetAdminClient{cc}
 }
 
-func (c *fleetAdminClient) ListProcessIDs(ctx context.Context, in *ListProcessIDsRequest, opts ...grpc.CallOption) (*ProcessIDs, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ProcessIDs)
-	err := c.cc.Invoke(ctx, FleetAdmin_ListProcessIDs_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *fleetAdminClient) RemoveMembers(ctx context.Context, in *RemoveMembersRequest, opts ...grpc.CallOption) (*RemoveMembersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RemoveMembersResponse)
 	err := c.cc.Invoke(ctx, FleetAdmin_RemoveMembers_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *fleetAdminClient) GetSettingVersions(ctx context.Context, in *GetSettingVersionsRequest, opts ...grpc.CallOption) (*SettingVersions, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SettingVersions)
-	err := c.cc.Invoke(ctx, FleetAdmin_GetSettingVersions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -316,12 +290,8 @@ func (c *fleetAdminClient) AllowRejoin(ctx context.Context, in *AllowRejoinReque
 //
 // FleetAdmin changes the roster and its settings. A replica answers UNAVAILABLE.
 type FleetAdminServer interface {
-	// ListProcessIDs is linearizable. Older releases answer UNIMPLEMENTED or PERMISSION_DENIED.
-	ListProcessIDs(context.Context, *ListProcessIDsRequest) (*ProcessIDs, error)
-	// RemoveMembers is idempotent. It fails with FAILED_PRECONDITION if a named member still reports.
+	// RemoveMembers fails with FAILED_PRECONDITION if a named member still reports.
 	RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error)
-	// GetSettingVersions is linearizable. Older releases answer UNIMPLEMENTED, and ignore expected_version.
-	GetSettingVersions(context.Context, *GetSettingVersionsRequest) (*SettingVersions, error)
 	SetMaxStaleness(context.Context, *SetMaxStalenessRequest) (*SetMaxStalenessResponse, error)
 	// SetPrefixStaleness is SetMaxStaleness for the keys with one prefix. It needs format version 3.
 	SetPrefixStaleness(context.Context, *SetPrefixStalenessRequest) (*SetMaxStalenessResponse, error)
@@ -338,14 +308,8 @@ type FleetAdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedFleetAdminServer struct{}
 
-func (UnimplementedFleetAdminServer) ListProcessIDs(context.Context, *ListProcessIDsRequest) (*ProcessIDs, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListProcessIDs not implemented")
-}
 func (UnimplementedFleetAdminServer) RemoveMembers(context.Context, *RemoveMembersRequest) (*RemoveMembersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMembers not implemented")
-}
-func (UnimplementedFleetAdminServer) GetSettingVersions(context.Context, *GetSettingVersionsRequest) (*SettingVersions, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetSettingVersions not implemented")
 }
 func (UnimplementedFleetAdminServer) SetMaxStaleness(context.Context, *SetMaxStalenessRequest) (*SetMaxStalenessResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaxStaleness not implemented")
@@ -380,24 +344,6 @@ func RegisterFleetAdminServer(s grpc.ServiceRegistrar, srv FleetAdminServer) {
 	s.RegisterService(&FleetAdmin_ServiceDesc, srv)
 }
 
-func _FleetAdmin_ListProcessIDs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListProcessIDsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(FleetAdminServer).ListProcessIDs(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: FleetAdmin_ListProcessIDs_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FleetAdminServer).ListProcessIDs(ctx, req.(*ListProcessIDsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _FleetAdmin_RemoveMembers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveMembersRequest)
 	if err := dec(in); err != nil {
@@ -412,24 +358,6 @@ func _FleetAdmin_RemoveMembers_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FleetAdminServer).RemoveMembers(ctx, req.(*RemoveMembersRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _FleetAdmin_GetSettingVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetSettingVersionsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(FleetAdminServer).GetSettingVersions(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: FleetAdmin_GetSettingVersions_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FleetAdminServer).GetSettingVersions(ctx, req.(*GetSettingVersionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -514,16 +442,8 @@ var FleetAdmin_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*FleetAdminServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "ListProcessIDs",
-			Handler:    _FleetAdmin_ListProcessIDs_Handler,
-		},
-		{
 			MethodName: "RemoveMembers",
 			Handler:    _FleetAdmin_RemoveMembers_Handler,
-		},
-		{
-			MethodName: "GetSettingVersions",
-			Handler:    _FleetAdmin_GetSettingVersions_Handler,
 		},
 		{
 			MethodName: "SetMaxStaleness",

@@ -25,7 +25,7 @@ import (
 var (
 	errNotVoter     = errors.New("this node is not a voter")
 	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, consensus.ErrChangeInProgress,
-		voter.ErrNotRunning, voter.ErrMembershipChanged, errDowntimeChanged}
+		voter.ErrNotRunning, voter.ErrMembershipChanged}
 )
 
 // Server implements peerpb.AdminServer. A node that cannot carry out a request

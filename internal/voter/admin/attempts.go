@@ -23,7 +23,7 @@ var errPreviousRelease = errors.New("the node runs an earlier release; upgrade o
 
 // Attempts is the state that the attempts of one command share.
 type Attempts struct {
-	// header is nil until a voter has issued one, and after a conflict.
+	// header is nil until a voter has issued one, and once the journal has decided it.
 	header            *peerpb.CommandHeader
 	hasUnknownOutcome bool
 }
@@ -59,10 +59,13 @@ func (c trackedConnection) Invoke(ctx context.Context, method string, request, r
 		}
 		c.attempts.header = cmp.Or(c.attempts.header, header)
 		err = c.sendAttempt(ctx, method, copyWithHeader(command, c.attempts.header), response, options)
-		if !errors.Is(err, errCommandConflict) {
+		isConflict := errors.Is(err, errCommandConflict)
+		if err == nil || isConflict {
+			*c.attempts = Attempts{} // The journal has decided the request ID, and with it every earlier attempt.
+		}
+		if !isConflict {
 			return err
 		}
-		*c.attempts = Attempts{} // The journal has refused the request ID, and with it every earlier attempt.
 	}
 }
 
