@@ -129,7 +129,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterCursor uin
 				update.Header = last
 				update.Cursor = max(last.Cursor, w.fixStartCursor(0))
 				if !last.Stale {
-					update.Stale, update.StaleReason = true, fmt.Sprintf("no response from a node for %v", lastTimeout)
+					update.Stale, update.StaleReason = true, c.addConnectionError(fmt.Errorf("no response from a node for %v", lastTimeout)).Error()
 				}
 			}
 			if update.Cursor != 0 && update.Header != last && !yield(update.Update, nil) {

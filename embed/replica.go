@@ -39,6 +39,8 @@ type Options struct {
 	HTTPListen string
 	// The TLS files are PEM files; set all or none. The certificate needs the replica role.
 	TLSCAFile, TLSCertificateFile, TLSKeyFile string
+	// TLSClientCAFile, if set, holds further CAs, which can sign only for clients.
+	TLSClientCAFile string
 	// Insecure allows a Listen address other than loopback without TLS.
 	Insecure bool
 	// Logger defaults to slog.Default. It is called from a separate goroutine; if it blocks, records are dropped.
@@ -63,7 +65,7 @@ func Start(ctx context.Context, options Options) (*Replica, error) {
 		Region: options.Region, Join: options.Join, Cluster: options.Cluster, Advertise: options.Advertise,
 		Common: config.Common{
 			Name: options.Name, DataDirectory: options.DataDirectory, Listen: options.Listen, HTTPListen: options.HTTPListen, Insecure: options.Insecure,
-			TLS: config.TLS{CAFile: options.TLSCAFile, CertificateFile: options.TLSCertificateFile, KeyFile: options.TLSKeyFile},
+			TLS: config.TLS{CAFile: options.TLSCAFile, CertificateFile: options.TLSCertificateFile, KeyFile: options.TLSKeyFile, ClientCAFile: options.TLSClientCAFile},
 		},
 	}
 	logs := logqueue.New(cmp.Or(options.Logger, slog.Default()).Handler())

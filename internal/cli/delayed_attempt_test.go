@@ -107,7 +107,7 @@ func TestDelayedRequestUndoesNoWithdrawal(t *testing.T) {
 		shell.applyGrants(withoutBaseVersion, exitSuccess)
 		err := replayRequest()
 		require.Equal(t, withBaseVersion, shell.runCommand("admin permissions show", "", exitSuccess))
-		require.ErrorContains(t, err, "was saved first")
+		require.NoError(t, err)
 	}
 }
 

@@ -21,11 +21,11 @@ import (
 func newPermissionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "permissions",
-		Short: "Replace, print or approve the grants of the whole cluster",
+		Short: "Change, print or approve the grants of the whole cluster",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newApplyPermissionsCommand(), newShowPermissionsCommand(), newApprovePermissionsCommand())
+	command.AddCommand(newGrantCommand(), newWithdrawCommand(), newAuditCommand(), newApplyPermissionsCommand(), newShowPermissionsCommand(), newApprovePermissionsCommand())
 	return command
 }
 
@@ -36,7 +36,9 @@ func newApplyPermissionsCommand() *cobra.Command {
 		Long: `Replace all grants with those in FILE, and wait until every node enforces them.
 
 A file from "permissions show" has a base_version, and is refused if the grants
-have changed since. A file without one replaces whatever grants are in force.`,
+have changed since. A file without one replaces whatever grants are in force.
+
+Only the difference is written, in atomic steps of up to 1,000 grants or 256 KiB.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addPolicyChangeFlags(command)
@@ -45,16 +47,12 @@ have changed since. A file without one replaces whatever grants are in force.`,
 		if err != nil {
 			return err
 		}
-		grantCount := len(grants.ListGrants())
-		if grantCount == 0 {
+		if len(grants.ListRows()) == 0 {
 			if err := checkFileHasSettings(arguments[0]); err != nil {
 				return err
 			}
 		}
-		replacement := grantsReplacement{
-			request: &peerpb.ReplaceGrantsRequest{Grants: []byte(grants.GetRow().Value), BaseVersion: baseVersion}, grantsVersion: grants.GetVersion(),
-		}
-		return flags.changePolicy(policyChangeReport{GrantCount: &grantCount}, replacement.saveGrants)
+		return flags.applyGrants(command.Context(), grants, baseVersion)
 	}
 	return command
 }
@@ -124,28 +122,22 @@ func newShowPermissionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show", Short: "Print the grants as a file for apply, and the revoked certificates as comments", Args: cobra.NoArgs}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			policy, err := voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{})
-			if err != nil {
-				return err
-			}
-			return printPolicy(command.OutOrStdout(), flags.isJSON(), policy)
-		})
+		policy, grants, err := fetchPolicy(command.Context(), flags)
+		if err != nil {
+			return err
+		}
+		return printPolicy(command.OutOrStdout(), flags.isJSON(), policy, grants)
 	}
 	return command
 }
 
-func printPolicy(output io.Writer, asJSON bool, policy *peerpb.Policy) error {
-	grants, err := access.ParseGrants(string(policy.Grants))
-	if err != nil {
-		return fmt.Errorf("the grants in the journal: %w", err)
-	}
+func printPolicy(output io.Writer, asJSON bool, policy *peerpb.Policy, grants *access.Grants) error {
 	if asJSON {
 		return jsonl.WriteLine(output, map[string]any{
-			"base_version": grants.GetVersion(), "grants": grants.ListGrants(), "revocations": policy.Revocations, "under_review": policy.IsUnderReview,
+			"base_version": policy.GrantsVersion, "grants": grants.ListGrants(), "revocations": policy.Revocations, "under_review": policy.IsUnderReview,
 		})
 	}
-	text, err := toml.Marshal(auth.GrantsFile{BaseVersion: new(grants.GetVersion()), Grants: grants.ListGrants()})
+	text, err := toml.Marshal(auth.GrantsFile{BaseVersion: &policy.GrantsVersion, Grants: grants.ListGrants()})
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func TestOnlyOneOfConcurrentEditsIsApplied(t *testing.T) {
 	var commandLines []string
 	for i := range 16 {
 		path := filepath.Join(t.TempDir(), "permissions.toml")
-		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s[[grants]]\nclient = 'team-%d'\n", base, i), 0o600))
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s[[grants]]\nclient = 'team-%d'\nread = ['a']\n", base, i), 0o600))
 		commandLines = append(commandLines, "admin permissions apply "+path)
 	}
 	require.Equal(t, map[int]int{exitSuccess: 1, exitRefused: len(commandLines) - 1}, shell.runConcurrently(commandLines))

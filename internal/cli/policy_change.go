@@ -43,6 +43,11 @@ func (f *policyChangeFlags) changePolicy(report policyChangeReport, saveChange f
 	if err != nil {
 		return err
 	}
+	return f.confirmChange(report, change)
+}
+
+// confirmChange prints a saved change, and waits until the fleet enforces it.
+func (f *policyChangeFlags) confirmChange(report policyChangeReport, change *peerpb.PolicyChange) error {
 	output, fields := f.command.OutOrStdout(), append([]field{{"outcome", "saved"}, {"cursor", change.Cursor}}, report.listFields()...)
 	if !f.waitsForFleet {
 		return printFields(output, f.isJSON(), fields)

@@ -53,7 +53,9 @@ type Node struct {
 	fs          vfs.FS
 	clock       clock.Clock
 
-	credentials    *auth.Credentials
+	credentials *auth.Credentials
+	// seedError is the invalid grant in the permissions file at the start, if any.
+	seedError      error
 	permissions    *auth.Permissions
 	connections    *auth.Connections
 	securityStatus atomic.Pointer[securityStatus]
@@ -113,6 +115,9 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 		return err
 	}
 	if err := n.openStore(); err != nil {
+		return err
+	}
+	if err := n.checkSeed(); err != nil {
 		return err
 	}
 	n.assembleParts(replication, entry)

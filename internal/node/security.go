@@ -24,11 +24,15 @@ import (
 )
 
 const (
+	adminPrefix       = "/tidemark.peer.v1.Admin/"
 	consensusPrefix   = "/tidemark.peer.v1.Consensus/"
 	replicationPrefix = "/tidemark.peer.v1.Replication/"
 )
 
-var nodeRoles = []auth.Role{auth.RoleVoter, auth.RoleReplica}
+var (
+	nodeRoles    = []auth.Role{auth.RoleVoter, auth.RoleReplica}
+	managerRoles = []auth.Role{auth.RoleAdministrator, auth.RoleClient}
+)
 
 // rolesByMethodPrefix says who may call each gRPC service. The longest prefix counts, and a method that matches none is denied.
 var rolesByMethodPrefix = map[string][]auth.Role{
@@ -39,14 +43,17 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	"/tidemark.peer.v1.History/":                    nodeRoles,
 	"/tidemark.peer.v1.HistoryFiles/":               {auth.RoleVoter},
 	"/tidemark.peer.v1.Inspection/":                 {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
-	"/tidemark.peer.v1.Admin/":                      {auth.RoleAdministrator},
+	adminPrefix:                                     {auth.RoleAdministrator},
 	"/tidemark.peer.v1.FleetAdmin/":                 {auth.RoleAdministrator},
 	peerpb.Fleet_SendReports_FullMethodName:         nodeRoles,
 	peerpb.Fleet_ForwardRegistration_FullMethodName: nodeRoles,
 	peerpb.Fleet_ListMembers_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator},
+	// A client must manage some prefix.
+	peerpb.Admin_GetCommandHeader_FullMethodName: append([]auth.Role{auth.RoleRemover}, managerRoles...),
+	peerpb.Admin_GetPolicy_FullMethodName:        managerRoles,
+	peerpb.Admin_ReplaceGrants_FullMethodName:    managerRoles,
 	// A remover probes to find a voter.
 	peerpb.Inspection_Probe_FullMethodName:         {auth.RoleVoter, auth.RoleReplica, auth.RoleAdministrator, auth.RoleRemover},
-	peerpb.Admin_GetCommandHeader_FullMethodName:   {auth.RoleAdministrator, auth.RoleRemover},
 	peerpb.FleetAdmin_RemoveMembers_FullMethodName: {auth.RoleAdministrator, auth.RoleRemover},
 	// The service checks these against the permissions.
 	"/tidemark.v1.":  auth.Roles,
@@ -62,6 +69,9 @@ func (n *Node) loadSecurity() (err error) {
 		return fmt.Errorf("certificate %s: %w", n.settings.TLS.CertificateFile, err)
 	}
 	fileGrants, err := auth.LoadGrants(n.settings.PermissionsFile)
+	if _, isInvalid := errors.AsType[auth.InvalidGrantError](err); isInvalid {
+		fileGrants, n.seedError, err = access.NewGrants(), err, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -75,6 +85,14 @@ func (n *Node) loadSecurity() (err error) {
 	})
 	n.connections = auth.NewConnections(n.credentials, n.permissions, n.logger)
 	n.securityStatus.Store(&securityStatus{})
+	return nil
+}
+
+// checkSeed returns an error if this node could seed the journal from an invalid permissions file. Otherwise such a file only causes a warning.
+func (n *Node) checkSeed() error {
+	if n.identity.IsVoter && !access.IsSeeded(n.store.GetHead().State) {
+		return n.seedError
+	}
 	return nil
 }
 
@@ -174,6 +192,11 @@ func (n *Node) checkCaller(caller identity.Client, target string, allowedRoles [
 	switch {
 	case !slices.Contains(allowedRoles, auth.Role(caller.Role)):
 		err = fmt.Errorf("%v may not call %.200q, which needs a role in %q", caller, target, allowedRoles)
+	case caller.Role == identity.RoleClient && strings.HasPrefix(target, adminPrefix):
+		rights := n.permissions.GetPolicy().GetRights(caller)
+		if denial := rights.CheckAnyManage(); denial != nil {
+			err = fmt.Errorf("%v may not call %q: %w", caller, target, denial)
+		}
 	case target == api.Tidemark_StreamWrites_FullMethodName, strings.HasPrefix(target, consensusPrefix):
 		// These check each message, so that a client gets an outcome, and a replaced voter learns of its replacement.
 	default:

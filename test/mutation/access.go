@@ -31,7 +31,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: apply an edit of outdated grants",
-		[]edit{{"model/access/version.go", "version != *baseVersion &&", "false &&"}},
+		[]edit{{"model/access/version.go", "version != *baseVersion {", "false {"}},
 		"cli.TestApplyRefusesAnEditOfOutdatedGrants",
 	},
 	{

@@ -1,145 +1,145 @@
 package access
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
-	"iter"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
-	"github.com/dosmark/tidemark/internal/model/identity"
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
-const (
-	// grantsKey names the row of clusterstate.Permissions that holds all grants, so that they are replaced atomically.
-	grantsKey    = "grants"
-	wildcardName = "*"
-	minGrantSize = 4
-)
+// summaryKey names the row of clusterstate.Permissions that holds a summary. So that table changes with every grant.
+const summaryKey = "summary"
 
-// Grant is one table of a permissions file.
-type Grant struct {
-	// Exactly one of Client and Replica names the holder; "*" is everyone with that role.
-	Client  string `toml:"client,omitempty" json:"client,omitempty"`
-	Replica string `toml:"replica,omitempty" json:"replica,omitempty"`
-	// Read and Write are key prefixes; "" is every key.
-	Read  []string `toml:"read,omitempty" json:"read,omitempty"`
-	Write []string `toml:"write,omitempty" json:"write,omitempty"`
+var grantTables = [...]clusterstate.Table{clusterstate.Grants, clusterstate.GrantTemplates}
+
+// summary holds the sums of the hashes and of the sizes of all rows of grantTables.
+type summary struct{ digest, size uint64 }
+
+func getSummary(state *clusterstate.State) summary {
+	decoder := wire.NewDecoder([]byte(state.GetRows(clusterstate.Permissions).GetValue(summaryKey)), 0)
+	return summary{decoder.ReadUvarint(), decoder.ReadUvarint()}
 }
 
-// Grants is an immutable list of grants, indexed by holder.
-//
-// Its encoding is the number of grants, then four sized fields for each: the client, the
-// replica, the readable prefixes and the writable prefixes. Each prefix is sized too.
+func summarizeRow(row clusterstate.Change) summary {
+	if row.Value == "" {
+		return summary{}
+	}
+	return summary{xxh3.HashStringSeed(row.Value, xxh3.HashStringSeed(row.Key, uint64(row.Table))), uint64(len(row.Key) + len(row.Value))}
+}
+
+// appendSummary appends the summary of state after rows, which must have distinct keys.
+func appendSummary(state *clusterstate.State, rows []clusterstate.Change) []clusterstate.Change {
+	total := getSummary(state)
+	for _, row := range rows {
+		added, removed := summarizeRow(row), summarizeRow(state.GetRow(row.Table, row.Key))
+		total = summary{total.digest + added.digest - removed.digest, total.size + added.size - removed.size}
+	}
+	value := binary.AppendUvarint(binary.AppendUvarint(nil, total.digest), total.size)
+	return append(slices.Clip(rows), clusterstate.Change{Table: clusterstate.Permissions, Key: summaryKey, Value: string(value)})
+}
+
+// Grants is an immutable set of grants. It shares the tables of a cluster state, so a change of one grant copies no other.
 type Grants struct {
-	encoded  string
-	hash     uint64
-	byHolder map[holder]prefixLists
+	state     *clusterstate.State
+	templates *templateNode
+	// everyClient is the grant of the client "*".
+	everyClient ruleList
+	digest      uint64
+	// listHash is the hash of the argument of ParseGrants, or else 0.
+	listHash uint64
 }
 
-type holder struct{ role, name string }
+var noGrants = NewGrants()
 
-type prefixLists struct{ readable, writable prefixList }
-
-// prefixList is searched in its encoded form, so that the writer indexes 40,000 grants in milliseconds.
-type prefixList []byte
-
-// NewGrants indexes list.
+// NewGrants returns the union of list. It validates nothing.
 func NewGrants(list ...Grant) *Grants {
-	encoded := binary.AppendUvarint(nil, uint64(len(list)))
+	var rows []clusterstate.Change
+	indexByKey := make(map[clusterstate.Change]int, len(list))
 	for _, grant := range list {
-		encoded = wire.AppendSized(wire.AppendSized(encoded, grant.Client), grant.Replica)
-		encoded = wire.AppendSized(wire.AppendSized(encoded, encodePrefixes(grant.Read)), encodePrefixes(grant.Write))
-	}
-	grants, _ := ParseGrants(string(encoded))
-	return grants
-}
-
-// ParseGrants decodes the value of Grants.GetRow. With an error it returns grants that allow nothing.
-func ParseGrants(encoded string) (*Grants, error) {
-	count, _ := binary.ReadUvarint(strings.NewReader(encoded))
-	byHolder := make(map[holder]prefixLists, min(count, uint64(len(encoded)/minGrantSize)))
-	err := visitGrants(encoded, func(client, replica string, added prefixLists) {
-		key := holder{identity.RoleClient, client}
-		if replica != "" {
-			key = holder{identity.RoleReplica, replica}
-		}
-		if earlier, isRepeated := byHolder[key]; isRepeated {
-			added = prefixLists{append(earlier.readable, added.readable...), append(earlier.writable, added.writable...)}
-		}
-		byHolder[key] = added
-	})
-	if err != nil {
-		return NewGrants(), err
-	}
-	return &Grants{encoded: encoded, hash: xxh3.HashString(encoded), byHolder: byHolder}, nil
-}
-
-// GetHash returns the same value for equal grants on every node. g may be nil.
-func (g *Grants) GetHash() uint64 {
-	if g == nil {
-		return 0
-	}
-	return g.hash
-}
-
-func visitGrants(encoded string, visit func(client, replica string, lists prefixLists)) error {
-	decoder := wire.NewDecoder([]byte(encoded), 0)
-	for count := decoder.ReadUvarint(); count > 0 && decoder.GetError() == nil; count-- {
-		visit(string(decoder.ReadSized()), string(decoder.ReadSized()), prefixLists{decoder.ReadSized(), decoder.ReadSized()})
-	}
-	return decoder.GetError()
-}
-
-// GetRow returns the change that puts the grants in force.
-func (g *Grants) GetRow() clusterstate.Change {
-	return clusterstate.Change{Table: clusterstate.Permissions, Key: grantsKey, Value: g.encoded}
-}
-
-// ListGrants returns the arguments of NewGrants.
-func (g *Grants) ListGrants() []Grant {
-	list := []Grant{}
-	_ = visitGrants(g.encoded, func(client, replica string, lists prefixLists) { // ParseGrants has accepted it.
-		list = append(list, Grant{Client: client, Replica: replica, Read: lists.readable.decodePrefixes(), Write: lists.writable.decodePrefixes()})
-	})
-	return list
-}
-
-func encodePrefixes(prefixes []string) (list []byte) {
-	for _, prefix := range prefixes {
-		list = wire.AppendSized(list, prefix)
-	}
-	return list
-}
-
-// listPrefixes stops at a malformed prefix, which would otherwise read as "", every key.
-func (l prefixList) listPrefixes() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for decoder := wire.NewDecoder(l, 0); decoder.HasRemaining(); {
-			if prefix := decoder.ReadSized(); decoder.GetError() != nil || !yield(prefix) {
-				return
+		for _, row := range grant.ListRows() {
+			key := clusterstate.Change{Table: row.Table, Key: row.Key}
+			if index, isRepeated := indexByKey[key]; isRepeated {
+				rows[index].Value += row.Value
+			} else {
+				indexByKey[key], rows = len(rows), append(rows, row)
 			}
 		}
 	}
-}
-
-func (l prefixList) decodePrefixes() (prefixes []string) {
-	for prefix := range l.listPrefixes() {
-		prefixes = append(prefixes, string(prefix))
+	for i := range rows {
+		rows[i].Value = encodeRules(decodeRules(rows[i].Value))
 	}
-	return prefixes
+	return NewGrantsFromRows(rows)
 }
 
-// coversRange reports whether one prefix covers all of keys.
-func (l prefixList) coversRange(keys kv.Range) bool {
-	for prefix := range l.listPrefixes() {
-		if bytes.HasPrefix(keys.Key, prefix) && (keys.IsSingleKey() || kv.NewPrefixRange(prefix).ContainsRange(keys)) {
-			return true
+// NewGrantsFromRows is the inverse of Grants.ListRows.
+func NewGrantsFromRows(rows []clusterstate.Change) *Grants {
+	return indexGrants(new(clusterstate.State).ApplyChanges(appendSummary(nil, rows)...), nil)
+}
+
+// indexGrants returns the grants in the rows of state. previous may be nil.
+func indexGrants(state *clusterstate.State, previous *Grants) *Grants {
+	grants := &Grants{state: state, digest: getSummary(state).digest}
+	grants.everyClient = grants.getRules("", wildcardName)
+	templateRows := state.GetRows(clusterstate.GrantTemplates)
+	if previous != nil && previous.state.GetRows(clusterstate.GrantTemplates) == templateRows {
+		grants.templates = previous.templates
+	} else {
+		grants.templates = indexTemplates(templateRows)
+	}
+	return grants
+}
+
+func (g *Grants) getRules(replica, client string) ruleList {
+	return ruleList(g.state.GetRows(clusterstate.Grants).GetValue(encodeRowKey(replica, client)))
+}
+
+// matchClient returns the rules of the grants that name client, exactly or by a template.
+func (g *Grants) matchClient(replica, client string) ruleList {
+	rules := g.getRules(replica, client)
+	if root := g.templates.literals[replica]; root != nil {
+		rules += ruleList(root.appendMatches(make([]byte, 0, 128), strings.Split(client, "/"), make([]string, 0, 4)))
+	}
+	return rules
+}
+
+// GetDigest returns the same value for equal sets of grants.
+func (g *Grants) GetDigest() uint64 { return g.digest }
+
+// GetHash returns the same value for the grants of one cluster state on every node, also one of the previous release.
+func (g *Grants) GetHash() uint64 { return cmp.Or(g.listHash, g.digest) }
+
+// ListRows returns the rows of all grants.
+func (g *Grants) ListRows() (rows []clusterstate.Change) {
+	for _, table := range grantTables {
+		for key, value := range g.state.GetRows(table).ListFrom("") {
+			rows = append(rows, clusterstate.Change{Table: table, Key: key, Value: value})
 		}
 	}
-	return false
+	return rows
+}
+
+// ListGrants returns one grant for each row.
+func (g *Grants) ListGrants() []Grant {
+	list := []Grant{}
+	for _, row := range g.ListRows() {
+		list = append(list, decodeGrant(row))
+	}
+	return list
+}
+
+// listDifference returns the changes that turn g into target. The removals come
+// last, so that a client keeps its access while a template replaces its own grant.
+func (g *Grants) listDifference(target *Grants) []clusterstate.Change {
+	changes := slices.DeleteFunc(target.ListRows(), func(row clusterstate.Change) bool { return g.state.GetRow(row.Table, row.Key) == row })
+	for _, row := range g.ListRows() {
+		if replacement := target.state.GetRow(row.Table, row.Key); replacement.Value == "" {
+			changes = append(changes, replacement)
+		}
+	}
+	return changes
 }

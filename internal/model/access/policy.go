@@ -24,7 +24,7 @@ type Policy struct {
 	Grants *Grants
 	// Revocations has the rows of NewKeyRevocation, NewNameRevocation and NewReview.
 	Revocations *clusterstate.Rows
-	// IsInJournal is false while Grants come from a node's file, in a cluster of format version 1.
+	// IsInJournal is false while Grants come from a node's file, until the node has the grants that the writer has seeded.
 	IsInJournal bool
 }
 
@@ -42,46 +42,96 @@ type decodedGrants struct {
 
 // GetPolicy returns the policy of state, with fileGrants if state has no grants yet.
 func (c *PolicyCache) GetPolicy(state *clusterstate.State, fileGrants *Grants) Policy {
-	policy := Policy{Grants: fileGrants, Revocations: state.GetRows(clusterstate.Revocations)}
-	if rows := state.GetRows(clusterstate.Permissions); rows.GetCount() > 0 {
-		latest := c.latest.Load()
-		if latest == nil || latest.rows != rows {
-			latest = c.decodeGrants(rows)
-		}
-		policy.Grants, policy.IsInJournal = latest.grants, true
+	revocations := state.GetRows(clusterstate.Revocations)
+	if !IsSeeded(state) {
+		return Policy{Grants: fileGrants, Revocations: revocations}
 	}
-	return policy
+	latest := c.latest.Load()
+	if latest == nil || latest.rows != state.GetRows(clusterstate.Permissions) {
+		latest = c.decodeGrants(state)
+	}
+	return Policy{Grants: latest.grants, Revocations: revocations, IsInJournal: true}
 }
 
-func (c *PolicyCache) decodeGrants(rows *clusterstate.Rows) *decodedGrants {
+func (c *PolicyCache) decodeGrants(state *clusterstate.State) *decodedGrants {
 	c.decodeMutex.Lock()
 	defer c.decodeMutex.Unlock()
-	if latest := c.latest.Load(); latest == nil || latest.rows != rows {
-		grants, _ := ParseGrants(rows.GetValue(grantsKey)) // A malformed row grants nothing, and an administrator can replace it.
-		c.latest.Store(&decodedGrants{rows, grants})
+	latest, rows := cmp.Or(c.latest.Load(), &decodedGrants{grants: noGrants}), state.GetRows(clusterstate.Permissions)
+	switch list := rows.GetValue(grantsKey); {
+	case latest.rows == rows:
+	case list != "":
+		grants, _ := ParseGrants(list) // A malformed row grants nothing, and an administrator can replace it.
+		latest = &decodedGrants{rows, grants}
+	default:
+		latest = &decodedGrants{rows, indexGrants(state, latest.grants)}
 	}
-	return c.latest.Load()
+	c.latest.Store(latest)
+	return latest
 }
 
-// Rights is what one identity may do under one Policy. Its checks need no lookup.
+// IsSeeded reports whether a writer has put grants in state, even if there were none.
+func IsSeeded(state *clusterstate.State) bool {
+	return state.GetRows(clusterstate.Permissions).GetCount() > 0
+}
+
+// Rights is what one identity may do under one Policy. Its checks need no lookup. Two values
+// that compare equal decide alike, and a change of other identities' grants leaves it equal.
 type Rights struct {
-	caller        identity.Client
-	revocation    error
-	own, wildcard prefixLists
+	caller     identity.Client
+	revocation error
+	// own holds the rules for the caller's name, and wildcard those for everyone with its role.
+	own, wildcard ruleList
 	// A replica reads every key, since it holds a copy.
 	readsAll, writesAll bool
 }
 
 // GetRights returns the rights of caller, who has none without a certificate.
 func (p Policy) GetRights(caller identity.Client) Rights {
-	if err := p.CheckCertificate(caller); err != nil {
-		return Rights{caller: caller, revocation: err}
+	return p.GetForwardingRights(caller, identity.Client{})
+}
+
+// GetForwardingRights returns the rights of caller when it writes in the name of origin.
+func (p Policy) GetForwardingRights(caller, origin identity.Client) Rights {
+	rights := Rights{caller: caller, revocation: p.CheckCertificate(caller)}
+	if rights.revocation != nil {
+		return rights
 	}
-	writesAll := caller.Role == identity.RoleVoter || caller.Role == identity.RoleAdministrator
-	return Rights{
-		caller: caller, writesAll: writesAll, readsAll: writesAll || caller.Role == identity.RoleReplica,
-		own: p.Grants.byHolder[holder{caller.Role, caller.Name}], wildcard: p.Grants.byHolder[holder{caller.Role, wildcardName}],
+	switch caller.Role {
+	case identity.RoleVoter, identity.RoleAdministrator:
+		rights.readsAll, rights.writesAll = true, true
+	case identity.RoleClient:
+		rights.own, rights.wildcard = p.Grants.matchClient("", caller.Name), p.Grants.everyClient
+	case identity.RoleReplica:
+		rights.readsAll, rights.own, rights.wildcard = true, p.getReplicaRules(caller.Name, origin), p.getReplicaRules(wildcardName, origin)
 	}
+	return rights
+}
+
+func (p Policy) getReplicaRules(replica string, origin identity.Client) ruleList {
+	if replica == "" { // Those rows are the clients' own grants.
+		return ""
+	}
+	rules := p.Grants.getRules(replica, wildcardName)
+	if origin.Role == identity.RoleClient {
+		rules += p.Grants.matchClient(replica, origin.Name)
+	}
+	return rules
+}
+
+func (r *Rights) coversRange(requested action, keys kv.Range) bool {
+	return r.own.coversRange(requested, keys) || r.wildcard.coversRange(requested, keys)
+}
+
+func (r *Rights) listPrefixes(allowed action) []string {
+	return append(r.own.listPrefixes(allowed), r.wildcard.listPrefixes(allowed)...)
+}
+
+// ListReadablePrefixes returns the prefixes that CheckRead allows. They may overlap.
+func (r *Rights) ListReadablePrefixes() []string {
+	if r.readsAll {
+		return []string{""}
+	}
+	return r.listPrefixes(actionRead)
 }
 
 // CheckCertificate is Policy.CheckCertificate.
@@ -89,26 +139,26 @@ func (r *Rights) CheckCertificate() error { return r.revocation }
 
 // CheckRead returns an error unless one readable prefix covers all of keys.
 func (r *Rights) CheckRead(keys kv.Range) error {
-	if r.readsAll || r.own.readable.coversRange(keys) || r.wildcard.readable.coversRange(keys) {
+	if r.readsAll || r.coversRange(actionRead, keys) {
 		return nil
 	}
-	return r.newDenial("read", keys)
+	return r.newDenial("read", keys.String())
 }
 
 // CheckWrite returns an error unless one writable prefix covers all of keys.
 func (r *Rights) CheckWrite(keys kv.Range) error {
-	if r.writesAll || r.own.writable.coversRange(keys) || r.wildcard.writable.coversRange(keys) {
+	if r.writesAll || r.coversRange(actionWrite, keys) {
 		return nil
 	}
-	return r.newDenial("write", keys)
+	return r.newDenial("write", keys.String())
 }
 
 // CheckAnyWrite returns an error unless the caller may write some key.
 func (r *Rights) CheckAnyWrite() error {
-	if r.writesAll || len(r.own.writable)+len(r.wildcard.writable) > 0 {
+	if r.writesAll || len(r.listPrefixes(actionWrite)) > 0 {
 		return nil
 	}
-	return cmp.Or[error](r.revocation, &MissingGrantError{Caller: r.caller, Action: "write", Keys: "any key"})
+	return r.newDenial("write", "any key")
 }
 
 // CheckCompact returns an error unless the caller may write every key, since compaction affects all of them.
@@ -165,11 +215,11 @@ func (r *Rights) CheckLeaseOwner(owner identity.Client) error {
 	return fmt.Errorf("%w: the lease does not belong to %v", ErrDenied, r.caller)
 }
 
-func (r *Rights) newDenial(action string, keys kv.Range) error {
+func (r *Rights) newDenial(action, keys string) error {
 	if r.revocation != nil {
 		return r.revocation
 	}
-	return &MissingGrantError{Caller: r.caller, Action: action, Keys: keys.String()}
+	return &MissingGrantError{Caller: r.caller, Action: action, Keys: keys}
 }
 
 // MissingGrantError names the grant that a call lacks. It wraps ErrDenied.
@@ -182,7 +232,7 @@ type MissingGrantError struct {
 func (e *MissingGrantError) Error() string {
 	message := fmt.Sprintf("%v: %v may not %s %s", ErrDenied, e.Caller, e.Action, e.Keys)
 	if e.Caller.Role == identity.RoleReplica {
-		message += fmt.Sprintf(", so it cannot forward the write: that needs a grant with replica = %q and a write prefix that covers it", e.Caller.Name)
+		message += fmt.Sprintf(", so it cannot forward the write: that needs a grant with replica = %q and a write prefix that covers it, which lists this client or none", e.Caller.Name)
 	}
 	return message
 }

@@ -109,3 +109,11 @@ func (p Policy) ListRevocations() (revocations []Revocation) {
 	}
 	return revocations
 }
+
+// DescribeRevocationRow returns the text of a change of clusterstate.Revocations, for the audit trail.
+func DescribeRevocationRow(row clusterstate.Change) string {
+	if row.Key == reviewKey {
+		return "end of the review after a restore"
+	}
+	return row.Value
+}

@@ -16,8 +16,8 @@ const (
 	versionSize = 8
 )
 
-// GetVersion returns a hash of the grants.
-func (g *Grants) GetVersion() string { return computeVersion(g.encoded) }
+// GetVersion returns a hash of the value of GetRow.
+func (g *Grants) GetVersion() string { return computeVersion(g.GetRow().Value) }
 
 func computeVersion(encodedGrants string) string {
 	hash := sha256.Sum256([]byte(encodedGrants))
@@ -34,8 +34,8 @@ func GetGrantsNonce(state *clusterstate.State) string {
 	return state.GetRows(clusterstate.Permissions).GetValue(versionKey)
 }
 
-// ListRows returns the changes that replace the grants in force with g.
-func (g *Grants) ListRows() []clusterstate.Change {
+// ListReplacementRows returns the changes that replace the grants in force with g, in format version 3.
+func (g *Grants) ListReplacementRows() []clusterstate.Change {
 	return []clusterstate.Change{g.GetRow(), {Table: clusterstate.Permissions, Key: versionKey, Value: rand.Text()}}
 }
 
@@ -44,9 +44,17 @@ func (g *Grants) ListRows() []clusterstate.Change {
 // A nil baseVersion matches any grants.
 func (g *Grants) NewReplacementCondition(state *clusterstate.State, baseVersion *string) (clusterstate.Change, error) {
 	version := GetGrantsVersion(state)
-	if baseVersion != nil && version != *baseVersion && version != g.GetVersion() {
-		return clusterstate.Change{}, fmt.Errorf("the file is an edit of version %.64q of the grants, but they have since changed to version %q: "+
-			"repeat the edit on the output of tidemark admin permissions show, or delete base_version to discard that change", *baseVersion, version)
+	if err := CheckBaseVersion(baseVersion, version); err != nil && version != g.GetVersion() {
+		return clusterstate.Change{}, err
 	}
 	return state.GetRow(clusterstate.Permissions, versionKey), nil
+}
+
+// CheckBaseVersion returns an error if baseVersion is set and is not version.
+func CheckBaseVersion(baseVersion *string, version string) error {
+	if baseVersion != nil && version != *baseVersion {
+		return fmt.Errorf("the file is an edit of version %.64q of the grants, but they have since changed to version %q: "+
+			"repeat the edit on the output of tidemark admin permissions show, or delete base_version to discard that change", *baseVersion, version)
+	}
+	return nil
 }

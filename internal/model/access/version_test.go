@@ -12,11 +12,11 @@ import (
 func TestDelayedReplacementFailsAfterTheGrantsAreChangedBack(t *testing.T) {
 	withdrawn, granted := access.NewGrants(), access.NewGrants(access.Grant{Client: "contractor", Read: []string{""}})
 	for _, baseVersion := range []*string{new(withdrawn.GetVersion()), nil} {
-		state := new(clusterstate.State).ApplyChanges(withdrawn.ListRows()...)
+		state := new(clusterstate.State).ApplyChanges(withdrawn.ListReplacementRows()...)
 		expected, err := granted.NewReplacementCondition(state, baseVersion)
 		require.NoError(t, err)
 		require.Equal(t, expected, state.GetRow(expected.Table, expected.Key))
-		state = state.ApplyChanges(granted.ListRows()...).ApplyChanges(withdrawn.ListRows()...)
+		state = state.ApplyChanges(granted.ListReplacementRows()...).ApplyChanges(withdrawn.ListReplacementRows()...)
 		require.NotEqual(t, expected, state.GetRow(expected.Table, expected.Key))
 	}
 }

@@ -78,6 +78,9 @@ func (b *Builder) Upgrade(formatVersion uint32) {
 	b.cluster.FormatVersion = max(b.cluster.FormatVersion, formatVersion)
 }
 
+// GetWallTime returns the wall time of the open batch.
+func (b *Builder) GetWallTime() time.Time { return time.Unix(0, b.unixNanoseconds) }
+
 // AdvanceTime adds elapsed to the uptime, and sets the wall time of the batches from the open one on.
 func (b *Builder) AdvanceTime(elapsed time.Duration, wallTime time.Time) {
 	b.cluster.Uptime += elapsed

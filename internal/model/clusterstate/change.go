@@ -26,6 +26,10 @@ const (
 	ExpiredMembers
 	// PrefixLocks has a row for each locked key range, under its first key.
 	PrefixLocks
+	// Grants, GrantTemplates and Audit need format version 4.
+	Grants
+	GrantTemplates
+	Audit
 
 	tableCount
 )

@@ -167,9 +167,9 @@ func TestNodeCertificateWithoutTheServerUsageIsRefused(t *testing.T) {
 }
 
 func TestLetterCaseInAPermissionsFileDropsNoGrant(t *testing.T) {
-	grants, _, err := parseGrantsFile("a.toml", []byte("[[grants]]\nclient = 'a'\n[[Grants]]\n'Client' = 'B'\nREAD = ['C']\n"))
+	grants, _, err := parseGrantsFile("a.toml", []byte("[[grants]]\nclient = 'a'\nread = ['d']\n[[Grants]]\n'Client' = 'B'\nREAD = ['C']\n"))
 	require.NoError(t, err)
-	require.Equal(t, []access.Grant{{Client: "a"}, {Client: "B", Read: []string{"C"}}}, grants.ListGrants())
+	require.Equal(t, []access.Grant{{Client: "B", Read: []string{"C"}}, {Client: "a", Read: []string{"d"}}}, grants.ListGrants())
 	for _, text := range []string{
 		"[[grants]]\nclient = 'a'\nread = ['a']\nRead = ['b']\n",
 		"\n\n\ngrants = [{client = 'a', read = ['a'], Read = ['b']}]\n",
@@ -193,14 +193,18 @@ func TestExpiryCoversTheWholeChain(t *testing.T) {
 func TestInvalidPermissionsFileIsRefusedWithItsLine(t *testing.T) {
 	const valid = "[[grants]]\nclient = 'a'\n"
 	for text, expected := range map[string]string{
-		valid + "wirte = ['a/']":                      `file:3: unknown setting "grants.wirte"`,
-		valid + "write = 'a/'":                        "file:3: ",
-		valid + "\n[[grants]]\nread = ['']":           "file:4: grant 2 must set exactly one",
-		valid + "replica = 'b'":                       "file:1: grant 1 must set exactly one",
-		"grants = [\n{client = 'a'},\n{read = ['']}]": "file:3: grant 2 must set exactly one",
-		"\n[grants]\nread = ['']":                     "file:2: ",
-		"\ngrants.read = ['']":                        "file:2: ",
-		"grants = [{}]\nGrants = []\n[[GRANTS]]":      "file:",
+		valid + "wirte = ['a/']":                           `file:3: unknown setting "grants.wirte"`,
+		valid + "read = ['svc/*']":                         `file:1: grant 1 has the prefix "svc/*", but * is no wildcard: write "svc/"`,
+		valid + "[[grants]]\nreplica = 'b'\nread = ['a/']": "file:3: grant 2 limits what a replica reads",
+		"grants = [{replica = 'b', read = []}]":            "limits what a replica reads",
+		"grants = [{replica = 'b', clients = []}]":         "empty list of clients",
+		valid + "write = 'a/'":                             "file:3: ",
+		valid + "\n[[grants]]\nread = ['']":                "file:4: grant 2 must set exactly one",
+		valid + "replica = 'b'":                            "file:1: grant 1 must set exactly one",
+		"grants = [\n{client = 'a'},\n{read = ['']}]":      "file:3: grant 2 must set exactly one",
+		"\n[grants]\nread = ['']":                          "file:2: ",
+		"\ngrants.read = ['']":                             "file:2: ",
+		"grants = [{}]\nGrants = []\n[[GRANTS]]":           "file:",
 	} {
 		_, _, err := parseGrantsFile("file", []byte(text))
 		require.ErrorContains(t, err, expected, text)

@@ -11,8 +11,11 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
-// maxGrantsSize leaves room for the rest of the request that carries the grants.
-const maxGrantsSize = kv.MaxTransactionSize - 1<<10
+// maxSeedSize bounds the grants that the writer puts in one batch.
+const maxSeedSize = 2 * kv.MaxTransactionSize
+
+// InvalidGrantError is an error of access.Grant.Validate. An earlier release may have accepted the file.
+type InvalidGrantError struct{ error }
 
 // GrantsFile is the content of a permissions file.
 type GrantsFile struct {
@@ -27,6 +30,9 @@ func LoadGrants(path string) (*access.Grants, error) {
 		return access.NewGrants(), nil
 	}
 	grants, _, err := LoadGrantsEdit(path)
+	if err == nil && len(access.EncodeRows(grants.ListRows())) > maxSeedSize {
+		return nil, fmt.Errorf("%s: a node's permissions file can hold %d bytes of names and prefixes; use tidemark admin permissions apply", path, maxSeedSize)
+	}
 	return grants, err
 }
 
@@ -45,13 +51,13 @@ func parseGrantsFile(path string, text []byte) (_ *access.Grants, baseVersion *s
 		return nil, nil, err
 	}
 	for i, grant := range file.Grants {
-		if (grant.Client == "") == (grant.Replica == "") {
-			return nil, nil, fmt.Errorf("%s:%d: grant %d must set exactly one of client and replica", path, findGrantLine(text, i), i+1)
+		if err := grant.Validate(); err != nil {
+			return nil, nil, fmt.Errorf("%s:%d: grant %d %w", path, findGrantLine(text, i), i+1, InvalidGrantError{err})
 		}
 	}
 	grants := access.NewGrants(file.Grants...)
-	if size := len(grants.GetRow().Value); size > maxGrantsSize {
-		return nil, nil, fmt.Errorf("%s: names and prefixes take %d bytes; the limit is %d", path, size, maxGrantsSize)
+	if err := grants.CheckLimits(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return grants, file.BaseVersion, nil
 }

@@ -90,7 +90,7 @@ func (p *Permissions) GetFileGrants() *access.Grants { return p.fileGrants.Load(
 
 // IsFileIgnored reports whether the permissions file has other grants than those in force.
 func (p *Permissions) IsFileIgnored() bool {
-	return p.HasFile() && p.GetPolicy().Grants.GetRow() != p.GetFileGrants().GetRow()
+	return p.HasFile() && p.GetPolicy().Grants.GetDigest() != p.GetFileGrants().GetDigest()
 }
 
 // GetPolicy returns the policy in force on this node.
@@ -164,12 +164,16 @@ type Access struct {
 	caller *callerRights
 }
 
-// callerRights is immutable, so that goroutines can share an Access.
+// callerRights is safe for concurrent use, so that goroutines can share an Access.
 type callerRights struct {
 	permissions *Permissions
 	client      identity.Client
-	policy      access.Policy
-	rights      access.Rights
+	latest      atomic.Pointer[policyRights]
+}
+
+type policyRights struct {
+	policy access.Policy
+	rights access.Rights
 }
 
 // GetAccess returns the access of the caller in ctx. It may be kept for the life of a stream.
@@ -177,8 +181,7 @@ func (p *Permissions) GetAccess(ctx context.Context) Access {
 	if p == nil {
 		return Access{}
 	}
-	client, policy := GetClient(ctx), p.GetPolicy()
-	return Access{&callerRights{permissions: p, client: client, policy: policy, rights: policy.GetRights(client)}}
+	return Access{&callerRights{permissions: p, client: GetClient(ctx)}}
 }
 
 // GetClient returns the caller's identity, which is zero without TLS.
@@ -187,6 +190,15 @@ func (a Access) GetClient() identity.Client {
 		return identity.Client{}
 	}
 	return a.caller.client
+}
+
+// GetRights returns the caller's rights under the policy in force, or nil without TLS. They have changed
+// if the value differs from an earlier one. A call costs one lookup after each change of the policy, and otherwise none.
+func (a Access) GetRights() *access.Rights {
+	if a.caller == nil {
+		return nil
+	}
+	return a.caller.getRights(a.caller.permissions.GetPolicy())
 }
 
 // CanRead is CheckRead for a question that is no call, and records no denial.
@@ -256,15 +268,17 @@ func (a Access) checkForwarded(check func(*access.Rights) error) error {
 	policy := permissions.GetPolicy()
 	err := cmp.Or(permissions.CheckCertificate(a.caller.client), check(a.caller.getRights(policy)))
 	if err == nil && policy.IsInJournal {
-		err = check(new(policy.GetRights(permissions.options.Credentials.GetClient())))
+		err = check(new(policy.GetForwardingRights(permissions.options.Credentials.GetClient(), a.caller.client)))
 	}
 	permissions.RecordDenial(a.caller.client, err)
 	return err
 }
 
 func (c *callerRights) getRights(policy access.Policy) *access.Rights {
-	if policy == c.policy {
-		return &c.rights
+	latest := c.latest.Load()
+	if latest == nil || latest.policy != policy {
+		latest = &policyRights{policy, policy.GetRights(c.client)}
+		c.latest.Store(latest)
 	}
-	return new(policy.GetRights(c.client))
+	return &latest.rights
 }

@@ -591,6 +591,9 @@ type StateUpdate struct {
 	Changes  []*StateRow            `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If set, no row of expected or changes may have a higher version. It needs format version 4.
 	MaxRowVersion *uint64 `protobuf:"varint,3,opt,name=max_row_version,json=maxRowVersion,proto3,oneof" json:"max_row_version,omitempty"`
+	// These need format version 4. A voter has validated the edit, and a description becomes an entry of the audit trail.
+	GrantEdit     *GrantEdit `protobuf:"bytes,4,opt,name=grant_edit,json=grantEdit,proto3" json:"grant_edit,omitempty"`
+	Description   string     `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +647,20 @@ func (x *StateUpdate) GetMaxRowVersion() uint64 {
 		return *x.MaxRowVersion
 	}
 	return 0
+}
+
+func (x *StateUpdate) GetGrantEdit() *GrantEdit {
+	if x != nil {
+		return x.GrantEdit
+	}
+	return nil
+}
+
+func (x *StateUpdate) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
 }
 
 // StateRow is a clusterstate.Change. An empty value means that the row is absent.
@@ -791,7 +808,7 @@ var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\"\xe9\x02\n" +
+	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\xe9\x02\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12#\n" +
@@ -836,11 +853,14 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tidemark.peer.v1.LeaseActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x10R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12.\n" +
-	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"\xbc\x01\n" +
+	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"\x9a\x02\n" +
 	"\vStateUpdate\x126\n" +
 	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
 	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\x12+\n" +
-	"\x0fmax_row_version\x18\x03 \x01(\x04H\x00R\rmaxRowVersion\x88\x01\x01B\x12\n" +
+	"\x0fmax_row_version\x18\x03 \x01(\x04H\x00R\rmaxRowVersion\x88\x01\x01\x12:\n" +
+	"\n" +
+	"grant_edit\x18\x04 \x01(\v2\x1b.tidemark.peer.v1.GrantEditR\tgrantEdit\x12 \n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescriptionB\x12\n" +
 	"\x10_max_row_version\"H\n" +
 	"\bStateRow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +
@@ -885,23 +905,25 @@ var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(*StateRow)(nil),        // 6: tidemark.peer.v1.StateRow
 	(*ForwardRefusal)(nil),  // 7: tidemark.peer.v1.ForwardRefusal
 	(*txn.Transaction)(nil), // 8: tidemark.txn.v1.Transaction
+	(*GrantEdit)(nil),       // 9: tidemark.peer.v1.GrantEdit
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
-	3, // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
-	2, // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
-	8, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
-	5, // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
-	4, // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
-	0, // 5: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
-	6, // 6: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
-	6, // 7: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
-	1, // 8: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	7, // 9: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
+	2,  // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
+	8,  // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	5,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
+	4,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
+	0,  // 5: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
+	6,  // 6: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
+	6,  // 7: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
+	9,  // 8: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
+	1,  // 9: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	7,  // 10: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -909,6 +931,7 @@ func file_internal_transport_peerpb_forward_proto_init() {
 	if File_internal_transport_peerpb_forward_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_security_proto_init()
 	file_internal_transport_peerpb_forward_proto_msgTypes[2].OneofWrappers = []any{
 		(*ForwardedWrite_Transaction)(nil),
 		(*ForwardedWrite_CompactCursor)(nil),

@@ -25,6 +25,8 @@ type GetPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Requests only grants_nonce and grants_version. Older releases ignore it.
 	IsVersionOnly bool `protobuf:"varint,1,opt,name=is_version_only,json=isVersionOnly,proto3" json:"is_version_only,omitempty"`
+	// Requests only audit_entries.
+	IsAuditOnly   bool `protobuf:"varint,2,opt,name=is_audit_only,json=isAuditOnly,proto3" json:"is_audit_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,9 +68,16 @@ func (x *GetPolicyRequest) GetIsVersionOnly() bool {
 	return false
 }
 
+func (x *GetPolicyRequest) GetIsAuditOnly() bool {
+	if x != nil {
+		return x.IsAuditOnly
+	}
+	return false
+}
+
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded access.Grants.
+	// An encoded access.Grants, unless has_grant_rows is set.
 	Grants      []byte        `protobuf:"bytes,1,opt,name=grants,proto3" json:"grants,omitempty"`
 	Revocations []*Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// True from a restore until ApproveAccess.
@@ -77,6 +86,12 @@ type Policy struct {
 	GrantsNonce *string `protobuf:"bytes,4,opt,name=grants_nonce,json=grantsNonce,proto3,oneof" json:"grants_nonce,omitempty"`
 	// The hash of the grants that were saved with grants_nonce. Older releases omit it.
 	GrantsVersion string `protobuf:"bytes,5,opt,name=grants_version,json=grantsVersion,proto3" json:"grants_version,omitempty"`
+	HasGrantRows  bool   `protobuf:"varint,6,opt,name=has_grant_rows,json=hasGrantRows,proto3" json:"has_grant_rows,omitempty"`
+	// The encoded rows that the caller may change.
+	GrantRows []byte `protobuf:"bytes,7,opt,name=grant_rows,json=grantRows,proto3" json:"grant_rows,omitempty"`
+	Cursor    uint64 `protobuf:"varint,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Each is an encoded audit.Entry, the oldest first.
+	AuditEntries  [][]byte `protobuf:"bytes,9,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +161,95 @@ func (x *Policy) GetGrantsVersion() string {
 	return ""
 }
 
+func (x *Policy) GetHasGrantRows() bool {
+	if x != nil {
+		return x.HasGrantRows
+	}
+	return false
+}
+
+func (x *Policy) GetGrantRows() []byte {
+	if x != nil {
+		return x.GrantRows
+	}
+	return nil
+}
+
+func (x *Policy) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *Policy) GetAuditEntries() [][]byte {
+	if x != nil {
+		return x.AuditEntries
+	}
+	return nil
+}
+
+// GrantEdit is an access.Edit.
+type GrantEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	BaseDigest    *uint64                `protobuf:"fixed64,3,opt,name=base_digest,json=baseDigest,proto3,oneof" json:"base_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantEdit) Reset() {
+	*x = GrantEdit{}
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantEdit) ProtoMessage() {}
+
+func (x *GrantEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantEdit.ProtoReflect.Descriptor instead.
+func (*GrantEdit) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GrantEdit) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *GrantEdit) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *GrantEdit) GetBaseDigest() uint64 {
+	if x != nil && x.BaseDigest != nil {
+		return *x.BaseDigest
+	}
+	return 0
+}
+
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the SHA-256 of the certificate's public key, in hexadecimal. Empty for the revocation of a name.
@@ -157,7 +261,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +273,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +286,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{2}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revocation) GetKeyFingerprint() string {
@@ -207,13 +311,16 @@ type ReplaceGrantsRequest struct {
 	BaseVersion *string `protobuf:"bytes,2,opt,name=base_version,json=baseVersion,proto3,oneof" json:"base_version,omitempty"`
 	// If set, the Policy.grants_nonce that the caller read before this attempt, which must be unchanged. Older releases ignore it.
 	ExpectedNonce *string `protobuf:"bytes,3,opt,name=expected_nonce,json=expectedNonce,proto3,oneof" json:"expected_nonce,omitempty"`
+	// In format version 4, this takes the place of the fields above.
+	Edit          *GrantEdit     `protobuf:"bytes,4,opt,name=edit,proto3" json:"edit,omitempty"`
+	Header        *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceGrantsRequest) Reset() {
 	*x = ReplaceGrantsRequest{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +332,7 @@ func (x *ReplaceGrantsRequest) String() string {
 func (*ReplaceGrantsRequest) ProtoMessage() {}
 
 func (x *ReplaceGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +345,7 @@ func (x *ReplaceGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplaceGrantsRequest) GetGrants() []byte {
@@ -262,6 +369,20 @@ func (x *ReplaceGrantsRequest) GetExpectedNonce() string {
 	return ""
 }
 
+func (x *ReplaceGrantsRequest) GetEdit() *GrantEdit {
+	if x != nil {
+		return x.Edit
+	}
+	return nil
+}
+
+func (x *ReplaceGrantsRequest) GetHeader() *CommandHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
 type RevokeCertificatesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// DER.
@@ -274,7 +395,7 @@ type RevokeCertificatesRequest struct {
 
 func (x *RevokeCertificatesRequest) Reset() {
 	*x = RevokeCertificatesRequest{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +407,7 @@ func (x *RevokeCertificatesRequest) String() string {
 func (*RevokeCertificatesRequest) ProtoMessage() {}
 
 func (x *RevokeCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +420,7 @@ func (x *RevokeCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeCertificatesRequest) GetCertificate() []byte {
@@ -324,7 +445,7 @@ type ApproveAccessRequest struct {
 
 func (x *ApproveAccessRequest) Reset() {
 	*x = ApproveAccessRequest{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +457,7 @@ func (x *ApproveAccessRequest) String() string {
 func (*ApproveAccessRequest) ProtoMessage() {}
 
 func (x *ApproveAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +470,7 @@ func (x *ApproveAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveAccessRequest.ProtoReflect.Descriptor instead.
 func (*ApproveAccessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{6}
 }
 
 type GetPermissionsFileRequest struct {
@@ -360,7 +481,7 @@ type GetPermissionsFileRequest struct {
 
 func (x *GetPermissionsFileRequest) Reset() {
 	*x = GetPermissionsFileRequest{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +493,7 @@ func (x *GetPermissionsFileRequest) String() string {
 func (*GetPermissionsFileRequest) ProtoMessage() {}
 
 func (x *GetPermissionsFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +506,7 @@ func (x *GetPermissionsFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPermissionsFileRequest.ProtoReflect.Descriptor instead.
 func (*GetPermissionsFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{7}
 }
 
 // PermissionsFile is empty unless the node has TLS, and the journal has no grants yet.
@@ -400,7 +521,7 @@ type PermissionsFile struct {
 
 func (x *PermissionsFile) Reset() {
 	*x = PermissionsFile{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +533,7 @@ func (x *PermissionsFile) String() string {
 func (*PermissionsFile) ProtoMessage() {}
 
 func (x *PermissionsFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +546,7 @@ func (x *PermissionsFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionsFile.ProtoReflect.Descriptor instead.
 func (*PermissionsFile) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PermissionsFile) GetIsInForce() bool {
@@ -453,7 +574,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +586,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +599,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PolicyChange) GetCursor() uint64 {
@@ -492,24 +613,38 @@ var File_internal_transport_peerpb_security_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_security_proto_rawDesc = "" +
 	"\n" +
-	"(internal/transport/peerpb/security.proto\x12\x10tidemark.peer.v1\":\n" +
+	"(internal/transport/peerpb/security.proto\x12\x10tidemark.peer.v1\x1a'internal/transport/peerpb/command.proto\"^\n" +
 	"\x10GetPolicyRequest\x12&\n" +
-	"\x0fis_version_only\x18\x01 \x01(\bR\risVersionOnly\"\xe8\x01\n" +
+	"\x0fis_version_only\x18\x01 \x01(\bR\risVersionOnly\x12\"\n" +
+	"\ris_audit_only\x18\x02 \x01(\bR\visAuditOnly\"\xea\x02\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06grants\x18\x01 \x01(\fR\x06grants\x12>\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.RevocationR\vrevocations\x12&\n" +
 	"\x0fis_under_review\x18\x03 \x01(\bR\risUnderReview\x12&\n" +
 	"\fgrants_nonce\x18\x04 \x01(\tH\x00R\vgrantsNonce\x88\x01\x01\x12%\n" +
-	"\x0egrants_version\x18\x05 \x01(\tR\rgrantsVersionB\x0f\n" +
-	"\r_grants_nonce\"W\n" +
+	"\x0egrants_version\x18\x05 \x01(\tR\rgrantsVersion\x12$\n" +
+	"\x0ehas_grant_rows\x18\x06 \x01(\bR\fhasGrantRows\x12\x1d\n" +
+	"\n" +
+	"grant_rows\x18\a \x01(\fR\tgrantRows\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\x04R\x06cursor\x12#\n" +
+	"\raudit_entries\x18\t \x03(\fR\fauditEntriesB\x0f\n" +
+	"\r_grants_nonce\"i\n" +
+	"\tGrantEdit\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12$\n" +
+	"\vbase_digest\x18\x03 \x01(\x06H\x00R\n" +
+	"baseDigest\x88\x01\x01B\x0e\n" +
+	"\f_base_digest\"W\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\tR\x0ekeyFingerprint\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xa6\x01\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x90\x02\n" +
 	"\x14ReplaceGrantsRequest\x12\x16\n" +
 	"\x06grants\x18\x01 \x01(\fR\x06grants\x12&\n" +
 	"\fbase_version\x18\x02 \x01(\tH\x00R\vbaseVersion\x88\x01\x01\x12*\n" +
-	"\x0eexpected_nonce\x18\x03 \x01(\tH\x01R\rexpectedNonce\x88\x01\x01B\x0f\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\tH\x01R\rexpectedNonce\x88\x01\x01\x12/\n" +
+	"\x04edit\x18\x04 \x01(\v2\x1b.tidemark.peer.v1.GrantEditR\x04edit\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerB\x0f\n" +
 	"\r_base_versionB\x11\n" +
 	"\x0f_expected_nonce\"X\n" +
 	"\x19RevokeCertificatesRequest\x12 \n" +
@@ -535,25 +670,29 @@ func file_internal_transport_peerpb_security_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_security_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_transport_peerpb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_transport_peerpb_security_proto_goTypes = []any{
 	(*GetPolicyRequest)(nil),          // 0: tidemark.peer.v1.GetPolicyRequest
 	(*Policy)(nil),                    // 1: tidemark.peer.v1.Policy
-	(*Revocation)(nil),                // 2: tidemark.peer.v1.Revocation
-	(*ReplaceGrantsRequest)(nil),      // 3: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil), // 4: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),      // 5: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil), // 6: tidemark.peer.v1.GetPermissionsFileRequest
-	(*PermissionsFile)(nil),           // 7: tidemark.peer.v1.PermissionsFile
-	(*PolicyChange)(nil),              // 8: tidemark.peer.v1.PolicyChange
+	(*GrantEdit)(nil),                 // 2: tidemark.peer.v1.GrantEdit
+	(*Revocation)(nil),                // 3: tidemark.peer.v1.Revocation
+	(*ReplaceGrantsRequest)(nil),      // 4: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil), // 5: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),      // 6: tidemark.peer.v1.ApproveAccessRequest
+	(*GetPermissionsFileRequest)(nil), // 7: tidemark.peer.v1.GetPermissionsFileRequest
+	(*PermissionsFile)(nil),           // 8: tidemark.peer.v1.PermissionsFile
+	(*PolicyChange)(nil),              // 9: tidemark.peer.v1.PolicyChange
+	(*CommandHeader)(nil),             // 10: tidemark.peer.v1.CommandHeader
 }
 var file_internal_transport_peerpb_security_proto_depIdxs = []int32{
-	2, // 0: tidemark.peer.v1.Policy.revocations:type_name -> tidemark.peer.v1.Revocation
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3,  // 0: tidemark.peer.v1.Policy.revocations:type_name -> tidemark.peer.v1.Revocation
+	2,  // 1: tidemark.peer.v1.ReplaceGrantsRequest.edit:type_name -> tidemark.peer.v1.GrantEdit
+	10, // 2: tidemark.peer.v1.ReplaceGrantsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_security_proto_init() }
@@ -561,15 +700,17 @@ func file_internal_transport_peerpb_security_proto_init() {
 	if File_internal_transport_peerpb_security_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_command_proto_init()
 	file_internal_transport_peerpb_security_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_transport_peerpb_security_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_transport_peerpb_security_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_transport_peerpb_security_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_security_proto_rawDesc), len(file_internal_transport_peerpb_security_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

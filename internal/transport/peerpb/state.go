@@ -63,7 +63,8 @@ func (u *StateUpdate) Validate() error {
 			return err
 		}
 	}
-	return wire.CheckKnownFields("state update", u.unknownFields)
+	_, err := u.GrantEdit.Decode()
+	return cmp.Or(err, wire.CheckKnownFields("state update", u.unknownFields))
 }
 
 // RestorePlaceholderName names the roster entry that stands for the replicas of the cluster that a restore has replaced.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -42,12 +43,25 @@ func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest
 		return nil, err
 	}
 	state := s.Store.GetHead().State
+	if request.GetIsAuditOnly() {
+		return getAuditTrail(auth.GetClient(ctx), state)
+	}
 	response := &peerpb.Policy{GrantsNonce: new(access.GetGrantsNonce(state)), GrantsVersion: access.GetGrantsVersion(state)}
 	if request.GetIsVersionOnly() {
 		return response, nil
 	}
 	policy := s.Permissions.GetPolicy()
-	response.Grants, response.IsUnderReview = []byte(policy.Grants.GetRow().Value), policy.IsUnderReview()
+	head, caller := s.Store.GetHead(), auth.GetClient(ctx)
+	response.HasGrantRows, response.Cursor, response.IsUnderReview = head.GetFeatures().HasGrantRows, head.Cursor, policy.IsUnderReview()
+	if response.HasGrantRows {
+		rights := policy.GetRights(caller)
+		response.GrantRows, response.GrantsVersion = access.EncodeRows(rights.ListManagedRows(policy.Grants)), fmt.Sprintf("%016x", policy.Grants.GetDigest())
+	} else {
+		response.Grants = []byte(policy.Grants.GetRow().Value)
+	}
+	if caller.Role != identity.RoleAdministrator {
+		return response, nil
+	}
 	for _, revocation := range policy.ListRevocations() {
 		response.Revocations = append(response.Revocations, &peerpb.Revocation{
 			KeyFingerprint: hex.EncodeToString([]byte(revocation.KeyFingerprint)), Description: revocation.Description,
@@ -56,8 +70,11 @@ func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest
 	return response, nil
 }
 
-// ReplaceGrants replaces all grants, unless they have changed since request.BaseVersion or request.ExpectedNonce.
+// ReplaceGrants makes request.Edit. In format version 3 it replaces all grants, unless they have changed since request.BaseVersion or request.ExpectedNonce.
 func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrantsRequest) (*peerpb.PolicyChange, error) {
+	if request.Edit != nil {
+		return s.editGrants(ctx, request)
+	}
 	grants, err := access.ParseGrants(string(request.Grants))
 	update := peerpb.NewStateUpdate(grants.ListRows()...)
 	if err := errors.Join(err, update.Validate()); err != nil {
@@ -66,7 +83,11 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	if err := s.waitForLatestPolicy(ctx); err != nil {
 		return nil, err
 	}
-	state := s.Store.GetHead().State
+	head := s.Store.GetHead()
+	if head.GetFeatures().HasGrantRows {
+		return nil, s.convertError(errors.New("the cluster has format version 4; repeat the command with the CLI of this voter's release"))
+	}
+	state := head.State
 	expected, err := grants.NewReplacementCondition(state, request.BaseVersion)
 	if err != nil {
 		return nil, s.convertError(err)

@@ -43,12 +43,17 @@ type authorizer struct {
 	senderRights, clientRights access.Rights
 }
 
-// seedGrants puts the writer's permissions file in the journal if that has no grants.
-// Every node passes a barrier before it serves, so none serves a new cluster without grants.
+// seedGrants puts the writer's permissions file in a journal without grants, and converts the grants of format
+// version 3 after an upgrade or a restore. Every node passes a barrier before it serves, so none serves a new cluster without grants.
 func (s *Sequencer) seedGrants(sender *Sender) {
 	cluster := s.builder.GetCluster()
-	if sender != nil && cluster.State.GetRows(clusterstate.Permissions).GetCount() == 0 {
-		s.builder.ChangeState(sender.GetFileGrants().GetRow())
+	hasGrantRows := cluster.GetFeatures().HasGrantRows
+	switch {
+	case sender == nil:
+	case !access.IsSeeded(cluster.State):
+		s.builder.ChangeState(sender.GetFileGrants().ListSeedRows(hasGrantRows)...)
+	case hasGrantRows:
+		s.builder.ChangeState(access.ConvertToRows(cluster.State)...)
 	}
 }
 
@@ -76,8 +81,8 @@ func (s *Sequencer) authorizeWrite(entry *batch.Entry, write *peerpb.ForwardedWr
 
 func (a *authorizer) selectRights(state *clusterstate.State, sender *Sender, client *peerpb.Client) {
 	policy := a.policies.GetPolicy(state, sender.GetFileGrants())
-	if policy != a.policy || sender != a.sender {
-		a.senderRights = policy.GetRights(sender.Identity)
+	if policy != a.policy || sender != a.sender || client != a.client {
+		a.senderRights = policy.GetForwardingRights(sender.Identity, client.Decode())
 	}
 	if policy != a.policy || client != a.client {
 		a.clientRights = policy.GetRights(client.Decode())
@@ -93,6 +98,8 @@ func (a *authorizer) checkWrite(write *peerpb.ForwardedWrite) error {
 		return access.NewMembershipError(sender)
 	case clientRole == identity.RoleVoter && a.lacksSlot(a.client.Name):
 		return access.NewMembershipError(a.client.Decode())
+	case write.GetStateUpdate().GetGrantEdit() != nil && !isVoter, write.GetStateUpdate().GetDescription() != "" && !isVoter:
+		return fmt.Errorf("%w: grants and the audit trail change only through a voter", access.ErrDenied)
 	case isAdministrative(write) && (!isVoter || clientRole != "" && clientRole != identity.RoleAdministrator):
 		return fmt.Errorf("%w: only an administrator may change the cluster, and only through a voter", access.ErrDenied)
 	}
@@ -187,7 +194,13 @@ func checkRights(rights *access.Rights, write *peerpb.ForwardedWrite) error {
 		return rights.CheckAnyWrite()
 	case *peerpb.ForwardedWrite_CompactCursor:
 		return rights.CheckCompact()
-	case *peerpb.ForwardedWrite_CloseRequest, *peerpb.ForwardedWrite_StateUpdate, *peerpb.ForwardedWrite_UpgradeVersion:
+	case *peerpb.ForwardedWrite_StateUpdate:
+		if kind.StateUpdate.GrantEdit == nil {
+			return rights.CheckCertificate()
+		}
+		edit, _ := kind.StateUpdate.GrantEdit.Decode() // validateWrite has accepted it.
+		return rights.CheckEdit(edit)
+	case *peerpb.ForwardedWrite_CloseRequest, *peerpb.ForwardedWrite_UpgradeVersion:
 		return rights.CheckCertificate()
 	default:
 		return fmt.Errorf("%w: no rule allows a request of kind %T", access.ErrDenied, kind)

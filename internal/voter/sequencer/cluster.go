@@ -8,14 +8,23 @@ import (
 )
 
 // orderStateUpdate changes the cluster state if the conditions of update hold.
-func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate) batch.Outcome {
+func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.Client) (_ batch.Outcome, reason []byte) {
 	state := s.builder.GetCluster().State
 	if !update.HoldsIn(state) {
-		return batch.OutcomeConditionFailed
+		return batch.OutcomeConditionFailed, nil
 	}
+	if update.GrantEdit != nil {
+		edit, _ := update.GrantEdit.Decode() // validateWrite has accepted it.
+		changes, err := edit.ListChanges(state, s.authorizer.getCallerRights())
+		if err != nil {
+			return batch.OutcomeForbidden, []byte(err.Error()) // Unlike OutcomeInvalid, it also refuses every delayed attempt.
+		}
+		s.builder.ChangeState(changes...)
+	}
+	s.recordAuditEntry(update, client)
 	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)
-	return batch.OutcomeApplied
+	return batch.OutcomeApplied, nil
 }
 
 // requestReports puts the request in the batch of its write, so that a confirmation needs no second commit.

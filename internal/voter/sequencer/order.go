@@ -32,7 +32,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	case write.GetCompactCursor() != 0:
 		s.orderCompaction(&entry, write.GetCompactCursor())
 	case write.GetStateUpdate() != nil:
-		entry.Outcome = s.orderStateUpdate(write.GetStateUpdate())
+		entry.Outcome, entry.Reason = s.orderStateUpdate(write.GetStateUpdate(), client)
 	case write.GetUpgradeVersion() != 0:
 		s.orderUpgrade(write.GetUpgradeVersion())
 	case write.GetTransaction() != nil:

@@ -1,0 +1,198 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+const (
+	// maxEditRowCount and targetEditSize keep one step of the writer to a few milliseconds (I12).
+	maxEditRowCount = 1000
+	targetEditSize  = 256 << 10
+	// maxAddedRowSize bounds the prefixes that EditAdd accumulates for one client, which each of its checks reads.
+	maxAddedRowSize = 64 << 10
+	// maxTemplateCount bounds the index that each node rebuilds when a template changes.
+	maxTemplateCount = 10_000
+	// maxTotalSize lets one message hold the cluster state.
+	maxTotalSize = 32 << 20
+)
+
+// ErrGrantsChanged is the refusal of an Edit whose BaseDigest is outdated.
+var ErrGrantsChanged = errors.New("the grants have since changed")
+
+// EditKind says how an Edit combines its rows with those in force. Its values are part of the protocol.
+type EditKind uint32
+
+// The kinds of Edit.
+const (
+	EditSet EditKind = iota + 1
+	EditAdd
+	// EditWithdraw removes the rules of each row, which must exist. A row without any stands for all that the caller may withdraw.
+	EditWithdraw
+)
+
+// Edit is an atomic change of some grants. The writer evaluates it in order, so concurrent edits do not conflict.
+type Edit struct {
+	Kind EditKind
+	Rows []clusterstate.Change
+	// BaseDigest, if set, is the required Grants.GetDigest.
+	BaseDigest *uint64
+}
+
+// ListEdits returns the edits that turn g into target. Each is conditional on the result of the previous one.
+func (g *Grants) ListEdits(target *Grants) (edits []Edit) {
+	state := g.state
+	for changes := g.listDifference(target); len(changes) > 0; {
+		count, size := 1, summarizeRow(changes[0]).size
+		for count < min(len(changes), maxEditRowCount) && size+summarizeRow(changes[count]).size <= targetEditSize {
+			count, size = count+1, size+summarizeRow(changes[count]).size
+		}
+		edits = append(edits, Edit{Kind: EditSet, Rows: changes[:count], BaseDigest: new(getSummary(state).digest)})
+		state, changes = state.ApplyChanges(appendSummary(state, changes[:count])...), changes[count:]
+	}
+	return edits
+}
+
+// Validate returns an error unless e holds valid and distinct grants, within the limits.
+func (e Edit) Validate() error {
+	switch size := len(EncodeRows(e.Rows)); {
+	case e.Kind < EditSet || e.Kind > EditWithdraw:
+		return fmt.Errorf("edit kind %d is unknown", e.Kind)
+	case len(e.Rows) == 0 || len(e.Rows) > maxEditRowCount:
+		return fmt.Errorf("the edit has %d grants, expected from 1 to %d", len(e.Rows), maxEditRowCount)
+	case e.Kind != EditSet && size > maxAddedRowSize:
+		return fmt.Errorf("the edit has %d bytes; the limit is %d", size, maxAddedRowSize)
+	}
+	isSeen := map[clusterstate.Change]bool{}
+	for _, row := range e.Rows {
+		grant, key := decodeGrant(row), clusterstate.Change{Table: row.Table, Key: row.Key}
+		if err := grant.Validate(); err != nil {
+			return fmt.Errorf("the grant %w", err)
+		}
+		if isSeen[key] || grant.ListRows()[0] != row {
+			return fmt.Errorf("the row of %.200v is repeated or malformed", grant)
+		}
+		isSeen[key] = true
+	}
+	return nil
+}
+
+// mayEditRule reports whether the caller may grant and withdraw a rule. A manager cannot
+// appoint another, so that the withdrawal of its own grant ends all of its influence on later ones.
+func (r *Rights) mayEditRule(edited rule) bool {
+	return r.writesAll || edited.action != actionManage && r.coversRange(actionManage, kv.NewPrefixRange([]byte(edited.prefix)))
+}
+
+// CheckAnyManage returns an error unless the caller may change some grant.
+func (r *Rights) CheckAnyManage() error {
+	if r.writesAll || len(r.listPrefixes(actionManage)) > 0 {
+		return nil
+	}
+	return r.newDenial("manage", "any grant")
+}
+
+// CheckEdit returns an error unless the caller may make edit. A manager adds to and withdraws from the grant of one named client.
+func (r *Rights) CheckEdit(edit Edit) error {
+	if err := r.CheckAnyManage(); err != nil || r.writesAll {
+		return err
+	}
+	if edit.Kind == EditSet || len(edit.Rows) != 1 || !isForNamedClient(edit.Rows[0]) {
+		return fmt.Errorf("%w: %v may only grant to and withdraw from one client, by its exact name", ErrDenied, r.caller)
+	}
+	for edited := range ruleList(edit.Rows[0].Value).listRules {
+		if !r.mayEditRule(edited) {
+			return fmt.Errorf("%w: %v may only grant and withdraw read and write access within %.200q", ErrDenied, r.caller, r.listPrefixes(actionManage))
+		}
+	}
+	return nil
+}
+
+func isForNamedClient(row clusterstate.Change) bool {
+	replica, client := cutSized(row.Key)
+	return row.Table == clusterstate.Grants && replica == "" && client != wildcardName
+}
+
+// ListManagedRows returns the rows of grants, without the rules outside the prefixes that the caller manages.
+func (r *Rights) ListManagedRows(grants *Grants) []clusterstate.Change {
+	rows := grants.ListRows()
+	if r.writesAll {
+		return rows
+	}
+	for i, row := range rows {
+		rows[i].Value = encodeRules(slices.DeleteFunc(decodeRules(row.Value), func(listed rule) bool { return !r.mayEditRule(listed) }))
+	}
+	return slices.DeleteFunc(rows, func(row clusterstate.Change) bool { return row.Value == "" })
+}
+
+// ListChanges returns the effect on state of e, which has passed Validate and caller.CheckEdit.
+func (e Edit) ListChanges(state *clusterstate.State, caller *Rights) (changes []clusterstate.Change, err error) {
+	previous := getSummary(state)
+	if e.BaseDigest != nil && *e.BaseDigest != previous.digest {
+		return nil, ErrGrantsChanged
+	}
+	for _, row := range e.Rows {
+		if row.Value, err = e.combineRules(state.GetRow(row.Table, row.Key).Value, row, caller); err != nil {
+			return nil, err
+		}
+		changes = append(changes, row)
+	}
+	changes = appendSummary(state, changes)
+	if next := state.ApplyChanges(changes...); getSummary(next).size > previous.size {
+		err = checkLimits(next)
+	}
+	return changes, err
+}
+
+// CheckLimits returns an error if a cluster cannot hold g.
+func (g *Grants) CheckLimits() error { return checkLimits(g.state) }
+
+func checkLimits(state *clusterstate.State) error {
+	size, templateCount := getSummary(state).size, state.GetRows(clusterstate.GrantTemplates).GetCount()
+	if size > maxTotalSize || templateCount > maxTemplateCount {
+		return fmt.Errorf("the grants would have %d bytes and %d templates; the limits are %d and %d", size, templateCount, maxTotalSize, maxTemplateCount)
+	}
+	return nil
+}
+
+func (e Edit) combineRules(current string, row clusterstate.Change, caller *Rights) (string, error) {
+	switch {
+	case e.Kind == EditSet:
+		return row.Value, nil
+	case e.Kind == EditWithdraw:
+		return withdrawRules(current, row, caller)
+	case len(current)+len(row.Value) > maxAddedRowSize:
+		return "", fmt.Errorf("the prefixes of the grant would have %d bytes; the limit is %d", len(current)+len(row.Value), maxAddedRowSize)
+	}
+	return encodeRules(decodeRules(current + row.Value)), nil
+}
+
+// withdrawRules fails for a rule that current lacks, so that a misspelled withdrawal does not seem to end any access.
+func withdrawRules(current string, row clusterstate.Change, caller *Rights) (string, error) {
+	isNamed := map[rule]bool{}
+	for named := range ruleList(row.Value).listRules {
+		isNamed[named] = true
+	}
+	rules := decodeRules(current)
+	remaining := slices.DeleteFunc(rules, func(held rule) bool { return isNamed[held] || len(isNamed) == 0 && caller.mayEditRule(held) })
+	if len(rules)-len(remaining) < max(len(isNamed), 1) {
+		return "", fmt.Errorf("no grant has exactly %.1000v; tidemark admin permissions show lists the grants", decodeGrant(row))
+	}
+	return encodeRules(remaining), nil
+}
+
+// DescribeRows returns one line for each row, for the audit trail.
+func (e Edit) DescribeRows(yield func(string) bool) {
+	for _, row := range e.Rows {
+		verb := map[EditKind]string{EditSet: "set", EditAdd: "grant", EditWithdraw: "withdraw"}[e.Kind]
+		if row.Value == "" && e.Kind == EditSet {
+			verb = "withdraw"
+		}
+		if !yield(fmt.Sprint(verb, " ", decodeGrant(row))) {
+			return
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package admin
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// getAuditTrail returns the retained entries to an administrator.
+func getAuditTrail(caller identity.Client, state *clusterstate.State) (*peerpb.Policy, error) {
+	if caller.Role != identity.RoleAdministrator {
+		return nil, status.Errorf(codes.PermissionDenied, "%v may not read the audit trail", caller)
+	}
+	response := new(peerpb.Policy)
+	for _, value := range state.GetRows(clusterstate.Audit).ListFrom("") {
+		response.AuditEntries = append(response.AuditEntries, []byte(value))
+	}
+	return response, nil
+}

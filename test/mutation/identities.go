@@ -1,0 +1,52 @@
+package main
+
+func init() { mutations = append(mutations, identityMutations...) }
+
+// identityMutations removes each rule that confines a clients' CA, a template, a manager or a replica.
+var identityMutations = []mutation{
+	{
+		"identities: let a clients' CA sign for any role",
+		[]edit{{"serving/auth/roots.go", "subject.Role != identity.RoleClient ||", "false && subject.Role != identity.RoleClient ||"}},
+		"serving/auth.TestClientCASignsOnlyForClientsOfItsTrustDomain",
+	},
+	{
+		"identities: let a clients' CA sign for another trust domain",
+		[]edit{{"serving/auth/roots.go", "!rootID.IsZero() &&", "false &&"}},
+		"serving/auth.TestClientCASignsOnlyForClientsOfItsTrustDomain",
+	},
+	{
+		"identities: keep a client's first certificate",
+		[]edit{{"serving/auth/client_config.go", "_ = credentials.Reload(acceptIdentity)", ""}},
+		"serving/auth.TestClientConfigReadsItsFilesForEachHandshake",
+	},
+	{
+		"identities: accept a read list for a replica",
+		[]edit{{"model/access/grant.go", "g.Read != nil &&", "false &&"}},
+		"serving/auth.TestInvalidPermissionsFileIsRefusedWithItsLine",
+	},
+	{
+		"identities: let a variable match any text",
+		[]edit{{"model/access/template.go", "ValidatePathSegment(segments[0])", `ValidatePathSegment("a")`}},
+		"model/access.TestNoNameEscapesATemplate",
+	},
+	{
+		"identities: read saved braces as a template",
+		[]edit{{"model/access/list.go", "IsLiteral: true", "IsLiteral: false"}},
+		"model/access.TestSavedListKeepsItsMeaningAsRows",
+	},
+	{
+		"identities: give the previous release a grant that it misreads",
+		[]edit{{"model/access/list.go", "slices.DeleteFunc(g.ListRows(), needsRow)", "g.ListRows()"}},
+		"model/access.TestListOmitsWhatThePreviousReleaseWouldMisread",
+	},
+	{
+		"identities: let a replica claim any role for a listed name",
+		[]edit{{"model/access/policy.go", "origin.Role == identity.RoleClient", "true"}},
+		"model/access.TestReplicaWritesOnlyInTheNameOfItsListedClients",
+	},
+	{
+		"identities: let a manager make any edit",
+		[]edit{{"model/access/edit.go", "err != nil || r.writesAll", "true"}},
+		"cli.TestManagerGrantsOnlyWithinItsPrefix",
+	},
+}
