@@ -65,7 +65,7 @@ var revertedNodeMutations = []mutation{
 		[]edit{{"serving/forward/session.go", "			if pending.ID != \"\" {\n				s.startClose(pending)\n			}", "			s.failWrite(pending, pending.storageFailure)"}},
 		"serving/forward.TestWriteIsNotRefusedWhileARevertedWriterCanSaveIt"},
 	{"take the result of a forgotten request",
-		[]edit{{"serving/forward/session.go", "pending.write.Nonce = uint32(now)", ""}},
+		[]edit{{"serving/forward/session.go", "pending.write.Nonce = s.GetNonce(now)", ""}},
 		"serving/forward.TestRevertedSessionTakesNoResultOfAForgottenRequest"},
 	{"keep the session in a new generation of the machine",
 		[]edit{{"serving/forward/forwarder.go", "generation != f.generation", "false"}},

@@ -5,6 +5,8 @@ package batch
 type Features struct {
 	// HasHashedReports: every voter names the hash of each position that it reports (I16).
 	HasHashedReports bool
+	// HasWriteNonces: a forwarded write can carry a nonce. A writer of the previous release refuses that field.
+	HasWriteNonces bool
 	// HasJointMembership: slots have stable IDs, and the voters change by joint consensus.
 	HasJointMembership bool
 	// HasVersionedRows: each row of the cluster state has a version, on which a command can be conditional.
@@ -28,6 +30,7 @@ func (c Cluster) GetFeatures() Features {
 	isVersion4 := c.FormatVersion >= FormatVersion4
 	return Features{
 		HasHashedReports:    isVersion4,
+		HasWriteNonces:      isVersion4,
 		HasJointMembership:  isVersion4,
 		HasPrefixLocks:      isVersion4,
 		HasRefusalSecret:    isVersion4,

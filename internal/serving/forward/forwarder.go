@@ -128,7 +128,8 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 // updateSession runs update under the lock, then wakes a sender and runs the callbacks that became due.
 func (f *Forwarder) updateSession(update func(*Session)) {
 	f.mutex.Lock()
-	f.session.ClusterID = f.options.Store.GetHead().ClusterID[:]
+	head := f.options.Store.GetHead()
+	f.session.ClusterID, f.session.Features = head.ClusterID[:], head.GetFeatures()
 	generation := f.vmCounter.GetGeneration()
 	if generation != f.generation {
 		f.generation = generation

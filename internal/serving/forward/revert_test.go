@@ -51,6 +51,7 @@ func TestRevertedSessionTakesNoResultOfAForgottenRequest(t *testing.T) {
 	for _, request := range []Request{barrier, write} {
 		cluster := newTestCluster(t)
 		original, reverted := NewSession(1), NewSession(1)
+		original.Features.HasWriteNonces, reverted.Features.HasWriteNonces = true, true
 		original.SkipTo(cluster.store.GetHead().Position)
 		reverted.SkipTo(cluster.store.GetHead().Position)
 		original.Submit(Request{Transaction: put}, nil, time.Second)

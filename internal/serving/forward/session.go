@@ -32,6 +32,8 @@ var resendIntervals = [writeClassCount]time.Duration{liveClass: 2 * time.Second,
 type Session struct {
 	// ClusterID, if set, is the only cluster that accepts the session's messages.
 	ClusterID []byte
+	// Features is what the writer understands.
+	Features batch.Features
 
 	id uint64
 	// applied is the last batch read. No pending request is in it or before it.
@@ -133,14 +135,22 @@ func (s *Session) Submit(request Request, callback func(Result), now time.Durati
 func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint64 {
 	pending.startTime = now
 	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
-	// A snapshot also restores the state of every random generator, but the clock's nanoseconds differ afterwards.
-	pending.write.Nonce = uint32(now)
+	pending.write.Nonce = s.GetNonce(now)
 	s.window = append(s.window, pending)
 	s.pendingCount++
 	s.pendingSizes[pending.getSizeAccount()] += pending.size
 	pending.class = selectWriteClass(pending.size, s.pendingSizes[pending.getSizeAccount()])
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
+}
+
+// GetNonce returns the nonce of a request that is submitted at now. A snapshot of the machine
+// also restores the state of every random generator, but the clock's nanoseconds differ afterwards.
+func (s *Session) GetNonce(now time.Duration) uint32 {
+	if !s.Features.HasWriteNonces {
+		return 0
+	}
+	return uint32(now)
 }
 
 // Cancel completes a request at once: as refused if it can no longer be ordered, otherwise as unknown.
@@ -325,10 +335,10 @@ func (s *Session) findRequest(sequence uint64) *pendingRequest {
 }
 
 // findEntryRequest returns nil unless origin is that of a pending request, and not of one that
-// the node has forgotten in a revert (I16). A writer of format version 3 ignores the nonce.
+// the node has forgotten in a revert (I16).
 func (s *Session) findEntryRequest(origin batch.Origin) *pendingRequest {
 	pending := s.findRequest(origin.Sequence)
-	if pending == nil || origin.Session != s.id && origin.Session != peerpb.TagSession(s.id, pending.write.Nonce) {
+	if pending == nil || origin.Session != peerpb.TagSession(s.id, pending.write.Nonce) {
 		return nil
 	}
 	return pending

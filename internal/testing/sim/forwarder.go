@@ -16,6 +16,7 @@ func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
 	if p.session.GetPendingCount() == 0 {
 		p.session.SkipTo(p.store.GetHead().Position)
 	}
+	p.session.Features = p.store.GetHead().GetFeatures()
 	r.FingerprintKey = txn.GetFingerprintKey(p.store.GetHead().State)
 	revertCount, now := p.revertCount, p.GetElapsed()
 	sequence := p.session.Submit(r.Request, func(result forward.Result) {
@@ -24,7 +25,7 @@ func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
 		}
 		onResult(result)
 	}, now)
-	p.sim.attempts[batch.Origin{Session: peerpb.TagSession(p.sessionID, uint32(now)), Sequence: sequence}] = &attempt{request: r}
+	p.sim.attempts[batch.Origin{Session: peerpb.TagSession(p.sessionID, p.session.GetNonce(now)), Sequence: sequence}] = &attempt{request: r}
 }
 
 func (p *process) runSession() {

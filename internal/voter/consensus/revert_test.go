@@ -41,14 +41,12 @@ func (c *testCluster) revertUnnoticed(snapshot machineSnapshot) {
 	}
 }
 
-// shipBranch makes writer A send batchCount batches to the voters in names only, and returns the last.
-func (c *testCluster) shipBranch(names string, batchCount int) (last batch.Batch) {
+// shipBranch makes writer A send a batch to the voters in names only.
+func (c *testCluster) shipBranch(names string) batch.Batch {
 	c.partitionNetwork("A" + names)
-	for range batchCount {
-		last = c.proposeBatch("A")
-	}
+	proposed := c.proposeBatch("A")
 	c.advanceTime(ReportInterval)
-	return last
+	return proposed
 }
 
 func TestRevertedFollowerLosesNoBatch(t *testing.T) {
@@ -69,9 +67,9 @@ func TestRevertedFollowerLosesNoBatch(t *testing.T) {
 func TestAcknowledgementOfAnotherBranchSavesNothing(t *testing.T) {
 	c := newQuietCluster(t, 6)
 	snapshot := c.takeSnapshot("A")
-	first := c.shipBranch("CD", 1)
+	first := c.shipBranch("CD")
 	c.revertMachine(snapshot)
-	second := c.shipBranch("EF", 1)
+	second := c.shipBranch("EF")
 	c.partitionNetwork("CDEF")
 	c.advanceTime(4 * ReportInterval)
 	require.False(t, c.isPublished(first) || c.isPublished(second))
@@ -80,9 +78,9 @@ func TestAcknowledgementOfAnotherBranchSavesNothing(t *testing.T) {
 func TestWatermarkOfAnotherBranchSavesNothing(t *testing.T) {
 	c := newQuietCluster(t, 6)
 	snapshot := c.takeSnapshot("A")
-	unsaved := c.shipBranch("B", 1)
+	unsaved := c.shipBranch("B")
 	c.revertMachine(snapshot)
-	require.True(t, c.isPublished(c.shipBranch("DEF", 1)))
+	require.True(t, c.isPublished(c.shipBranch("DEF")))
 	c.getMachine("B").peers.findPeer("A").report.Echo = Echo{}
 	c.dropUnless(func(p packet) bool { return p.isFrom("A") && !p.isAppend() })
 	c.advanceTime(4 * ReportInterval)
@@ -92,9 +90,9 @@ func TestWatermarkOfAnotherBranchSavesNothing(t *testing.T) {
 func TestFollowerStaysOnItsBranchUntilTheNextEpoch(t *testing.T) {
 	c := newQuietCluster(t, 6)
 	snapshot := c.takeSnapshot("A")
-	first := c.shipBranch("B", 1)
+	first := c.shipBranch("B")
 	c.revertMachine(snapshot)
-	second := c.shipBranch("C", 1)
+	second := c.shipBranch("C")
 	m := c.getMachine("B")
 	m.Receive(&Append{Epoch: second.GetEpoch(), Batch: second})
 	require.Equal(t, first.GetPosition(), m.log.getLast())
@@ -255,7 +253,7 @@ func TestRevertedVoterHaltsAlthoughItsClockHasAdvanced(t *testing.T) {
 func TestRevertedWriterHaltsAtABatchThatItHasForgotten(t *testing.T) {
 	c := newQuietCluster(t, 4)
 	snapshot := c.takeSnapshot("A")
-	c.shipBranch("B", 1)
+	c.shipBranch("B")
 	c.revertUnnoticed(snapshot)
 	c.advanceTime(2 * ReportInterval)
 	require.ErrorContains(t, c.getVoter("A").halt, "does not remember sealing")

@@ -11,7 +11,7 @@ import (
 
 func TestUnappliedBatchesAreCompleteOnlyBesideAQuorumThatHasNoOthers(t *testing.T) {
 	c := newQuietCluster(t, 4)
-	unsaved := c.shipBranch("B", 1)
+	unsaved := c.shipBranch("B")
 	c.stopVoters("A")
 	c.startVoters("BCD")
 	c.healNetwork()
