@@ -159,6 +159,10 @@ func (f *routeFixture) checkCoverage(t *testing.T, r route) (isRefused bool) {
 	for _, shape := range []requestShape{ordinaryShape, largestResponseShape, largestRequestShape} {
 		c := f.newRouteClient(t, r, routeLoad{form: requestForm{shape: shape}, callCount: 1, connectionCount: 1})
 		outcome := slices.Collect(maps.Keys(collectOutcomes(t, c, func() {})))[0]
+		if r.path == api.Tidemark_GetClusterState_FullMethodName { // Only format version 3 answers it.
+			require.Equal(t, "FailedPrecondition", outcome)
+			return true
+		}
 		if slices.Contains([]string{"Unimplemented", "501", "PermissionDenied", "403"}, outcome) {
 			require.False(t, hasRequests && r.method != nil, "the outcome is %s", outcome)
 			return true

@@ -41,7 +41,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: accept a delayed change of a fleet setting",
-		[]edit{{"replica/roster/admin.go", "change.setRow(row.Table, row.Key, row.Value)", "change.Changes = peerpb.EncodeStateRows(row)"}},
+		[]edit{{"replica/roster/admin.go", "update.Expected = append(update.Expected, peerpb.EncodeStateRows(state.GetRow(row.Table, row.Key))...)", "_, _ = state, row"}},
 		"replica/roster.TestDelayedAttemptUndoesNoLaterSetting",
 	},
 	{
@@ -51,18 +51,8 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: accept a setting that was delayed before its first voter",
-		[]edit{{"replica/roster/admin.go", "len(expectedVersion) > 0 &&", "false &&"}},
-		"cli.TestDelayedRequestUndoesNoSetting",
-	},
-	{
-		"access: purge the history that followed a delayed request",
-		[]edit{{"voter/admin/history.go", "if request.MaxVersion != nil {", "if false {"}},
-		"cli.TestDelayedRequestPurgesNoLaterHistory",
-	},
-	{
-		"access: end a later suspension of TTLs with a delayed request",
-		[]edit{{"voter/admin/ttls.go", "request.ExpectedVersion != nil &&", "false &&"}},
-		"cli.TestDelayedRequestEndsNoLaterSuspension",
+		[]edit{{"voter/admin/command.go", "head.GetFeatures().HasVersionedRows", "false"}},
+		"cli.TestDelayedRequestOfAnAbandonedCommandUndoesNoSetting",
 	},
 	{
 		"access: repeat a saved replacement of the grants with a new nonce",
@@ -71,7 +61,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: repeat a saved setting with a new version",
-		[]edit{{"cli/fleet_admin.go", "if versions == nil {", "if true {"}},
+		[]edit{{"voter/admin/attempts.go", "cmp.Or(c.attempts.header, header)", "cmp.Or(header)"}},
 		"cli.TestRepeatAfterLostResponseUndoesNoSetting",
 	},
 	{
@@ -81,13 +71,8 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: remove a process that registered after the attestation",
-		[]edit{{"replica/roster/removal.go", "!removal.expectsProcess(row.GetProcessID())", "false"}},
-		"replica/roster.TestDelayedRemovalLeavesALaterProcessListed",
-	},
-	{
-		"access: list a running process as the condition of a removal",
-		[]edit{{"replica/roster/admin.go", "hasSharedName || request.SilentForNanos > 0", "hasSharedName && false"}},
-		"replica/roster.TestDelayedRemovalKeepsAProcessThatRanThroughoutTheCommand",
+		[]edit{{"voter/admin/command.go", "ID: header.RequestId", "ID: rand.Text()"}},
+		"cli.TestDelayedRemovalKeepsAProcessThatRanDuringTheCommand",
 	},
 	{
 		"access: check the base version only before the writer orders the change",
