@@ -95,7 +95,7 @@ func checkEtcdctl(t *testing.T, address string) {
 func listHashes(t *testing.T, output string) (hashes []uint32) {
 	var endpoints []struct{ HashKV *pb.HashKVResponse }
 	require.NoError(t, json.Unmarshal([]byte(output), &endpoints))
-	require.Len(t, endpoints, 6)
+	require.Len(t, endpoints, 7)
 	for _, endpoint := range endpoints {
 		hashes = append(hashes, endpoint.HashKV.Hash)
 	}

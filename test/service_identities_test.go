@@ -31,6 +31,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/admin"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 func getServiceID(index int) string {
@@ -91,7 +92,7 @@ func TestConcurrentChangesAmongManyGrantsSucceed(t *testing.T) {
 			edit := access.Edit{Kind: access.EditAdd, Rows: access.Grant{Client: getServiceID(i), Read: []string{"added/"}}.ListRows()}
 			changes.Go(func() error {
 				return admin.Call(t.Context(), network, []string{c.slots[i%3].Address}, func(voters peerpb.AdminClient) error {
-					_, err := voters.ReplaceGrants(t.Context(), &peerpb.ReplaceGrantsRequest{Edit: peerpb.EncodeGrantEdit(edit)})
+					_, err := voters.ReplaceGrants(t.Context(), &peerpb.ReplaceGrantsRequest{Edit: sequencer.EncodeGrantEdit(edit)})
 					return err
 				})
 			})

@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/admin"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 func newGrantCommand() *cobra.Command {
@@ -52,7 +53,7 @@ func addGrantEdit(kind access.EditKind, command *cobra.Command) *cobra.Command {
 			return newUsageError("the grant has no prefix: pass --write or, for a client, --read or --manage")
 		}
 		return flags.changePolicy(policyChangeReport{}, func(ctx context.Context, voters peerpb.AdminClient) (*peerpb.PolicyChange, error) {
-			return voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: peerpb.EncodeGrantEdit(edit)})
+			return voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: sequencer.EncodeGrantEdit(edit)})
 		})
 	}
 	return command
@@ -104,7 +105,7 @@ func (f *policyChangeFlags) applyGrants(ctx context.Context, target *access.Gran
 func saveEdits(ctx context.Context, flags *clientFlags, edits []access.Edit) (savedCount int, _ error) {
 	for i, edit := range edits {
 		err := callAdmin(ctx, flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			_, err := voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: peerpb.EncodeGrantEdit(edit)})
+			_, err := voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: sequencer.EncodeGrantEdit(edit)})
 			return err
 		})
 		if err != nil {

@@ -63,8 +63,7 @@ func (u *StateUpdate) Validate() error {
 			return err
 		}
 	}
-	_, err := u.GrantEdit.Decode()
-	return cmp.Or(err, wire.CheckKnownFields("state update", u.unknownFields))
+	return wire.CheckKnownFields("state update", u.unknownFields)
 }
 
 // RestorePlaceholderName names the roster entry that stands for the replicas of the cluster that a restore has replaced.

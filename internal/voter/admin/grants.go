@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // ErrNoGrantRows refuses what a node of the previous release would misread.
@@ -25,7 +26,7 @@ func (s *Server) editGrants(ctx context.Context, request *peerpb.ReplaceGrantsRe
 	if !s.Store.GetHead().GetFeatures().HasGrantRows {
 		return nil, s.convertError(ErrNoGrantRows)
 	}
-	edit, err := request.Edit.Decode()
+	edit, err := sequencer.DecodeGrantEdit(request.Edit)
 	if err == nil {
 		err = edit.Validate()
 	}

@@ -198,7 +198,7 @@ func checkRights(rights *access.Rights, write *peerpb.ForwardedWrite) error {
 		if kind.StateUpdate.GrantEdit == nil {
 			return rights.CheckCertificate()
 		}
-		edit, _ := kind.StateUpdate.GrantEdit.Decode() // validateWrite has accepted it.
+		edit, _ := DecodeGrantEdit(kind.StateUpdate.GrantEdit) // validateWrite has accepted it.
 		return rights.CheckEdit(edit)
 	case *peerpb.ForwardedWrite_CloseRequest, *peerpb.ForwardedWrite_UpgradeVersion:
 		return rights.CheckCertificate()

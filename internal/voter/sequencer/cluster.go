@@ -14,7 +14,7 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 		return batch.OutcomeConditionFailed, nil
 	}
 	if update.GrantEdit != nil {
-		edit, _ := update.GrantEdit.Decode() // validateWrite has accepted it.
+		edit, _ := DecodeGrantEdit(update.GrantEdit) // validateWrite has accepted it.
 		changes, err := edit.ListChanges(state, s.authorizer.getCallerRights())
 		if err != nil {
 			return batch.OutcomeForbidden, []byte(err.Error()) // Unlike OutcomeInvalid, it also refuses every delayed attempt.

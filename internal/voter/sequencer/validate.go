@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -26,7 +27,8 @@ func validateWrite(write *peerpb.ForwardedWrite) error {
 	case *peerpb.ForwardedWrite_Lease:
 		return kind.Lease.Validate()
 	case *peerpb.ForwardedWrite_StateUpdate:
-		return kind.StateUpdate.Validate()
+		_, err := DecodeGrantEdit(kind.StateUpdate.GetGrantEdit())
+		return cmp.Or(kind.StateUpdate.Validate(), err)
 	case *peerpb.ForwardedWrite_UpgradeVersion:
 		if kind.UpgradeVersion > batch.LatestFormatVersion {
 			return fmt.Errorf("format version %d is %w", kind.UpgradeVersion, wire.ErrUnsupported)
