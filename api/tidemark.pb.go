@@ -1852,8 +1852,10 @@ type BackupEnd struct {
 	State         []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	UptimeNs      uint64 `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An upper bound of the times of all changes so far, in Unix nanoseconds, or 0 if none is recorded.
+	MaxChangeTimeNs int64 `protobuf:"varint,6,opt,name=max_change_time_ns,json=maxChangeTimeNs,proto3" json:"max_change_time_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupEnd) Reset() {
@@ -1917,6 +1919,13 @@ func (x *BackupEnd) GetUptimeNs() uint64 {
 func (x *BackupEnd) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetMaxChangeTimeNs() int64 {
+	if x != nil {
+		return x.MaxChangeTimeNs
 	}
 	return 0
 }
@@ -3783,13 +3792,14 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12%\n" +
 	"\x0ecreate_version\x18\x05 \x01(\x04R\rcreateVersion\x12\x1b\n" +
 	"\tput_count\x18\x06 \x01(\x04R\bputCount\x12\x14\n" +
-	"\x05lease\x18\a \x01(\x03R\x05lease\"\xad\x01\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\"\xda\x01\n" +
 	"\tBackupEnd\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12#\n" +
 	"\rrecord_digest\x18\x02 \x01(\x06R\frecordDigest\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
 	"\tuptime_ns\x18\x04 \x01(\x04R\buptimeNs\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"L\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
+	"\x12max_change_time_ns\x18\x06 \x01(\x03R\x0fmaxChangeTimeNs\"L\n" +
 	"\x16GetClusterStateRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\xa0\x01\n" +
 	"\x17GetClusterStateResponse\x12+\n" +

@@ -1445,6 +1445,11 @@ func (m *BackupEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxChangeTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChangeTimeNs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -3616,6 +3621,9 @@ func (m *BackupEnd) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.MaxChangeTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxChangeTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7921,6 +7929,25 @@ func (m *BackupEnd) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxChangeTimeNs", wireType)
+			}
+			m.MaxChangeTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxChangeTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,7 +9,11 @@ The history then ends without a `trim_cursor`. If a size limit removed the chang
 
 **Fix.** The inference is gone. A query ends early only on a [recorded bound](../history-files.md#the-highest-change-time) of all earlier times.
 
-**Limit.** Format version 3 recorded no bound, so there the notice appears whenever a query reaches removed changes. The upgrade takes its own time as the bound of the changes before it,
-which is wrong if the clock has stepped back past the last of them at that moment.
+**Limit.** Format version 3 recorded no bound, so there the notice appears whenever a query reaches removed changes.
+
+**Remainder.** The first fix took the time of the upgrade, or of a restore, as the bound of the changes before it. That is wrong if the clock has stepped back past one of them at that moment.
+No true bound exists: the changes may be gone, and the uptime says nothing about a wall clock. So changes of an earlier format version now make the bound infinite, and such a cluster always gives the notice when
+a query reaches removed changes. A backup carries the bound, so a restore keeps it.
 
 **Test.** `store/archive.TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack`, which was expected to fail, with a mutation.
+For the remainder, `TestHistorySinceATimeReportsRemovedChangesAfterAnUpgradeWithTheClockSteppedBack` and `TestHistorySinceATimeReportsARestoreOfABackupWithoutAChangeTime`, which both failed before.

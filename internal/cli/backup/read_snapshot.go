@@ -39,6 +39,7 @@ func (b *Backup) openSnapshot(frames *frameReader) (err error) {
 	}
 	b.RecordCount, b.ReadRecords = int(r.end.RecordCount), r.readRecords
 	b.Cluster, err = parseCluster(r.end.FormatVersion, r.end.UptimeNs, r.end.State)
+	b.Cluster.MaxChangeTime = r.end.MaxChangeTimeNs
 	return err
 }
 

@@ -22,6 +22,7 @@ func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
 	stoppedClock := new(clock.Manual) // The export adds the elapsed time to the downtime.
 	stoppedClock.Advance(time.Second)
 	node := testnode.Start(t, testnode.Options{Service: service.Options{Clock: stoppedClock}})
+	node.Writer.AdvanceTime(time.Millisecond) // The batches now have a time.
 	var expected []clusterstate.Change
 	for _, table := range []clusterstate.Table{clusterstate.Settings, clusterstate.Permissions, clusterstate.Revocations} {
 		expected = append(expected, clusterstate.Change{Table: table, Key: "key", Value: "value"})
@@ -36,6 +37,8 @@ func TestBackupHoldsTheClusterStateWithoutTheRoster(t *testing.T) {
 	require.NoError(t, err)
 	opened, err := backup.Open(bytes.NewReader(file.Bytes()))
 	require.NoError(t, err)
+	require.NotZero(t, opened.Cluster.MaxChangeTime)
+	require.Equal(t, node.Store.GetHead().MaxChangeTime, opened.Cluster.MaxChangeTime)
 	nodeState := node.Store.GetHead().State
 	for _, row := range expected {
 		require.Equal(t, row.Value, opened.Cluster.State.GetRow(row.Table, row.Key).Value)

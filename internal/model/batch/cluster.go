@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"math"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -19,6 +20,9 @@ const (
 	LatestFormatVersion = FormatVersion4
 )
 
+// unboundedChangeTime stands for changes whose times were not recorded. The current time is no bound of those, because a clock can step back.
+const unboundedChangeTime = math.MaxInt64
+
 // Cluster is what the journal up to some batch says about the cluster itself, apart from its voters.
 type Cluster struct {
 	// FormatVersion is the highest version of any batch.
@@ -26,8 +30,8 @@ type Cluster struct {
 	// Uptime is the sum of the times for which the writers have worked, each on its own
 	// monotonic clock. It never runs faster than real time, so nothing that it times ends early.
 	Uptime time.Duration
-	// MaxChangeTime is the highest time of any batch with changes, in Unix nanoseconds. The first batch
-	// with Features.HasChangeTimeBound counts too, for the changes before it. Until then it is 0.
+	// MaxChangeTime is the highest time of any batch with changes, in Unix nanoseconds. It is 0 until
+	// the first batch with Features.HasChangeTimeBound, which counts too. If changes precede that batch, it is unboundedChangeTime.
 	MaxChangeTime int64
 	State         *clusterstate.State
 }
@@ -46,7 +50,11 @@ func (c Cluster) ApplyBatch(b Batch) Cluster {
 
 func (c *Cluster) recordChangeTime(b Batch) {
 	hasChanges := b.readUint64(cursorOffset) > b.GetPreviousCursor()
-	if c.GetFeatures().HasChangeTimeBound && (hasChanges || c.MaxChangeTime == 0) && !b.GetTime().IsZero() {
+	switch {
+	case !c.GetFeatures().HasChangeTimeBound || b.GetTime().IsZero():
+	case c.MaxChangeTime == 0 && b.GetPreviousCursor() > Genesis.Cursor:
+		c.MaxChangeTime = unboundedChangeTime
+	case c.MaxChangeTime == 0 || hasChanges:
 		c.MaxChangeTime = max(c.MaxChangeTime, b.GetTime().UnixNano())
 	}
 }

@@ -22,7 +22,7 @@ func (s *Server) Backup(request *api.BackupRequest, stream api.Tidemark_BackupSe
 	head := state.Head
 	return stream.Send(&api.BackupResponse{Header: convertHeader(state.Header), End: &api.BackupEnd{
 		RecordCount: uint64(head.KeyCount), RecordDigest: head.Digest - head.State.GetDigest(),
-		State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion,
+		State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion, MaxChangeTimeNs: head.MaxChangeTime,
 	}})
 }
 

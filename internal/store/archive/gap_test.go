@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -113,6 +115,15 @@ func TestHistorySinceATimeReportsAGapAfterTheClockSteppedBack(t *testing.T) {
 func TestHistorySinceATimeReportsRemovedChangesAfterTheClockSteppedBack(t *testing.T) {
 	f := newFixture(t, 1, Options{})
 	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
+	require.NoError(t, checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)))
+}
+
+func TestHistorySinceATimeReportsRemovedChangesAfterAnUpgradeWithTheClockSteppedBack(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.journal.Builder = batch.Cluster{FormatVersion: batch.FormatVersion3}.NewBuilder(batchtest.ClusterID, batch.Genesis, 1)
+	f.journal.ChangeState(store.NewPurgeRow(f.put("key", "purged")))
+	f.sealBatch()
+	f.journal.Upgrade(batch.FormatVersion4)
 	require.NoError(t, checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)))
 }
 

@@ -39,13 +39,25 @@ func TestVoterThatIsRestoredLateJoinsAtALowerCursor(t *testing.T) {
 	require.Equal(t, late.changes, changes)
 }
 
-func TestHistorySinceATimeIsCompleteAfterARestore(t *testing.T) {
-	f := newFixture(t, 1, Options{})
-	require.NoError(t, store.Restore(store.Options{FS: f.fs, Directory: "store", Clock: f.clock}, store.Content{
-		Cursor: 1000, Cluster: batch.Cluster{FormatVersion: batch.LatestFormatVersion}, Records: func(func(kv.Record, error) bool) {},
+// restoreEmptyBackup restores a backup whose highest change time is maxChangeTime.
+func (f *fixture) restoreEmptyBackup(maxChangeTime int64) {
+	cluster := batch.Cluster{FormatVersion: batch.LatestFormatVersion, MaxChangeTime: maxChangeTime}
+	require.NoError(f.t, store.Restore(store.Options{FS: f.fs, Directory: "store", Clock: f.clock}, store.Content{
+		Cursor: 1000, Cluster: cluster, Records: func(func(kv.Record, error) bool) {},
 	}))
 	f.openNode()
-	f.journal.Builder = batch.NewBuilder(batchtest.ClusterID, f.store.GetHead().Position, 1)
+	f.journal.Builder = cluster.NewBuilder(batchtest.ClusterID, f.store.GetHead().Position, 1)
+}
+
+func TestHistorySinceATimeReportsARestoreOfABackupWithoutAChangeTime(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.restoreEmptyBackup(0)
+	require.NoError(t, checkAbsenceIsReported(f.readSinceAcrossClockStep(f.now)))
+}
+
+func TestHistorySinceATimeIsCompleteAfterARestore(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.restoreEmptyBackup(f.now.UnixNano())
 	f.put("key", "old")
 	f.advanceTime(time.Second)
 	f.put("key", "new")
