@@ -136,7 +136,7 @@ func (n *Node) newServers() (*servers, error) {
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
 	n.roster.Register(grpcServer)
-	n.newAdminServer().Register(grpcServer)
+	n.newAdminServer().Register(limiter.NewSharedRegistrar(grpcServer, n.checkMethod))
 	if n.voter != nil {
 		n.voter.Register(grpcServer)
 		n.history.Local.Register(grpcServer)

@@ -223,12 +223,13 @@ func (a Access) CheckRead(keys kv.Range) error {
 // CheckCompact is access.Rights.CheckCompact.
 func (a Access) CheckCompact() error { return a.checkForwarded((*access.Rights).CheckCompact) }
 
-// CheckAnyWrite is access.Rights.CheckAnyWrite.
-func (a Access) CheckAnyWrite() error {
-	if a.caller == nil {
+// CheckFleetWait returns an error unless the caller may write some key or change some grant.
+func (a Access) CheckFleetWait() error {
+	rights := a.GetRights()
+	if rights == nil || rights.CheckAnyManage() == nil {
 		return nil
 	}
-	err := a.caller.getRights(a.caller.permissions.GetPolicy()).CheckAnyWrite()
+	err := rights.CheckAnyWrite()
 	a.caller.permissions.RecordDenial(a.caller.client, err)
 	return err
 }

@@ -51,7 +51,9 @@ type Limiter struct {
 	controller *admission.Controller
 	logger     *slog.Logger
 	// callPools holds the pool for the full name of each client method. It is complete before the server starts.
-	callPools            map[string]*admission.Pool
+	callPools map[string]*admission.Pool
+	// sharedMethods holds the check of each method between nodes that some clients may call. It is complete likewise.
+	sharedMethods        map[string]MethodCheck
 	grpcSlots, httpSlots *connectionSlots
 	httpListener         *httpListener
 	// handshakeContext ends with AbortHandshakes.
@@ -65,7 +67,7 @@ func NewLimiter(controller *admission.Controller, maxConnectionCount int, logger
 	handshakeContext, cancelHandshakes := context.WithCancel(context.Background())
 	return &Limiter{
 		handshakeContext: handshakeContext, cancelHandshakes: cancelHandshakes,
-		controller: controller, logger: logger, callPools: map[string]*admission.Pool{},
+		controller: controller, logger: logger, callPools: map[string]*admission.Pool{}, sharedMethods: map[string]MethodCheck{},
 		grpcSlots: newConnectionSlots(controller.GRPCConnections, func() admission.SocketLimits {
 			limits, _ := admission.DivideDescriptors(maxConnectionCount)
 			return limits
@@ -109,6 +111,12 @@ func (l *Limiter) NewServer(security credentials.TransportCredentials, options .
 func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	connection, method := getConnection(ctx), info.FullMethodName
 	pool, isClientMethod := l.callPools[method]
+	if checkMethod := l.sharedMethods[method]; checkMethod != nil && connection.role == auth.RoleClient {
+		if err := checkMethod(ctx, method); err != nil {
+			return ctx, err
+		}
+		pool, isClientMethod = l.controller.UnaryCalls, true
+	}
 	if !isClientMethod {
 		return ctx, l.admitPeerCall(ctx, connection, method)
 	}

@@ -102,7 +102,7 @@ func (o FleetOptions) CheckRegionCount() error {
 }
 
 func (s *Service) getReportRecipient(ctx context.Context, options FleetOptions) (string, error) {
-	if err := s.options.Permissions.GetAccess(ctx).CheckAnyWrite(); err != nil {
+	if err := s.options.Permissions.GetAccess(ctx).CheckFleetWait(); err != nil {
 		return "", err
 	}
 	if err := options.CheckRegionCount(); err != nil {

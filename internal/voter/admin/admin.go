@@ -44,7 +44,7 @@ type Server struct {
 }
 
 // Register adds the Admin service to server.
-func (s *Server) Register(server *grpc.Server) { peerpb.RegisterAdminServer(server, s) }
+func (s *Server) Register(server grpc.ServiceRegistrar) { peerpb.RegisterAdminServer(server, s) }
 
 // ListVoters returns this voter's view of all slots.
 func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb.ListVotersResponse, error) {
