@@ -32,8 +32,8 @@ Start each new voter first, with an empty data directory, and do not run
 tidemark init on it. It counts once it has caught up. A removed voter exits.
 
 The command returns when the change is complete. Without --timeout it waits for
-as long as every new voter is running. The change continues after a timeout;
-remove-voter or set-voters abandons it.`
+as long as every new voter is running. The change continues after a timeout.
+Until its joint stage begins, remove-voter or set-voters abandons it.`
 
 func newAddVoterCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -125,7 +125,7 @@ func waitForVoterChange(command *cobra.Command, flags *clientFlags, accepted *pe
 	defer cancel(nil)
 	timer := time.AfterFunc(flags.timeout, func() { cancel(fmt.Errorf("the timeout of %v has passed", flags.timeout)) })
 	defer timer.Stop()
-	progress := "no voter has answered"
+	progress, advice := "no voter has answered", "tidemark admin voters shows its stage"
 	for pollCount := 0; clock.Sleep(ctx, voterChangePollInterval); pollCount++ {
 		var view *peerpb.ListVotersResponse
 		pollContext, cancelPoll := context.WithTimeout(ctx, voterChangePollTimeout)
@@ -142,15 +142,25 @@ func waitForVoterChange(command *cobra.Command, flags *clientFlags, accepted *pe
 			return view, nil
 		}
 		if next := describeTransitions(view); next != progress && next != "" {
-			progress = next
+			progress, advice = next, buildTimeoutAdvice(view)
 			command.PrintErrln(progress)
 		}
 		if isWaitingForRunningLearners(view) && !command.Flags().Changed("timeout") {
 			timer.Reset(flags.timeout)
 		}
 	}
-	return nil, fmt.Errorf("%w, and the change is still in progress (%s); repeat the command to wait for it, or abandon it with remove-voter or set-voters",
-		context.Cause(ctx), progress)
+	return nil, fmt.Errorf("%w, and the change is still in progress (%s); %s", context.Cause(ctx), progress, advice)
+}
+
+func buildTimeoutAdvice(view *peerpb.ListVotersResponse) string {
+	isJoint := slices.ContainsFunc(view.Voters, func(slot *peerpb.VoterSlot) bool {
+		transition := batch.Transition(slot.Transition)
+		return transition == batch.TransitionIncoming || transition == batch.TransitionOutgoing
+	})
+	if isJoint {
+		return "it is in the joint stage, which cannot be abandoned; make sure that a majority of the old voters and of the new voters run, and repeat the command to wait for it"
+	}
+	return "repeat the command to wait for it, or abandon it with remove-voter or set-voters"
 }
 
 func describeTransitions(view *peerpb.ListVotersResponse) string {
@@ -178,10 +188,14 @@ func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting boo
 	return isWaiting && view.Writer != ""
 }
 
+// hasRequestedVoters ignores addresses, because a voter's address follows its own configuration file.
 func hasRequestedVoters(view *peerpb.ListVotersResponse, request *peerpb.ChangeVotersRequest) bool {
-	lacksVoter := func(expected *peerpb.VoterSlot) bool {
-		return !slices.ContainsFunc(view.Voters, func(slot *peerpb.VoterSlot) bool { return slot.Name == expected.Name })
+	regions := map[string]string{}
+	for _, slot := range view.Voters {
+		regions[slot.Name] = slot.Region
 	}
+	lacksRequested := slices.ContainsFunc(request.Slots, func(expected *peerpb.VoterSlot) bool { return regions[expected.Name] != expected.Region })
+	_, hasRemoved := regions[request.RemovedName]
 	hasOthers := request.RemovesOthers && len(view.Voters) != len(request.Slots)
-	return !slices.ContainsFunc(request.Slots, lacksVoter) && lacksVoter(&peerpb.VoterSlot{Name: request.RemovedName}) && !hasOthers
+	return !lacksRequested && !hasRemoved && !hasOthers
 }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -22,9 +23,12 @@ func describeRollbackProtection(membership *batch.Membership, features batch.Fea
 	case config.HasRollbackTolerance(len(membership.Voters)) && features.HasHashedReports:
 		return "one reverted voter loses no saved write"
 	}
-	remedy := "tidemark admin add-voter or set-voters, for six voters as 2+2+2 or four in four regions"
+	var remedies []string
 	if !features.HasHashedReports {
-		remedy = "tidemark admin upgrade, and then " + remedy
+		remedies = append(remedies, "tidemark admin upgrade")
 	}
-	return fmt.Sprintf("none: one reverted voter of these %d can lose saved writes; run %s", len(membership.Voters), remedy)
+	if !config.HasRollbackTolerance(len(membership.Voters)) {
+		remedies = append(remedies, "tidemark admin add-voter or set-voters, for six voters as 2+2+2 or four in four regions")
+	}
+	return fmt.Sprintf("none: one reverted voter of these %d can lose saved writes; run %s", len(membership.Voters), strings.Join(remedies, ", and then "))
 }

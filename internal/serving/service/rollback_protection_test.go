@@ -15,4 +15,5 @@ func TestStatusSaysHowToGainRollbackProtection(t *testing.T) {
 	require.Equal(t, "one reverted voter loses no saved write", describeCluster(6, batch.FormatVersion4))
 	require.Regexp(t, "^none: .*; run tidemark admin add-voter", describeCluster(5, batch.FormatVersion4))
 	require.Regexp(t, "^none: .*; run tidemark admin upgrade, and then tidemark admin add-voter", describeCluster(3, batch.FormatVersion3))
+	require.Regexp(t, "^none: .*; run tidemark admin upgrade$", describeCluster(4, batch.FormatVersion3))
 }
