@@ -37,6 +37,8 @@ type Observer struct {
 	run     *Run
 	random  *rand.Rand
 	reader  *Reader
+	// isEditor is set if the region's client writes to this node, and so bases its edits on these events.
+	isEditor bool
 	// Only writes that were scheduled at or after measuredFrom are timed.
 	measuredFrom time.Duration
 	cancel       context.CancelFunc
@@ -71,7 +73,7 @@ func (r *Run) startObserverAfter(ctx context.Context, gateway Gateway, afterVers
 	ctx, cancel := context.WithCancel(ctx)
 	observer := &Observer{
 		gateway: gateway, run: r, random: r.NewRandom(), reader: r.NewReader(gateway.Client, probeWindow),
-		measuredFrom: measuredFrom, cancel: cancel, afterVersion: afterVersion,
+		isEditor: r.isGateway(gateway.Endpoint), measuredFrom: measuredFrom, cancel: cancel, afterVersion: afterVersion,
 		excess: NewHistogram(), faultSamples: map[*outage]latencySamples{}, peakExcess: map[int]time.Duration{},
 	}
 	observer.lastVersion.Store(afterVersion)
@@ -111,6 +113,9 @@ func (o *Observer) handleEvent(record workload.Record) {
 	write := o.run.Ledger.CheckRecord(record)
 	if write == nil {
 		return
+	}
+	if o.isEditor {
+		o.run.Ledger.RecordRead(o.gateway.RegionIndex, write)
 	}
 	if write.ScheduledAt >= o.measuredFrom {
 		o.recordLatency(write, visibleAt)

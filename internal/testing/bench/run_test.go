@@ -18,7 +18,7 @@ import (
 func executeSmallRun(t *testing.T, scenarioName string, defect defect) (*report.Report, error) {
 	scenario := Scenarios[slices.IndexFunc(Scenarios, func(scenario Scenario) bool { return scenario.Name == scenarioName })]
 	settings := Settings{
-		Dataset: workload.Dataset{Seed: 1, KeyCount: 500, ValueSize: 200}, Rate: 1000,
+		Dataset: workload.Dataset{Seed: 1, KeyCount: 500, ValueSize: 200, Edits: scenario.Dataset.Edits}, Rate: 1000,
 		Duration: time.Second, JoinInterval: 400 * time.Millisecond, SettleTimeout: 100 * time.Millisecond, Topology: topology.GetDefault(), Directory: t.TempDir(),
 	}
 	result, err := Execute(t.Context(), scenario, newMemorySystem(defect), settings)
@@ -37,7 +37,7 @@ func TestCorrectStoreGetsFigures(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for scenarioName, figureName := range map[string]string{
-		"main": "joins", "throughput": "saved_per_s", "replica": "reads_per_s", "region-pause": "first_saved_s",
+		"main": "joins", "main-edits": "generator_cores", "throughput": "saved_per_s", "replica": "reads_per_s", "region-pause": "first_saved_s",
 		"contention": "successes_per_s", "watch-behind": "events_behind",
 	} {
 		runConcurrently(t, &group, scenarioName, func(t *testing.T) {

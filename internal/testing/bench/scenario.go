@@ -50,6 +50,16 @@ var Scenarios = append([]Scenario{
 		Dataset: randomDataset, Rates: peakRates, Duration: time.Minute, Measure: measureMainJob,
 	},
 	{
+		Name: "main-edits", Summary: "main, with 400,000 JSON policies of 15 KiB, of which 95% of writes change 1 to 20 fields",
+		Dataset: workload.Dataset{KeyCount: 400_000, ValueSize: 15 << 10, Edits: workload.JSONPolicies},
+		Rates:   peakRates, Duration: time.Minute, Measure: measureMainJob,
+	},
+	{
+		Name: "main-edits-yaml", Summary: "main-edits, with YAML documents whose edits also insert, delete and move routes",
+		Dataset: workload.Dataset{KeyCount: 400_000, ValueSize: 15 << 10, Edits: workload.YAMLRoutes},
+		Rates:   peakRates, Duration: time.Minute, Measure: measureMainJob,
+	},
+	{
 		Name: "main-dark", Summary: "main, with one path between regions down for 50 ms every 2 s",
 		Dataset: smallDataset, Rates: peakRates, Duration: time.Minute, Measure: measureDarkPath,
 	},

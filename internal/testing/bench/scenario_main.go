@@ -55,7 +55,9 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	fleet := autoscaler{run: run, startsAt: load.MeasuredFrom}
 	defer fleet.closeClients()
 	err = run.countElections(ctx, func() error {
-		return run.trackUsage(ctx, func() error { return fleet.replaceReplicas(ctx) })
+		return run.trackCosts(ctx, func() error {
+			return run.trackUsage(ctx, func() error { return fleet.replaceReplicas(ctx) })
+		})
 	})
 	endMeasurement()
 	disturbance.Wait()

@@ -26,9 +26,9 @@ type Usage struct {
 	AnonymousMB float64
 	// ReadMB and WrittenMB count transfers from and to the disk.
 	ReadMB, WrittenMB float64
-	// On the emulated network, SentMB counts what the process's host has sent, and
+	// On the emulated network, SentMB and ReceivedMB count the traffic of the process's host, and
 	// DroppedDatagrams what it has dropped because a socket's buffer was full.
-	SentMB, DroppedDatagrams float64
+	SentMB, ReceivedMB, DroppedDatagrams float64
 }
 
 // SampleUsage reads the resource usage of the process with pid from /proc.
@@ -57,7 +57,8 @@ func SampleUsage(pid int) (Usage, error) {
 	return Usage{
 		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), QueuedSeconds: sumQueuedTime(pid).Seconds(), AnonymousMB: float64(status.RssAnon) / 1e6,
 		ReadMB: float64(transfers.ReadBytes) / 1e6, WrittenMB: float64(transfers.WriteBytes) / 1e6,
-		SentMB: float64(devices[packetnet.DeviceName].TxBytes) / 1e6, DroppedDatagrams: *protocols.Udp.RcvbufErrors,
+		SentMB: float64(devices[packetnet.DeviceName].TxBytes) / 1e6, ReceivedMB: float64(devices[packetnet.DeviceName].RxBytes) / 1e6,
+		DroppedDatagrams: *protocols.Udp.RcvbufErrors,
 	}, err
 }
 

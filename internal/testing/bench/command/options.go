@@ -67,7 +67,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.systemNames, "system", []string{"tidemark"}, "systems to measure: tidemark, tidemark-etcd-api, etcd, nats, or NAME=PROGRAM for another build of Tidemark")
 	flags.IntVar(&o.repeatCount, "repeats", 1, "runs of each scenario on each system")
 	flags.StringVar(&o.outputFormat, "output", formatTable, "table, or json for one line per run")
-	flags.IntVar(&o.recordCount, "records", 0, "number of keys (default 2000000)")
+	flags.IntVar(&o.recordCount, "records", 0, "number of keys (default: the scenario's)")
 	flags.IntVar(&o.valueSize, "value-size", 0, "bytes in each value (default: the scenario's)")
 	flags.BoolVar(&o.isIncompressible, "incompressible", false, "write random bytes instead of JSON policies")
 	flags.IntSliceVar(&o.rates, "rate", nil, "offered writes per second, one run for each (default: the scenario's)")
@@ -87,7 +87,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.directory, "dir", "/dev/shm", "parent of each run's data directory; all nodes share its disk, unless it is a tmpfs")
 	flags.StringVar(&o.programDirectory, "bin", "", "directory with tidemark, etcd and nats-server (default: that of this program)")
 	flags.StringVar(&o.manifestPath, "cluster", "", "cluster.json of running Tidemark or etcd nodes to use instead of a local cluster; start those with role joiner yourself")
-	flags.StringVar(&o.topologyPath, "topology", "", "topology file (default: six regions, voters placed 2+2+1)")
+	flags.StringVar(&o.topologyPath, "topology", "", "topology file (default: six regions, voters placed 2+2+2)")
 	flags.StringVar(&o.tls.CAFile, "tls-ca", "", "CA certificate of a --cluster")
 	flags.StringVar(&o.tls.CertificateFile, "tls-cert", "", "an administrator's certificate for a --cluster")
 	flags.StringVar(&o.tls.KeyFile, "tls-key", "", "its private key")
@@ -206,6 +206,9 @@ func (o *options) overrideDefaults(scenario bench.Scenario) bench.Scenario {
 		scenario.Dataset.ValueSize, scenario.Dataset.InitialValueSize = o.valueSize, 0
 	}
 	scenario.Dataset.IsIncompressible = scenario.Dataset.IsIncompressible || o.isIncompressible
+	if o.isIncompressible {
+		scenario.Dataset.Edits = ""
+	}
 	scenario.Dataset.WatchesSample = o.watchesSample
 	scenario.Duration = cmp.Or(o.duration, scenario.Duration)
 	if len(o.rates) > 0 {

@@ -42,6 +42,8 @@ type Dataset struct {
 	InitialValueSize int `json:",omitempty"`
 	// IsIncompressible selects random bytes instead of JSON policies.
 	IsIncompressible bool
+	// Edits, if set, makes most writes small changes of the version that their region last read. ValueSize is then a mean.
+	Edits DocumentFormat `json:",omitempty"`
 	// WatchesSample narrows the watches that time writes to one key in 36.
 	WatchesSample bool `json:",omitempty"`
 }
@@ -107,7 +109,7 @@ func appendPolicy(value []byte, size int, random *rand.PCG) []byte {
 	value = append(value, `","rules":[`...)
 	var rule [maxRuleSize]byte
 	for separator := ""; ; separator = "," {
-		encoded := appendRule(append(rule[:0], separator...), random)
+		encoded := drawElement(random).appendRule(append(rule[:0], separator...))
 		if len(value)+len(encoded)+len(signatureField)+len(suffix) > size {
 			break
 		}
@@ -120,20 +122,15 @@ func appendPolicy(value []byte, size int, random *rand.PCG) []byte {
 	return append(value[:max(size-len(suffix), MinValueSize)], suffix...)[:size]
 }
 
-func appendRule(rule []byte, random *rand.PCG) []byte {
-	bits := random.Uint64()
-	choose := func(options []string) string {
-		bits >>= 8
-		return options[bits%uint64(len(options))]
-	}
+func (e element) appendRule(rule []byte) []byte {
 	rule = append(rule, `{"id":"`...)
-	rule = appendHex(appendHex(rule, random.Uint64(), 8), random.Uint64(), 8)
-	rule = append(append(rule, `","effect":"`...), choose(effects)...)
-	rule = append(append(rule, `","principal":"spiffe://dosmark.example/`...), choose(namespaces)...)
-	rule = strconv.AppendUint(append(rule, "/service-"...), random.Uint64()%serviceCount, 10)
-	rule = append(append(rule, `","methods":[`...), choose(methods)...)
-	rule = append(append(rule, `],"path":"/v1/`...), choose(resources)...)
-	rule = strconv.AppendUint(append(rule, `/*","weight":`...), bits>>8%100, 10)
+	rule = appendHex(appendHex(rule, e.id[0], 8), e.id[1], 8)
+	rule = append(append(rule, `","effect":"`...), e.chooseOption(1, effects)...)
+	rule = append(append(rule, `","principal":"spiffe://dosmark.example/`...), e.chooseOption(2, namespaces)...)
+	rule = strconv.AppendUint(append(rule, "/service-"...), e.service, 10)
+	rule = append(append(rule, `","methods":[`...), e.chooseOption(3, methods)...)
+	rule = append(append(rule, `],"path":"/v1/`...), e.chooseOption(4, resources)...)
+	rule = strconv.AppendUint(append(rule, `/*","weight":`...), e.fields>>40%100, 10)
 	return append(rule, '}')
 }
 

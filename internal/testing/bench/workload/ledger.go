@@ -40,7 +40,9 @@ type Write struct {
 	// RegionIndex identifies the region that sent the write.
 	RegionIndex uint8
 
-	valueHash uint64
+	// baseNumber is the ID plus 1 of the write whose value this one edits, or 0.
+	baseNumber uint32
+	valueHash  uint64
 	// version is the first version that a reply, read or event reported for this write.
 	version atomic.Uint64
 	// readCursor is the highest cursor at which a read returned this write as the current value.
@@ -64,11 +66,18 @@ type Ledger struct {
 	savedVersion, watchedVersion atomic.Uint64
 	// absentCursors holds, by key index, the highest cursor at which a read found the key absent.
 	absentCursors []atomic.Uint64
+	// lastReads has an element for each key of the Edits workload.
+	lastReads  []lastReads
+	savedCount atomic.Int64
 }
 
 // NewLedger returns an empty ledger that calls onViolation for each wrong answer.
 func NewLedger(dataset Dataset, onViolation func(error)) *Ledger {
-	return &Ledger{dataset: dataset, onViolation: onViolation, absentCursors: make([]atomic.Uint64, dataset.KeyCount)}
+	ledger := &Ledger{dataset: dataset, onViolation: onViolation, absentCursors: make([]atomic.Uint64, dataset.KeyCount)}
+	if dataset.Edits != "" {
+		ledger.lastReads = make([]lastReads, dataset.KeyCount)
+	}
+	return ledger
 }
 
 // Begin records a new write to keyIndex, and returns it with the key and value to send.
@@ -77,9 +86,9 @@ func (l *Ledger) Begin(keyIndex uint32, regionIndex int, scheduledAt time.Durati
 	if chunk := &l.chunks[id/chunkSize]; chunk.Load() == nil {
 		chunk.CompareAndSwap(nil, new([chunkSize]Write))
 	}
-	record := Record{Key: l.GenerateKey(keyIndex), Value: l.dataset.GenerateValue(id)}
 	write := l.GetWrite(id)
 	write.ID, write.KeyIndex, write.RegionIndex = id, keyIndex, uint8(regionIndex)
+	record := Record{Key: l.GenerateKey(keyIndex), Value: l.generateValue(write)}
 	write.ScheduledAt, write.valueHash = scheduledAt, xxh3.Hash(record.Value)
 	return write, record
 }
@@ -94,6 +103,8 @@ func (l *Ledger) Complete(write *Write, outcome Outcome, version uint64) {
 	write.CompletedAt, write.Outcome = GetTime(), outcome
 	if outcome == Saved {
 		l.checkVersion(write, version)
+		l.recordSavedRead(write)
+		l.savedCount.Add(1)
 		storeMaximum(&l.savedVersion, version)
 		if l.dataset.IsWatched(write.KeyIndex) {
 			storeMaximum(&l.watchedVersion, version)
@@ -119,6 +130,9 @@ func (l *Ledger) GetWrites() iter.Seq[*Write] {
 		}
 	}
 }
+
+// GetSavedCount returns the number of writes that a reply has reported as saved.
+func (l *Ledger) GetSavedCount() int64 { return l.savedCount.Load() }
 
 // GetSavedVersion returns the highest version that a reply has reported as saved.
 func (l *Ledger) GetSavedVersion() uint64 { return l.savedVersion.Load() }
