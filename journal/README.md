@@ -81,3 +81,6 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Leads on security](security-leads.md)
 - [One serving state](serving-state.md)
 - [Versioned rows, and one header for administrators' commands](versioned-rows.md)
+- [Signatures on batches](batch-signatures.md)
+- [Identities that services already have](identities.md)
+- [A voter that is reverted with its memory](reverted-voter.md)

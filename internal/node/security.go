@@ -170,15 +170,19 @@ func (n *Node) checkRecipient(caller identity.Client) error {
 	return nil
 }
 
-func (n *Node) checkMethod(ctx context.Context, method string) error {
+func getMethodRoles(method string) []auth.Role {
 	var longestPrefix string
 	for prefix := range rolesByMethodPrefix {
 		if strings.HasPrefix(method, prefix) && len(prefix) > len(longestPrefix) {
 			longestPrefix = prefix
 		}
 	}
+	return rolesByMethodPrefix[longestPrefix]
+}
+
+func (n *Node) checkMethod(ctx context.Context, method string) error {
 	caller := auth.GetClient(ctx)
-	if err := n.checkCaller(caller, method, rolesByMethodPrefix[longestPrefix]); err != nil {
+	if err := n.checkCaller(caller, method, getMethodRoles(method)); err != nil {
 		return status.Error(codes.PermissionDenied, err.Error())
 	}
 	if err := n.checkFence(caller, method); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/store/archive"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -67,6 +68,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		GetStore:         func() store.Stats { return store.Stats{} },
 		GetReplication:   func() replica.Status { return replica.Status{} },
 		Admission:        admission.NewController(admission.Limits{}, slog.Default()),
+		GetArchive:       func() archive.Stats { return archive.Stats{} },
 		GetPendingWrites: func() int { return 0 },
 		ListMembers: func() *peerpb.ListMembersResponse {
 			return &peerpb.ListMembersResponse{Members: []*peerpb.FleetMember{{Entry: &peerpb.RosterEntry{Region: "east"}}}}

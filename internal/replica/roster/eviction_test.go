@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -166,6 +167,7 @@ func TestMemberThatExpiredWithoutALaterBoundFailsConfirmations(t *testing.T) {
 func TestOldestExpiredMembersBecomeACount(t *testing.T) {
 	const memberCount = maxExpiredRowCount + 500
 	j := newTestJournal(t)
+	j.head.FormatVersion = batch.FormatVersion4
 	for index := range maxPrefixCount {
 		j.setPrefixBound(fmt.Sprintf("%0*d", maxPrefixSize, index), time.Second)
 	}

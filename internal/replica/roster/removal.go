@@ -76,6 +76,9 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 			plan.RemovedNames = append(plan.RemovedNames, row.Name)
 		}
 	}
+	if t.head.GetFeatures().HasVersionedRows { // The same condition, without a copy of each row.
+		plan.Update.Expected, plan.Update.MaxRowVersion = nil, new(t.head.State.GetVersion())
+	}
 	if err := plan.Update.Validate(); err != nil {
 		return RemovalPlan{}, fmt.Errorf("%d nodes are too many for one command, so name some of them first: %w", len(rows), err)
 	}

@@ -19,6 +19,7 @@ func startTTLNodeAfterOutage(t *testing.T, outage time.Duration) *ttlNode {
 	n.cursor = n.Write(t, &txn.Operation{Key: []byte("b/temporary"), Value: []byte("value"), TtlMs: uint64((outage + grantTTL).Milliseconds())})
 	n.clock.Advance(outage)
 	n.saveDowntime(lease.Downtime{Total: lease.RoundUp(outage)})
+	n.TTLClock.ObserveHead(n.clock.GetElapsed(), n.Store.GetHead())
 	n.Liveness.ObserveLag(liveness.Lag{ProvenAt: n.clock.GetElapsed(), LiveUntil: math.MaxInt64})
 	return n
 }

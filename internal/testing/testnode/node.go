@@ -73,6 +73,7 @@ type Instance struct {
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
 	Admission   *admission.Controller
+	TTLClock    ttlclock.Estimator
 	// Address serves the native and etcd APIs, and URL serves HTTP/JSON.
 	Address string
 	URL     string
@@ -119,7 +120,7 @@ func Start(t testing.TB, options Options) *Instance {
 		return service.NodeInfo{Name: "test-replica", Region: "test", Address: node.Address}
 	}
 	node.Admission = admission.NewController(options.Limits, logger)
-	options.Service.Admission, options.Service.TTLClock = node.Admission, new(ttlclock.Estimator)
+	options.Service.Admission, options.Service.TTLClock = node.Admission, &node.TTLClock
 	var credentials *auth.Credentials
 	if authority := cmp.Or(options.Authority, testtls.Current); authority != nil {
 		credentials, options.Service.Permissions = loadSecurity(t, authority, saved.Reader, logger)
