@@ -76,4 +76,3 @@ In the CLI's product code, the change deleted 1,043 lines and added 309. The num
 | `TestKeyLostByASourceRestoredDuringAnOverwriteIsNotDeleted` | `TestInterruptedOverwriteNeedsTheFlagAgain` |
 | Both `TestTakeoverAfterAnEarlierRunSaved...` tests | `TestTakeoverWhileAnEarlierRunSavesNewerRevisionsReportsNoRestore` |
 | The compaction and overwrite cases of `TestOrdinaryChangesDuringAnUnfinishedCopyAreNoRestore` | None: both are refusals now |
-| `TestTakeoverTimesOutIfTheEarlierRunWritesDuringEveryAttempt` | None, although the timeout remains |

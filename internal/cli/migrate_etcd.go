@@ -48,21 +48,18 @@ From then on Tidemark refuses other writes under PREFIX, until --finish.
 		return flags.runWithClient(func(destination *client.Client) error {
 			m.Destination, m.CallTimeout = destination, flags.timeout
 			if *isAborting {
-				return finishMigration(command, &m)
+				return reportUnlock(command, m.Prefix, m.Abort(command.Context()))
 			}
 			return etcd.runWithSource(command.Context(), arguments[0], flags.timeout, func(source *clientv3.Client) error {
 				m.Source = source
-				if !*isComparing && !*isFinishing {
-					return runMigration(command, &m)
-				}
-				err := compareWithEtcd(command, &m)
 				switch {
 				case *isComparing:
+					_, err := compareWithEtcd(command, &m)
 					return err
-				case err != nil:
-					return fmt.Errorf("%w; stop etcd's writers and let the migration reach a lag of 0, or end it as it is with --abort", err)
-				default:
+				case *isFinishing:
 					return finishMigration(command, &m)
+				default:
+					return runMigration(command, &m)
 				}
 			})
 		})
@@ -84,18 +81,28 @@ func runMigration(command *cobra.Command, m *migration.Migration) error {
 }
 
 func finishMigration(command *cobra.Command, m *migration.Migration) error {
-	if err := m.Finish(command.Context()); err != nil {
-		return err
-	}
-	command.PrintErrf("clients can now write under prefix %q\n", m.Prefix)
-	return nil
+	err := m.Finish(command.Context(), func() (int64, error) {
+		revision, err := compareWithEtcd(command, m)
+		if err != nil {
+			return 0, fmt.Errorf("%w; stop etcd's writers and let the migration reach a lag of 0, or end it as it is with --abort", err)
+		}
+		return revision, nil
+	})
+	return reportUnlock(command, m.Prefix, err)
 }
 
-func compareWithEtcd(command *cobra.Command, m *migration.Migration) error {
+func reportUnlock(command *cobra.Command, prefix string, err error) error {
+	if err == nil {
+		command.PrintErrf("clients can now write under prefix %q\n", prefix)
+	}
+	return err
+}
+
+func compareWithEtcd(command *cobra.Command, m *migration.Migration) (revision int64, _ error) {
 	snapshot, differenceCount := &migration.Snapshot{Source: m.Source, Prefix: m.Prefix, CallTimeout: m.CallTimeout}, 0
 	for pair, err := range m.ListPairs(command.Context(), snapshot) {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if pair.IsEqual() {
 			continue
@@ -108,11 +115,11 @@ func compareWithEtcd(command *cobra.Command, m *migration.Migration) error {
 		fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", finding, quoteUnprintable(pair.Key))
 	}
 	if differenceCount > 0 {
-		return fmt.Errorf("the sides differ in %s at revision %d", formatRecordCount(differenceCount), snapshot.Revision)
+		return 0, fmt.Errorf("the sides differ in %s at revision %d", formatRecordCount(differenceCount), snapshot.Revision)
 	}
 	if err := m.CheckStatePrefix(command.Context(), snapshot.Revision); err != nil {
-		return err
+		return 0, err
 	}
 	command.PrintErrf("both sides have the same %s at revision %d; left out %d with a lease\n", formatRecordCount(snapshot.RecordCount), snapshot.Revision, snapshot.LeasedCount)
-	return nil
+	return snapshot.Revision, nil
 }

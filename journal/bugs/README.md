@@ -365,3 +365,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K375](K375-lagging-watch-is-live.md): a watch that is far behind is not marked stale
 - [K410](K410-large-delete-outruns-the-archive.md): a delete of two million keys can be trimmed before any voter archives it
 - [K411](K411-unfinished-file-is-not-copied.md): a new voter waited up to 10 minutes for the newest history
+- [K470](K470-finish-unlocks-a-changed-copy.md): `migrate-etcd --finish` unlocks a copy that changed after its comparison

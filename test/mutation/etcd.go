@@ -2,6 +2,7 @@ package main
 
 const (
 	migrationStateFile  = "cli/migration/state.go"
+	migrationFinishFile = "cli/migration/finish.go"
 	migrationResumeFile = "cli/migration/resume.go"
 	migrationTTLTest    = "cli/migration.TestOverwriteMakesATemporaryKeyPermanent"
 )
@@ -14,6 +15,21 @@ var etcdMutations = []mutation{
 		"etcd: let other clients write under a locked prefix",
 		[]edit{{"voter/sequencer/prefix_lock.go", "if len(locks) == 0 {", "if true {"}},
 		"cli/migration.TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished",
+	},
+	{
+		"etcd: unlock a copy that changed after its comparison",
+		[]edit{{migrationFinishFile, "[]client.Condition{{Key: m.getStateKey(), Version: m.stateVersion}}", "nil"}},
+		"cli/migration.TestFinishDetectsAnOlderRevisionThatIsCopiedAfterItsComparison",
+	},
+	{
+		"etcd: unlock an older revision than the compared one",
+		[]edit{{migrationFinishFile, " || m.state.Revision < comparedRevision", ""}},
+		"cli/migration.TestFinishDetectsAnOlderRevisionThatIsCopiedAfterItsComparison",
+	},
+	{
+		"etcd: unlock an incomplete copy",
+		[]edit{{migrationFinishFile, "m.state.IsOverwriting || m.state.PendingRevision != 0", "false"}},
+		"cli.TestFinishAndAbortCheckTheProgress",
 	},
 	{
 		"etcd: begin in a prefix that has keys",

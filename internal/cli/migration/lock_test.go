@@ -34,7 +34,7 @@ func TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished(t *tes
 	require.Empty(t, f.listDifferentKeys())
 	f.writeDestination(client.NewPut("other", nil))
 
-	require.NoError(t, m.Finish(ctx))
+	require.NoError(t, m.Abort(ctx))
 	f.writeDestination(client.NewPut("policy/alice", []byte("allow")))
 }
 
@@ -42,7 +42,7 @@ func TestRunAfterFinishLocksAndUndoesNothing(t *testing.T) {
 	f := startFixture(t)
 	f.writeSource(clientv3.OpPut("alice", "allow"), clientv3.OpPut("bob", "allow"))
 	require.ErrorIs(t, f.migrate(func() {
-		require.NoError(t, f.newMigration().Finish(t.Context()))
+		require.NoError(t, f.newMigration().Abort(t.Context()))
 		f.writeDestination(client.NewDelete("alice"))
 		f.writeSource(clientv3.OpPut("alice", "allow again"))
 	}), ErrFinished)

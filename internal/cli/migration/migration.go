@@ -14,9 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
-	"github.com/dosmark/tidemark/internal/cli/bulk"
 )
 
 // DefaultStatePrefix is the default of Migration.StatePrefix.
@@ -72,16 +70,6 @@ func (m *Migration) Run(ctx context.Context) error {
 		err = m.runAttempt(ctx, false)
 	}
 	return cmp.Or(ctx.Err(), err)
-}
-
-// Finish unlocks Prefix and deletes the progress, which ends a concurrent Run. It does not use Source.
-func (m *Migration) Finish(ctx context.Context) error {
-	if err := m.loadState(ctx); err != nil {
-		return err
-	}
-	operations := []client.Operation{{Type: api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX, Key: m.Prefix}, client.NewDelete(m.getStateKey())}
-	_, err := bulk.SaveWithRetry(ctx, m.Destination, client.Transaction{Operations: operations}, m.getTimeout())
-	return err
 }
 
 func (m *Migration) runAttempt(ctx context.Context, overwrites bool) error {
