@@ -1373,7 +1373,11 @@ type WaitFleetRequest struct {
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// By default a confirmation also covers every write and permission change that
 	// was saved before the call. This omits the commit latency which that costs.
-	CursorOnly    bool `protobuf:"varint,4,opt,name=cursor_only,json=cursorOnly,proto3" json:"cursor_only,omitempty"`
+	CursorOnly bool `protobuf:"varint,4,opt,name=cursor_only,json=cursorOnly,proto3" json:"cursor_only,omitempty"`
+	// If either is not empty, only the mirrors that hold one of these keys, or a key with one of these prefixes, count.
+	// Every node counts in any case. Together they have at most 10,000 elements.
+	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Prefixes      [][]byte `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1438,20 @@ func (x *WaitFleetRequest) GetCursorOnly() bool {
 		return x.CursorOnly
 	}
 	return false
+}
+
+func (x *WaitFleetRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *WaitFleetRequest) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 type FleetConfirmation struct {
@@ -2879,8 +2897,11 @@ type NodeStatus struct {
 	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Whether one voter may be reverted with its memory, and otherwise how to gain that. Empty until the node has joined a cluster.
 	RollbackProtection string `protobuf:"bytes,41,opt,name=rollback_protection,json=rollbackProtection,proto3" json:"rollback_protection,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The mirrors that have a stream to this node, and the leases of mirrors that it counts.
+	MirrorCount      uint32 `protobuf:"varint,50,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
+	MirrorLeaseCount uint32 `protobuf:"varint,51,opt,name=mirror_lease_count,json=mirrorLeaseCount,proto3" json:"mirror_lease_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3079,6 +3100,20 @@ func (x *NodeStatus) GetRollbackProtection() string {
 		return x.RollbackProtection
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetMirrorCount() uint32 {
+	if x != nil {
+		return x.MirrorCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMirrorLeaseCount() uint32 {
+	if x != nil {
+		return x.MirrorLeaseCount
+	}
+	return 0
 }
 
 type WatchRequest struct {
@@ -3659,6 +3694,856 @@ func (x *WriteResultBatch) GetEpoch() uint64 {
 	return 0
 }
 
+// SubscribeRequest is a message from a mirror.
+//
+// The first request has start and heartbeat_time. From then on the mirror sends a heartbeat when Renewal.renew_after_ms
+// says so, and at least once a second; it may send more. The node sends some response after each heartbeat,
+// so 3 s without one mean that it is gone. It ends a stream that has no heartbeat for 10 s.
+//
+// The stream ends with one of these codes. A lease that the mirror has remains valid, except as stated.
+//
+//	OK                   the mirror has surrendered its lease, or closed its side of the stream
+//	UNAVAILABLE          try another node; also if this one does not reach start.position within 2 s
+//	RESOURCE_EXHAUSTED   the node has too many mirrors; try another node
+//	PERMISSION_DENIED    the caller may not read every prefix; fail all reads, as after SubscribeResponse.denial
+//	FAILED_PRECONDITION  the node belongs to another lineage, or its cluster has format version 3 and grants no lease
+//	INVALID_ARGUMENT     a request is malformed or exceeds a limit
+type SubscribeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in the first request, and in no other.
+	Start *SubscribeStart `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// If set, the request is a heartbeat. It is a reading of the mirror's own clock from before it sends the request,
+	// in any unit. That clock must be monotonic, and count a suspend. The node only returns the value in a Renewal.
+	HeartbeatTime *uint64 `protobuf:"varint,2,opt,name=heartbeat_time,json=heartbeatTime,proto3,oneof" json:"heartbeat_time,omitempty"`
+	// The acknowledgement: the position of the latest commit of this stream that every new read of the mirror shows.
+	// Set it in each request after the first commit. Confirmations rely on it.
+	Applied *MirrorPosition `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Optional: the digest of the mirror's records at applied. The node compares some of these with
+	// its own store, and repairs a difference with a snapshot that has every value.
+	Digest *MirrorDigest `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Says that no read will use a lease of this stream again. Set it only after that is true. The node then ends the stream.
+	// Without it the node counts the lease until it ends, whatever happens to the stream, and confirmations wait for that.
+	Surrender     bool `protobuf:"varint,5,opt,name=surrender,proto3" json:"surrender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeRequest) Reset() {
+	*x = SubscribeRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeRequest) ProtoMessage() {}
+
+func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
+func (*SubscribeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *SubscribeRequest) GetStart() *SubscribeStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetHeartbeatTime() uint64 {
+	if x != nil && x.HeartbeatTime != nil {
+		return *x.HeartbeatTime
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetApplied() *MirrorPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetDigest() *MirrorDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetSurrender() bool {
+	if x != nil {
+		return x.Surrender
+	}
+	return false
+}
+
+type SubscribeStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 5,000 prefixes, of at most 1 MiB together. They may overlap, and an empty one selects every key.
+	Prefixes [][]byte `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The mirror takes no lease, so no confirmation waits for it or covers it.
+	AllowStale bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// The node may set MirrorRecord.delta.
+	AcceptDeltas bool `protobuf:"varint,3,opt,name=accept_deltas,json=acceptDeltas,proto3" json:"accept_deltas,omitempty"`
+	// Set if the mirror has had a commit, from any node. No commit of this stream will be before position.
+	// If cluster_id is another cluster of the node's lineage, as after a restore, only the cursors are compared.
+	Position  *MirrorPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	ClusterId string          `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LineageId string          `protobuf:"bytes,6,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// Set if the mirror has the records of exactly these prefixes at position. The snapshot may then omit values.
+	HasRecords    bool `protobuf:"varint,7,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeStart) Reset() {
+	*x = SubscribeStart{}
+	mi := &file_api_tidemark_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeStart) ProtoMessage() {}
+
+func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
+func (*SubscribeStart) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *SubscribeStart) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *SubscribeStart) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
+func (x *SubscribeStart) GetAcceptDeltas() bool {
+	if x != nil {
+		return x.AcceptDeltas
+	}
+	return false
+}
+
+func (x *SubscribeStart) GetPosition() *MirrorPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *SubscribeStart) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *SubscribeStart) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
+}
+
+func (x *SubscribeStart) GetHasRecords() bool {
+	if x != nil {
+		return x.HasRecords
+	}
+	return false
+}
+
+// MirrorPosition identifies a batch of the journal. Neither field decreases within one cluster.
+type MirrorPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts batches. It also advances with a change of grants or settings, which has no cursor.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorPosition) Reset() {
+	*x = MirrorPosition{}
+	mi := &file_api_tidemark_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorPosition) ProtoMessage() {}
+
+func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
+func (*MirrorPosition) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *MirrorPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MirrorPosition) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+// MirrorDigest summarizes records, those whose TTL has passed included.
+type MirrorDigest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The sum, modulo 2^32, of each record's CRC-32 (IEEE, as in zlib) over its key and then its version as 8 bytes, little-endian.
+	Checksum      uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorDigest) Reset() {
+	*x = MirrorDigest{}
+	mi := &file_api_tidemark_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorDigest) ProtoMessage() {}
+
+func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
+func (*MirrorDigest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *MirrorDigest) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *MirrorDigest) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// SubscribeResponse is a message to a mirror. The mirror processes its fields in the order of their numbers.
+//
+// Records are staged, and no read shows them, until a response has commit. The first commit of each
+// stream ends a snapshot. A mirror that lags gets another snapshot later, in place of the changes that it missed.
+// When a stream ends, the mirror discards what it has staged. A response has about 64 KiB of records, or one larger record.
+type SubscribeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Begins a snapshot. The mirror discards what it has staged. The records from here through
+	// the next commit are all records of its prefixes, in key order, and replace those that it has.
+	Snapshot *SnapshotStart `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Outside a snapshot, the changes of the mirror's keys in cursor order. Those with one version are one transaction.
+	Records []*MirrorRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Set beside the commit that ends a snapshot. If the staged records have another digest, the
+	// mirror must not commit them. It starts a new stream without has_records.
+	Digest *MirrorDigest `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Set beside the commit that ends a snapshot, and beside a later commit if the bounds have changed. It takes effect with that commit.
+	Bounds *StalenessBounds `protobuf:"bytes,4,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The mirror makes all staged records visible at once. It then has the saved state of its prefixes at this position.
+	// Changes of other keys cause no response, so the position of an idle mirror advances only with its renewals.
+	Commit *MirrorPosition `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Set only beside commit, and takes effect at the same moment: it is valid only for reads that show that commit or a later
+	// one, and the new records may need its TTL clock. The commit that ends a snapshot always has one.
+	Renewal *Renewal `protobuf:"bytes,6,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// Why the node is stale, or empty if it is live. Every response says so. The node sends one for each stale period, however short, and at its end.
+	StaleReason string `protobuf:"bytes,7,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
+	// The mirror sends a request with applied as soon as it has processed this response, because a confirmation may be waiting.
+	Acknowledge bool `protobuf:"varint,8,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
+	// If not empty, the node asks the mirror to move, and says why. The mirror starts a stream to another node now, uses
+	// this one until the other can take over, and then surrenders here. It may commit from only one stream at a time.
+	MoveReason string `protobuf:"bytes,9,opt,name=move_reason,json=moveReason,proto3" json:"move_reason,omitempty"`
+	// If not empty, the caller has lost the grant for a prefix. The mirror fails every read, of any prefix and also
+	// with allow_stale, until another stream has a commit. It then surrenders, and the stream ends with PERMISSION_DENIED.
+	Denial string `protobuf:"bytes,10,opt,name=denial,proto3" json:"denial,omitempty"`
+	// Up to 16 nodes of this node's region, chosen at random, which may include this one. They are its replicas, or its voters if it has none. Set in
+	// the first response, which is sent at once and also precedes RESOURCE_EXHAUSTED, and beside move_reason, where this node is left out.
+	NodeAddresses []string `protobuf:"bytes,11,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeResponse) Reset() {
+	*x = SubscribeResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeResponse) ProtoMessage() {}
+
+func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
+func (*SubscribeResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetRecords() []*MirrorRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetDigest() *MirrorDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetBounds() *StalenessBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetCommit() *MirrorPosition {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetRenewal() *Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetStaleReason() string {
+	if x != nil {
+		return x.StaleReason
+	}
+	return ""
+}
+
+func (x *SubscribeResponse) GetAcknowledge() bool {
+	if x != nil {
+		return x.Acknowledge
+	}
+	return false
+}
+
+func (x *SubscribeResponse) GetMoveReason() string {
+	if x != nil {
+		return x.MoveReason
+	}
+	return ""
+}
+
+func (x *SubscribeResponse) GetDenial() string {
+	if x != nil {
+		return x.Denial
+	}
+	return ""
+}
+
+func (x *SubscribeResponse) GetNodeAddresses() []string {
+	if x != nil {
+		return x.NodeAddresses
+	}
+	return nil
+}
+
+type SnapshotStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These go into the next SubscribeStart, once the snapshot is committed.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LineageId string `protobuf:"bytes,2,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// The name of the node, for logs.
+	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStart) Reset() {
+	*x = SnapshotStart{}
+	mi := &file_api_tidemark_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStart) ProtoMessage() {}
+
+func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
+func (*SnapshotStart) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *SnapshotStart) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *SnapshotStart) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
+}
+
+func (x *SnapshotStart) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+// MirrorRecord is a record of a snapshot, or a change. At most one of value, deleted, unchanged and delta is set.
+type MirrorRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The cursor of the change, also for a delete.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Only outside a snapshot.
+	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Only in a snapshot: only key and version are set, because the mirror has this version of the key. It had that at
+	// SubscribeStart.position, or at this stream's latest commit. If it has not, it starts a new stream without has_records.
+	Unchanged bool `protobuf:"varint,5,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// Only outside a snapshot, and with accept_deltas: the value as a delta against the key's previous value, staged or
+	// committed. If the result does not have value_checksum, the mirror starts a new stream.
+	Delta []byte `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
+	// With delta, the CRC-32 of the value.
+	ValueChecksum uint32 `protobuf:"fixed32,7,opt,name=value_checksum,json=valueChecksum,proto3" json:"value_checksum,omitempty"`
+	// As in Record, but lease is 0 for a key without one.
+	CreateVersion uint64 `protobuf:"varint,8,opt,name=create_version,json=createVersion,proto3" json:"create_version,omitempty"`
+	PutCount      uint64 `protobuf:"varint,9,opt,name=put_count,json=putCount,proto3" json:"put_count,omitempty"`
+	Lease         int64  `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Set if the key has a TTL: the value of the TTL clock at which it ends. See Renewal.
+	TtlDeadlineMs *uint64 `protobuf:"varint,11,opt,name=ttl_deadline_ms,json=ttlDeadlineMs,proto3,oneof" json:"ttl_deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorRecord) Reset() {
+	*x = MirrorRecord{}
+	mi := &file_api_tidemark_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorRecord) ProtoMessage() {}
+
+func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
+func (*MirrorRecord) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *MirrorRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *MirrorRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *MirrorRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *MirrorRecord) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
+
+func (x *MirrorRecord) GetDelta() []byte {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *MirrorRecord) GetValueChecksum() uint32 {
+	if x != nil {
+		return x.ValueChecksum
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetCreateVersion() uint64 {
+	if x != nil {
+		return x.CreateVersion
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetPutCount() uint64 {
+	if x != nil {
+		return x.PutCount
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetTtlDeadlineMs() uint64 {
+	if x != nil && x.TtlDeadlineMs != nil {
+		return *x.TtlDeadlineMs
+	}
+	return 0
+}
+
+// StalenessBounds holds the cluster's max-staleness settings that cover a key of the mirror.
+type StalenessBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A read fails if it covers a key with the prefix of a bound, and the mirror's safe time is older than that bound. That holds with allow_stale too.
+	Bounds        []*StalenessBound `protobuf:"bytes,1,rep,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StalenessBounds) Reset() {
+	*x = StalenessBounds{}
+	mi := &file_api_tidemark_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StalenessBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StalenessBounds) ProtoMessage() {}
+
+func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
+func (*StalenessBounds) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *StalenessBounds) GetBounds() []*StalenessBound {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+type StalenessBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all keys.
+	Prefix         []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	MaxStalenessMs uint64 `protobuf:"varint,2,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StalenessBound) Reset() {
+	*x = StalenessBound{}
+	mi := &file_api_tidemark_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StalenessBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StalenessBound) ProtoMessage() {}
+
+func (x *StalenessBound) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
+func (*StalenessBound) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *StalenessBound) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *StalenessBound) GetMaxStalenessMs() uint64 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+// Renewal answers a heartbeat, and replaces the previous renewal. The node may skip a heartbeat, or answer the latest one again.
+// Below, H is the moment of heartbeat_time on the mirror's clock, and R the moment at which the mirror received the renewal.
+type Renewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HeartbeatTime uint64                 `protobuf:"varint,1,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	// The mirror may answer reads until H + lease_ms, or until an earlier lease that it has not surrendered ends, if that is
+	// later. After that it refuses them, unless it has allow_stale. It is at most 5,000, and 0 if the node grants no lease now.
+	LeaseMs uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The mirror marks its reads stale from H + live_ms on, and while the latest response has a stale_reason.
+	LiveMs uint32 `protobuf:"varint,3,opt,name=live_ms,json=liveMs,proto3" json:"live_ms,omitempty"`
+	// The mirror has every write that was saved before its safe time, which is H - safe_time_age_ms, or that of an earlier renewal if that is later.
+	// Absent if this renewal has no such proof.
+	SafeTimeAgeMs *uint64 `protobuf:"varint,4,opt,name=safe_time_age_ms,json=safeTimeAgeMs,proto3,oneof" json:"safe_time_age_ms,omitempty"`
+	// The next heartbeat is due at H + renew_after_ms.
+	RenewAfterMs uint32 `protobuf:"varint,5,opt,name=renew_after_ms,json=renewAfterMs,proto3" json:"renew_after_ms,omitempty"`
+	// At the time T, the TTL clock is at least lower = min_ttl_clock_ms + 0.999 (T - R), and at most upper = max_ttl_clock_ms + 1.001 (T - H).
+	// Without max_ttl_clock_ms, upper is infinite. A key whose deadline is after upper exists. It is absent if its deadline is
+	// not after lower, or if it is not after upper and upper - lower is below 1,000. Otherwise a read that covers the key fails.
+	MinTtlClockMs uint64  `protobuf:"varint,6,opt,name=min_ttl_clock_ms,json=minTtlClockMs,proto3" json:"min_ttl_clock_ms,omitempty"`
+	MaxTtlClockMs *uint64 `protobuf:"varint,7,opt,name=max_ttl_clock_ms,json=maxTtlClockMs,proto3,oneof" json:"max_ttl_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_api_tidemark_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Renewal) GetHeartbeatTime() uint64 {
+	if x != nil {
+		return x.HeartbeatTime
+	}
+	return 0
+}
+
+func (x *Renewal) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetLiveMs() uint32 {
+	if x != nil {
+		return x.LiveMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetSafeTimeAgeMs() uint64 {
+	if x != nil && x.SafeTimeAgeMs != nil {
+		return *x.SafeTimeAgeMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetRenewAfterMs() uint32 {
+	if x != nil {
+		return x.RenewAfterMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetMinTtlClockMs() uint64 {
+	if x != nil {
+		return x.MinTtlClockMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetMaxTtlClockMs() uint64 {
+	if x != nil && x.MaxTtlClockMs != nil {
+		return *x.MaxTtlClockMs
+	}
+	return 0
+}
+
 var File_api_tidemark_proto protoreflect.FileDescriptor
 
 const file_api_tidemark_proto_rawDesc = "" +
@@ -3753,14 +4638,16 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12*\n" +
 	"\x0eaccept_expired\x18\x03 \x01(\bH\x00R\racceptExpired\x88\x01\x01B\x11\n" +
-	"\x0f_accept_expired\"\x9f\x01\n" +
+	"\x0f_accept_expired\"\xcf\x01\n" +
 	"\x10WaitFleetRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.tidemark.v1.FleetOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vcursor_only\x18\x04 \x01(\bR\n" +
-	"cursorOnly\"\xbe\x02\n" +
+	"cursorOnly\x12\x12\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
+	"\bprefixes\x18\x06 \x03(\fR\bprefixes\"\xbe\x02\n" +
 	"\x11FleetConfirmation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12'\n" +
@@ -3872,7 +4759,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
 	"\x06values\x18\a \x03(\tR\x06values\x12,\n" +
 	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\"\x12\n" +
-	"\x10GetStatusRequest\"\xc0\x05\n" +
+	"\x10GetStatusRequest\"\x91\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3902,7 +4789,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x10fleet_timeout_ms\x18\x15 \x01(\x04R\x0efleetTimeoutMs\x12%\n" +
 	"\x0eformat_version\x18\x16 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\x12/\n" +
-	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\"\x8b\x01\n" +
+	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\x12!\n" +
+	"\fmirror_count\x182 \x01(\rR\vmirrorCount\x12,\n" +
+	"\x12mirror_lease_count\x183 \x01(\rR\x10mirrorLeaseCount\"\x8b\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +
@@ -3946,7 +4835,81 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch*\xcb\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x8c\x02\n" +
+	"\x10SubscribeRequest\x121\n" +
+	"\x05start\x18\x01 \x01(\v2\x1b.tidemark.v1.SubscribeStartR\x05start\x12*\n" +
+	"\x0eheartbeat_time\x18\x02 \x01(\x04H\x00R\rheartbeatTime\x88\x01\x01\x125\n" +
+	"\aapplied\x18\x03 \x01(\v2\x1b.tidemark.v1.MirrorPositionR\aapplied\x121\n" +
+	"\x06digest\x18\x04 \x01(\v2\x19.tidemark.v1.MirrorDigestR\x06digest\x12\x1c\n" +
+	"\tsurrender\x18\x05 \x01(\bR\tsurrenderB\x11\n" +
+	"\x0f_heartbeat_time\"\x8a\x02\n" +
+	"\x0eSubscribeStart\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
+	"\vallow_stale\x18\x02 \x01(\bR\n" +
+	"allowStale\x12#\n" +
+	"\raccept_deltas\x18\x03 \x01(\bR\facceptDeltas\x127\n" +
+	"\bposition\x18\x04 \x01(\v2\x1b.tidemark.v1.MirrorPositionR\bposition\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x06 \x01(\tR\tlineageId\x12\x1f\n" +
+	"\vhas_records\x18\a \x01(\bR\n" +
+	"hasRecords\">\n" +
+	"\x0eMirrorPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"M\n" +
+	"\fMirrorDigest\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xf3\x03\n" +
+	"\x11SubscribeResponse\x126\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x1a.tidemark.v1.SnapshotStartR\bsnapshot\x123\n" +
+	"\arecords\x18\x02 \x03(\v2\x19.tidemark.v1.MirrorRecordR\arecords\x121\n" +
+	"\x06digest\x18\x03 \x01(\v2\x19.tidemark.v1.MirrorDigestR\x06digest\x124\n" +
+	"\x06bounds\x18\x04 \x01(\v2\x1c.tidemark.v1.StalenessBoundsR\x06bounds\x123\n" +
+	"\x06commit\x18\x05 \x01(\v2\x1b.tidemark.v1.MirrorPositionR\x06commit\x12.\n" +
+	"\arenewal\x18\x06 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12!\n" +
+	"\fstale_reason\x18\a \x01(\tR\vstaleReason\x12 \n" +
+	"\vacknowledge\x18\b \x01(\bR\vacknowledge\x12\x1f\n" +
+	"\vmove_reason\x18\t \x01(\tR\n" +
+	"moveReason\x12\x16\n" +
+	"\x06denial\x18\n" +
+	" \x01(\tR\x06denial\x12%\n" +
+	"\x0enode_addresses\x18\v \x03(\tR\rnodeAddresses\"j\n" +
+	"\rSnapshotStart\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x02 \x01(\tR\tlineageId\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xe0\x02\n" +
+	"\fMirrorRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1c\n" +
+	"\tunchanged\x18\x05 \x01(\bR\tunchanged\x12\x14\n" +
+	"\x05delta\x18\x06 \x01(\fR\x05delta\x12%\n" +
+	"\x0evalue_checksum\x18\a \x01(\aR\rvalueChecksum\x12%\n" +
+	"\x0ecreate_version\x18\b \x01(\x04R\rcreateVersion\x12\x1b\n" +
+	"\tput_count\x18\t \x01(\x04R\bputCount\x12\x14\n" +
+	"\x05lease\x18\n" +
+	" \x01(\x10R\x05lease\x12+\n" +
+	"\x0fttl_deadline_ms\x18\v \x01(\x04H\x00R\rttlDeadlineMs\x88\x01\x01B\x12\n" +
+	"\x10_ttl_deadline_ms\"F\n" +
+	"\x0fStalenessBounds\x123\n" +
+	"\x06bounds\x18\x01 \x03(\v2\x1b.tidemark.v1.StalenessBoundR\x06bounds\"R\n" +
+	"\x0eStalenessBound\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12(\n" +
+	"\x10max_staleness_ms\x18\x02 \x01(\x04R\x0emaxStalenessMs\"\xb9\x02\n" +
+	"\aRenewal\x12%\n" +
+	"\x0eheartbeat_time\x18\x01 \x01(\x04R\rheartbeatTime\x12\x19\n" +
+	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12\x17\n" +
+	"\alive_ms\x18\x03 \x01(\rR\x06liveMs\x12,\n" +
+	"\x10safe_time_age_ms\x18\x04 \x01(\x04H\x00R\rsafeTimeAgeMs\x88\x01\x01\x12$\n" +
+	"\x0erenew_after_ms\x18\x05 \x01(\rR\frenewAfterMs\x12'\n" +
+	"\x10min_ttl_clock_ms\x18\x06 \x01(\x04R\rminTtlClockMs\x12,\n" +
+	"\x10max_ttl_clock_ms\x18\a \x01(\x04H\x01R\rmaxTtlClockMs\x88\x01\x01B\x13\n" +
+	"\x11_safe_time_age_msB\x13\n" +
+	"\x11_max_ttl_clock_ms*\xcb\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_PUT\x10\x01\x12\x19\n" +
@@ -3977,8 +4940,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
 	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
-	"\x13WRITE_CODE_OVERFLOW\x10\r2\xb0\n" +
-	"\n" +
+	"\x13WRITE_CODE_OVERFLOW\x10\r2\x80\v\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -3996,7 +4958,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x0fGetClusterState\x12#.tidemark.v1.GetClusterStateRequest\x1a$.tidemark.v1.GetClusterStateResponse\x12a\n" +
 	"\x10ExportRequestIDs\x12$.tidemark.v1.ExportRequestIDsRequest\x1a%.tidemark.v1.ExportRequestIDsResponse0\x01\x12C\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12@\n" +
-	"\x05Watch\x12\x19.tidemark.v1.WatchRequest\x1a\x1a.tidemark.v1.WatchResponse0\x01\x12D\n" +
+	"\x05Watch\x12\x19.tidemark.v1.WatchRequest\x1a\x1a.tidemark.v1.WatchResponse0\x01\x12N\n" +
+	"\tSubscribe\x12\x1d.tidemark.v1.SubscribeRequest\x1a\x1e.tidemark.v1.SubscribeResponse(\x010\x01\x12D\n" +
 	"\n" +
 	"StreamGets\x12\x15.tidemark.v1.GetBatch\x1a\x1b.tidemark.v1.GetResultBatch(\x010\x01\x12J\n" +
 	"\fStreamWrites\x12\x17.tidemark.v1.WriteBatch\x1a\x1d.tidemark.v1.WriteResultBatch(\x010\x01B%Z#github.com/dosmark/tidemark/api;apib\x06proto3"
@@ -4014,7 +4977,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),               // 0: tidemark.v1.OperationType
 	(Outcome)(0),                     // 1: tidemark.v1.Outcome
@@ -4064,7 +5027,17 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*LeasedResult)(nil),             // 45: tidemark.v1.LeasedResult
 	(*WriteBatch)(nil),               // 46: tidemark.v1.WriteBatch
 	(*WriteResultBatch)(nil),         // 47: tidemark.v1.WriteResultBatch
-	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
+	(*SubscribeRequest)(nil),         // 48: tidemark.v1.SubscribeRequest
+	(*SubscribeStart)(nil),           // 49: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),           // 50: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),             // 51: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),        // 52: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),            // 53: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),             // 54: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),          // 55: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),           // 56: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                  // 57: tidemark.v1.Renewal
+	(*timestamppb.Timestamp)(nil),    // 58: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -4076,8 +5049,8 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	48, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	48, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	58, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	58, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	5,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
 	42, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
@@ -4108,54 +5081,67 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	19, // 38: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
 	3,  // 39: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
 	42, // 40: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	48, // 41: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	58, // 41: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
 	5,  // 42: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 43: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
 	45, // 44: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
 	33, // 45: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
 	3,  // 46: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
 	37, // 47: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	6,  // 48: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 49: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 50: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	12, // 51: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	14, // 52: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	29, // 53: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	30, // 54: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	31, // 55: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	32, // 56: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	33, // 57: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	18, // 58: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	21, // 59: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	25, // 60: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	27, // 61: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	38, // 62: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	40, // 63: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	43, // 64: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	46, // 65: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 66: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 67: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 68: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	13, // 69: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	15, // 70: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	37, // 71: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	37, // 72: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	37, // 73: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	37, // 74: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	37, // 75: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	19, // 76: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	22, // 77: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	26, // 78: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	28, // 79: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	39, // 80: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	41, // 81: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	44, // 82: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	47, // 83: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	66, // [66:84] is the sub-list for method output_type
-	48, // [48:66] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	49, // 48: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	50, // 49: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	51, // 50: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	50, // 51: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	53, // 52: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	54, // 53: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	51, // 54: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	55, // 55: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	50, // 56: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	57, // 57: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	56, // 58: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	6,  // 59: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 60: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 61: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	12, // 62: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	14, // 63: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	29, // 64: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	30, // 65: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	31, // 66: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	32, // 67: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	33, // 68: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	18, // 69: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	21, // 70: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	25, // 71: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	27, // 72: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	38, // 73: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	40, // 74: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	48, // 75: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	43, // 76: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	46, // 77: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 78: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 79: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 80: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	13, // 81: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	15, // 82: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	37, // 83: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	37, // 84: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	37, // 85: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	37, // 86: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	37, // 87: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	19, // 88: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	22, // 89: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	26, // 90: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	28, // 91: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	39, // 92: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	41, // 93: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	52, // 94: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	44, // 95: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	47, // 96: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	78, // [78:97] is the sub-list for method output_type
+	59, // [59:78] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -4171,13 +5157,16 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

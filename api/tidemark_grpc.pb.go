@@ -37,6 +37,7 @@ const (
 	Tidemark_ExportRequestIDs_FullMethodName = "/tidemark.v1.Tidemark/ExportRequestIDs"
 	Tidemark_GetStatus_FullMethodName        = "/tidemark.v1.Tidemark/GetStatus"
 	Tidemark_Watch_FullMethodName            = "/tidemark.v1.Tidemark/Watch"
+	Tidemark_Subscribe_FullMethodName        = "/tidemark.v1.Tidemark/Subscribe"
 	Tidemark_StreamGets_FullMethodName       = "/tidemark.v1.Tidemark/StreamGets"
 	Tidemark_StreamWrites_FullMethodName     = "/tidemark.v1.Tidemark/StreamWrites"
 )
@@ -102,6 +103,9 @@ type TidemarkClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Watch streams the saved changes under a prefix, in order and without a gap.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// Subscribe feeds a mirror, which is a copy of some prefixes: a snapshot, then the
+	// saved changes, and a lease under which the mirror may answer reads.
+	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
 	// StreamGets answers batches of independent single-key reads, in order.
 	StreamGets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[GetBatch, GetResultBatch], error)
 	// StreamWrites accepts batches of independent writes, and reports each
@@ -304,9 +308,22 @@ func (c *tidemarkClient) Watch(ctx context.Context, in *WatchRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tidemark_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
+func (c *tidemarkClient) Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_Subscribe_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SubscribeRequest, SubscribeResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_SubscribeClient = grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse]
+
 func (c *tidemarkClient) StreamGets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[GetBatch, GetResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_StreamGets_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[4], Tidemark_StreamGets_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +336,7 @@ type Tidemark_StreamGetsClient = grpc.BidiStreamingClient[GetBatch, GetResultBat
 
 func (c *tidemarkClient) StreamWrites(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteBatch, WriteResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[4], Tidemark_StreamWrites_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[5], Tidemark_StreamWrites_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -391,6 +408,9 @@ type TidemarkServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
 	// Watch streams the saved changes under a prefix, in order and without a gap.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// Subscribe feeds a mirror, which is a copy of some prefixes: a snapshot, then the
+	// saved changes, and a lease under which the mirror may answer reads.
+	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error
 	// StreamGets answers batches of independent single-key reads, in order.
 	StreamGets(grpc.BidiStreamingServer[GetBatch, GetResultBatch]) error
 	// StreamWrites accepts batches of independent writes, and reports each
@@ -453,6 +473,9 @@ func (UnimplementedTidemarkServer) GetStatus(context.Context, *GetStatusRequest)
 }
 func (UnimplementedTidemarkServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedTidemarkServer) Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error {
+	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
 }
 func (UnimplementedTidemarkServer) StreamGets(grpc.BidiStreamingServer[GetBatch, GetResultBatch]) error {
 	return status.Error(codes.Unimplemented, "method StreamGets not implemented")
@@ -748,6 +771,13 @@ func _Tidemark_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tidemark_WatchServer = grpc.ServerStreamingServer[WatchResponse]
 
+func _Tidemark_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(TidemarkServer).Subscribe(&grpc.GenericServerStream[SubscribeRequest, SubscribeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_SubscribeServer = grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]
+
 func _Tidemark_StreamGets_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(TidemarkServer).StreamGets(&grpc.GenericServerStream[GetBatch, GetResultBatch]{ServerStream: stream})
 }
@@ -837,6 +867,12 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Watch",
 			Handler:       _Tidemark_Watch_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Subscribe",
+			Handler:       _Tidemark_Subscribe_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "StreamGets",
