@@ -44,6 +44,31 @@ Rule 4 applies to each half of a joint record, because another branch may have o
 The [fault model](../docs/guarantees.md#fault-model) lists what a node without the generation counter cannot know. A replica that is reverted without it also repeats sequence numbers
 that the writer drops, so its writes can time out as `unknown` until it restarts or the epoch ends.
 
+## A call that is open at the snapshot (K490)
+
+A client can receive a false `refused` from any node, voter or replica, that is reverted without the generation counter:
+
+1. The node has received a write, and has not forwarded it. The snapshot is taken.
+2. The node forwards the write, which is saved. It is reverted before any further byte reaches the client, so the TCP and TLS state of the connection still matches.
+3. The node refuses the write on its own knowledge: it is overloaded, reaches no writer within 3 s, or reads that an epoch ended without the write.
+
+If it forwards the write instead, a request ID returns the first outcome. Without an ID the write is evaluated twice, so it is applied twice or fails its own condition.
+
+No rule of the node can prevent this and still refuse. After step 2 its memory, disk and inputs are those of a node that was only paused at step 1, whose refusal is correct.
+The clock does not tell them apart, since a hypervisor may restore it or let it run in both cases. The options were:
+
+| Option | Why not |
+|---|---|
+| Refuse only through the journal, and answer `unknown` otherwise | A node without a writer could never refuse, and overload could be refused only at the cost of a write. Every client would pay that for a fault that the counter detects. A write without an ID is still evaluated twice |
+| Let the client echo a nonce before the node forwards | It costs each write a round trip to the client, and etcd and HTTP clients cannot do it |
+| Pass a barrier before refusing for an ended epoch | It covers one of the three refusals. The snapshot may also precede the choice of the write's nonce, so the node would not recognize the entry |
+
+The counter did not prevent it either (K491), because only the forwarder read it, and a call could be anywhere between the socket and the forwarder.
+Now a connection from before the restore fails at its next read or write. A call that was read already is still forwarded again, which its client sees as `unknown`.
+Without TLS, a request can also wait in a connection that has not been accepted, and that one is answered.
+
+The journal stays correct in each case: every node shows the write, at one cursor. `forward.TestRevertedNodeDoesNotRefuseAWriteThatItHasForwarded` is expected to fail.
+
 ## Tests
 
 The simulator restores the objects of a process at their addresses, so that its scheduled closures stay valid, and opens the store again from the restored disk. It takes no snapshot during a catch-up.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/etcd"
 	"github.com/dosmark/tidemark/internal/serving/httpapi"
@@ -84,7 +85,7 @@ func (n *Node) openListener(address string) (net.Listener, error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, listener)
-	return congestionListener{listener}, nil
+	return vmgeneration.GetSystemCounter().GuardListener(congestionListener{listener}), nil
 }
 
 // congestionListener selects the congestion control of each connection that it accepts.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
@@ -62,6 +64,27 @@ func TestRevertedSessionTakesNoResultOfAForgottenRequest(t *testing.T) {
 		require.NotNil(t, reverted.TakeMessage(time.Second))
 		require.Empty(t, cluster.readResults(reverted))
 	}
+}
+
+// Both sessions hold the request at the snapshot. The reverted one then reaches neither the writer nor the journal.
+func TestRevertedNodeDoesNotRefuseAWriteThatItHasForwarded(t *testing.T) {
+	cluster := newTestCluster(t)
+	original, reverted := NewSession(1), NewSession(1)
+	for _, session := range []*Session{original, reverted} {
+		session.SkipTo(cluster.store.GetHead().Position)
+		session.Submit(Request{Transaction: put, ID: "request", IsFirstAttempt: true}, nil, 0)
+	}
+	cluster.saveMessage(original.TakeMessage(0))
+	cluster.requireResult(original, Saved, nil)
+
+	reverted.Tick(SendTimeout)
+	completions := reverted.TakeCompletions()
+	require.Len(t, completions, 1)
+	var err error
+	if result := completions[0].Result; result.Outcome == Refused {
+		err = fmt.Errorf("a saved write is reported as refused: %w", result.Err)
+	}
+	knownbug.ExpectFailure(t, "K490", err, "reported as refused")
 }
 
 func TestNewGenerationOfTheMachineStartsANewSession(t *testing.T) {
