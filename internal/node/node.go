@@ -153,6 +153,8 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	replication.MemberID = entry.MemberId
 	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
 	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }
+	n.monitor = monitoring.New()
+	replication.Stages = n.monitor.RecordStage
 	n.replica = replica.New(replication)
 
 	n.forwarder = forward.New(forward.Options{
@@ -162,7 +164,6 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	n.roster = n.buildRosterAgent(entry)
 	n.history = history.NewFetcher(n.store.Reader, n.newMemberNetwork(), n.identity.Address)
 	n.closers = append(n.closers, n.history)
-	n.monitor = monitoring.New()
 	n.admission = admission.NewController(admission.Limits{}, n.logger)
 	n.service = service.New(service.Options{
 		Admission:    n.admission,

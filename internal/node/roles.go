@@ -64,6 +64,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 			Permissions: n.permissions,
 			CatchUp:     n.replica.CatchUp,
 			Logger:      n.logger,
+			Stages:      n.monitor.RecordStage,
 			Limits:      limits,
 			ResumeFile:  n.openResumeFile(environment.ResumeDirectory),
 

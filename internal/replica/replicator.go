@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
@@ -62,6 +63,7 @@ type Options struct {
 	Network, VoterNetwork transport.Network
 	Clock                 clock.Clock
 	Logger                *slog.Logger
+	Stages                stage.Recorder
 }
 
 // Replicator is the replication side of a voter or a replica.
@@ -117,6 +119,7 @@ func New(options Options) *Replicator {
 		n.selectedSeed.Store(options.Successor)
 	}
 	n.feed = subscription.NewFeed(options.Store, options.Liveness, n.pool, options.Region)
+	n.feed.Stages = options.Stages
 	n.copier = snapshot.NewCopier(snapshot.CopierOptions{
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},
 		Clock: options.Clock, Logger: options.Logger, RateLimit: options.CopyRateLimit,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -34,7 +35,9 @@ func (v *Voter) runDisk(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case task := <-v.diskTasks:
+			startTime := time.Now()
 			err := v.disk.Execute(task)
+			v.options.Stages.RecordSince(stage.Sync, startTime)
 			v.runCycle(func(core *Core) { core.CompleteDiskTask(err) })
 		}
 	}
@@ -78,7 +81,9 @@ func (v *Voter) runStoreWriter(ctx context.Context) error {
 			return nil
 		case saved := <-v.applyTasks:
 			membership := v.options.Store.GetHead().Membership
+			startTime := time.Now()
 			applied, err := ApplyBatches(v.options.Store, saved)
+			v.options.Stages.RecordSince(stage.Apply, startTime)
 			// After a reboot, only the store's durable head proves an admission saved, and a cold start needs that proof.
 			if admitsOmittedSlot(membership, applied) {
 				v.storeSyncRequests.Notify()

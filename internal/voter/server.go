@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -136,9 +137,11 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 			return v.refuseFirstRelease(stream.Context())
 		}
 		self.session.Store(request.Session)
+		arrivalTime := time.Now()
 		if err := v.orderRequest(v.prepareRequest(sender, request), isBulk); err != nil {
 			return err
 		}
+		v.options.Stages.RecordSince(stage.Order, arrivalTime)
 	}
 }
 

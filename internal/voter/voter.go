@@ -18,6 +18,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -43,6 +44,7 @@ type Options struct {
 	// CatchUp feeds Store from the voters at addresses until it is complete and near their head.
 	CatchUp func(ctx context.Context, addresses []string) error
 	Logger  *slog.Logger
+	Stages  stage.Recorder
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
 	// GetArchiveBacklog is as in CoreOptions.
@@ -76,6 +78,7 @@ type Voter struct {
 	// inboundCounts is the number of open Consensus streams from each peer.
 	inboundCounts  map[string]int
 	forwardStreams map[*forwardStream]struct{}
+	stageTimer     stageTimer
 	// staleReason is what the liveness tracker was last told.
 	staleReason string
 
@@ -248,6 +251,7 @@ func (v *Voter) dispatchOutput(output Output) {
 	if err := v.storeResumeRecord(output.ResumeRecord); err != nil {
 		output = Output{Output: consensus.Output{Halt: err}}
 	}
+	v.stageTimer.observeOutput(&output, v.options.Stages)
 	if output.DiskTask != nil {
 		v.startDiskTask(output.DiskTask)
 	}

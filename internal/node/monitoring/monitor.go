@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -27,6 +28,7 @@ type Monitor struct {
 	registry       *prometheus.Registry
 	callDurations  *prometheus.HistogramVec
 	writeDurations map[forward.Outcome]prometheus.Observer
+	stageDurations map[stage.Stage]prometheus.Observer
 	batchedGets    prometheus.Counter
 }
 
@@ -45,6 +47,7 @@ func New() *Monitor {
 			Name: "tidemark_batched_gets_total", Help: "Keys answered on get streams, which the Go client uses.",
 		}),
 		writeDurations: map[forward.Outcome]prometheus.Observer{},
+		stageDurations: map[stage.Stage]prometheus.Observer{},
 	}
 	writeDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidemark_write_duration_seconds", Help: "Time from forwarding a write to its outcome, for every API.",
@@ -53,7 +56,19 @@ func New() *Monitor {
 	for _, outcome := range []forward.Outcome{forward.Saved, forward.Refused, forward.Unknown} {
 		m.writeDurations[outcome] = writeDurations.WithLabelValues(outcome.String())
 	}
+	stageDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tidemark_write_stage_duration_seconds", Help: "Time that writes spend in each stage on this node.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
+	}, []string{"stage"})
+	for _, name := range stage.All {
+		m.stageDurations[name] = stageDurations.WithLabelValues(string(name))
+	}
 	return m
+}
+
+// RecordStage is a stage.Recorder.
+func (m *Monitor) RecordStage(name stage.Stage, duration time.Duration) {
+	m.stageDurations[name].Observe(duration.Seconds())
 }
 
 // NewMetricsHandler returns the handler of /metrics. Call it once. It omits

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
@@ -37,6 +38,7 @@ type Feed struct {
 	Pool     *transport.Pool
 	// Region is that of this node.
 	Region string
+	Stages stage.Recorder
 	// Progress covers all subscriptions.
 	Progress transport.Progress
 
@@ -90,6 +92,7 @@ func (f *Feed) applyBatch(ctx context.Context, index uint64, data []byte, isPush
 	if index <= f.Store.GetHead().Index {
 		return false, nil // A duplicate is not even decoded.
 	}
+	defer f.Stages.RecordSince(stage.Apply, time.Now())
 	received, err := batch.Unpack(data)
 	if err != nil {
 		return false, fmt.Errorf("batch %d is invalid: %w", index, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 
 // measureMainJob imports the data set, then times every write on every replica while the fleet
 // autoscales. The fleet is one permanent replica in each region and one that is being replaced.
+// Of a region's further replicas, it times the deepest.
 func measureMainJob(ctx context.Context, run *Run) error {
 	return measureShapedMainJob(ctx, run, nil, nil)
 }
@@ -39,8 +41,15 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	if err := run.Import(ctx); err != nil {
 		return err
 	}
+	deepest, err := run.connectDeepest(ctx)
+	for _, gateway := range deepest {
+		defer gateway.Client.Close()
+	}
+	if err != nil {
+		return err
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(mainJobGCPercent))
-	observers, err := run.ObserveGateways(ctx)
+	observers, err := run.observeNodes(ctx, slices.Concat(run.Gateways, deepest))
 	if err != nil {
 		return err
 	}
@@ -73,6 +82,7 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 		return err
 	}
 	run.addGroupFigures("permanent", observers)
+	run.addGroupFigures("deepest", observers[len(run.Gateways):])
 	run.addGroupFigures("joiner", fleet.observers)
 	observers = append(observers, fleet.observers...)
 	run.AddVisibilityFigures(observers)

@@ -22,6 +22,8 @@ type Usage struct {
 	CPUSeconds float64
 	// QueuedSeconds is the time for which the process's threads have waited for a core.
 	QueuedSeconds float64
+	// ContextSwitches counts how often they have been given one.
+	ContextSwitches float64
 	// AnonymousMB is resident memory that is not page cache.
 	AnonymousMB float64
 	// ReadMB and WrittenMB count transfers from and to the disk.
@@ -53,20 +55,23 @@ func SampleUsage(pid int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
+	threads := sumThreadStatistics(pid)
 	transfers, err := process.IO()
 	return Usage{
-		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), QueuedSeconds: sumQueuedTime(pid).Seconds(), AnonymousMB: float64(status.RssAnon) / 1e6,
+		SampledAt: time.Now(), CPUSeconds: stat.CPUTime(), AnonymousMB: float64(status.RssAnon) / 1e6,
+		QueuedSeconds: time.Duration(threads.WaitingNanoseconds).Seconds(), ContextSwitches: float64(threads.RunTimeslices),
 		ReadMB: float64(transfers.ReadBytes) / 1e6, WrittenMB: float64(transfers.WriteBytes) / 1e6,
 		SentMB: float64(devices[packetnet.DeviceName].TxBytes) / 1e6, ReceivedMB: float64(devices[packetnet.DeviceName].RxBytes) / 1e6,
 		DroppedDatagrams: *protocols.Udp.RcvbufErrors,
 	}, err
 }
 
-func sumQueuedTime(pid int) (total time.Duration) {
+func sumThreadStatistics(pid int) (total procfs.ProcSchedstat) {
 	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		statistics, _ := thread.Schedstat() // A thread may have exited.
-		total += time.Duration(statistics.WaitingNanoseconds)
+		total.WaitingNanoseconds += statistics.WaitingNanoseconds
+		total.RunTimeslices += statistics.RunTimeslices
 	}
 	return total
 }
@@ -113,12 +118,13 @@ func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
 	}
 	r.Report.AddFigure("disk_sync_p50_ms", syncs.GetPercentile(50))
 	r.Report.AddFigure("disk_sync_p99_ms", syncs.GetPercentile(99))
-	table := r.Report.AddTable("process", "cores", "queued_threads", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
+	table := r.Report.AddTable("process", "cores", "queued_threads", "switches_per_s", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
 	for index, node := range nodes {
 		if usage, err := SampleUsage(node.PID); err == nil {
 			first := earlier[index]
 			seconds := usage.SampledAt.Sub(first.SampledAt).Seconds()
-			table.AddRow(node.Name, usage.GetCoresSince(first), (usage.QueuedSeconds-first.QueuedSeconds)/seconds, usage.AnonymousMB,
+			table.AddRow(node.Name, usage.GetCoresSince(first), (usage.QueuedSeconds-first.QueuedSeconds)/seconds,
+				math.Round((usage.ContextSwitches-first.ContextSwitches)/seconds), usage.AnonymousMB,
 				math.Round((usage.ReadMB-first.ReadMB)/seconds), math.Round((usage.WrittenMB-first.WrittenMB)/seconds),
 				(usage.SentMB-first.SentMB)/seconds, usage.DroppedDatagrams-first.DroppedDatagrams)
 		}

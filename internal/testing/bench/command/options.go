@@ -76,7 +76,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.settleTimeout, "settle-timeout", 30*time.Second, "longest wait for a quiet disk before a measurement; 0 disables the wait")
 	flags.DurationVar(&o.peerTimeout, "peer-timeout", 5*time.Minute, "time after which a run of etcd or nats is reported as failed")
 	flags.IntVar(&o.watcherCount, "watchers", 0, "watchers on each replica in the fleet scenario, or in all in watch-fanout")
-	flags.StringToIntVar(&o.replicaCounts, "replicas", nil, "replicas that the confirm scenario adds to a local cluster, such as ap-south=100,eu-west=20")
+	flags.StringToIntVar(&o.replicaCounts, "replicas", nil, "replicas that the main and confirm scenarios add to a local cluster, such as ap-south=100,eu-west=20")
 	flags.StringSliceVar(&o.caseNames, "cases", nil, "cases of the fairness scenario (default: all of "+strings.Join(heavy.ListCaseNames(), ", ")+")")
 	flags.StringVar(&o.heavyCertificates, "heavy-certificates", "", "of the fairness scenario's heavy client: own (default), shared with the other clients of its node, or many, one for each connection")
 	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of the fairness scenario (default 1)")
