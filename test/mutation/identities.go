@@ -6,8 +6,13 @@ func init() { mutations = append(mutations, identityMutations...) }
 var identityMutations = []mutation{
 	{
 		"identities: let a clients' CA sign for any role",
-		[]edit{{"serving/auth/roots.go", "subject.Role != identity.RoleClient ||", "false && subject.Role != identity.RoleClient ||"}},
+		[]edit{{"serving/auth/roots.go", "subject.Role != identity.RoleClient {", "false {"}},
 		"serving/auth.TestClientCASignsOnlyForClientsOfItsTrustDomain",
+	},
+	{
+		"identities: confine a clients' CA only at the end of a chain",
+		[]edit{{"serving/auth/roots.go", "findByKey(r.clientCAs, certificate); clientCA != nil", "findByKey(r.clientCAs, certificate); clientCA != nil && certificate == root"}},
+		"serving/auth.TestClientCABelowAnIntermediateOfTheClusterSignsOnlyForClients",
 	},
 	{
 		"identities: let a clients' CA sign for another trust domain",

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode/utf8"
 )
 
 const wildcardName = "*"
@@ -37,6 +39,8 @@ func (g Grant) Validate() error {
 		return errors.New("sets clients, which only a replica's grant can have")
 	case g.Clients != nil && len(g.Clients) == 0, slices.Contains(g.Clients, ""):
 		return errors.New("has an empty list of clients, or an empty name in it")
+	case !utf8.ValidString(strings.Join(slices.Concat([]string{g.Client, g.Replica}, g.Clients, g.Read, g.Write, g.Manage), " ")):
+		return errors.New("has a name or a prefix that is not UTF-8, which a permissions file cannot hold")
 	case g.IsLiteral:
 		return nil
 	case g.Replica != wildcardName && hasPatternSyntax(g.Replica):
@@ -66,6 +70,9 @@ func (g Grant) String() string {
 		if len(list) > 0 {
 			text += fmt.Sprintf(" %s %q", [...]string{"clients", "read", "write", "manage"}[i], list)
 		}
+	}
+	if g.IsLiteral {
+		text += " literal"
 	}
 	return text
 }

@@ -71,26 +71,36 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	return Identity{Name: name, Role: role, keyFingerprint: string(hash[:keyFingerprintSize]), issueTime: issueTime}, nil
 }
 
-// parseSubject names a certificate with a role by its common name. One with a SPIFFE ID and no role is a client with that ID as its name.
+// parseSubject names a certificate with a role by its common name. One with a SPIFFE ID and no role is a client with that ID
+// as its name. So is a client's certificate without a common name, since all of those would otherwise share the name "".
 func parseSubject(certificate *x509.Certificate) (name string, _ Role, _ error) {
 	name, units := certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit
 	hasRole := slices.ContainsFunc(units, func(unit string) bool { return slices.Contains(Roles, Role(unit)) })
 	if hasRole && len(units) == 1 {
-		return name, Role(units[0]), nil
+		role := Role(units[0])
+		if role == RoleClient && name == "" {
+			name, _ = parseWorkloadID(certificate) // Without a valid one, the name stays empty.
+		}
+		return name, role, nil
 	}
 	if hasRole || len(certificate.URIs) == 0 {
 		return "", "", fmt.Errorf("certificate %q has organizational units %q, expected exactly one of %q, or a SPIFFE ID and no role", name, units, Roles)
 	}
+	id, err := parseWorkloadID(certificate)
+	return id, RoleClient, err
+}
+
+func parseWorkloadID(certificate *x509.Certificate) (string, error) {
 	id, err := x509svid.IDFromCert(certificate)
 	switch {
 	case err != nil:
-		return "", "", fmt.Errorf("certificate %q has no role and no valid SPIFFE ID: %w", name, err)
+		return "", fmt.Errorf("certificate %q has no role and no valid SPIFFE ID: %w", certificate.Subject.CommonName, err)
 	case certificate.IsCA || certificate.KeyUsage&(x509.KeyUsageCertSign|x509.KeyUsageCRLSign) != 0:
-		return "", "", fmt.Errorf("the certificate of %q is that of a CA, expected that of a workload", id)
+		return "", fmt.Errorf("the certificate of %q is that of a CA, expected that of a workload", id)
 	case len(id.String()) > maxSPIFFEIDSize:
-		return "", "", fmt.Errorf("SPIFFE ID %.64q has %d bytes; the limit is %d", id, len(id.String()), maxSPIFFEIDSize)
+		return "", fmt.Errorf("SPIFFE ID %.64q has %d bytes; the limit is %d", id, len(id.String()), maxSPIFFEIDSize)
 	}
-	return id.String(), RoleClient, nil
+	return id.String(), nil
 }
 
 // GetConnectionIdentity returns the identity of the client on a server's

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/x509"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ func newTrustRoots(clusterCAs, clientCAs []*x509.Certificate) (*trustRoots, erro
 		roots.pool.AddCert(authority)
 	}
 	for _, clientCA := range clientCAs {
-		if slices.ContainsFunc(clusterCAs, clientCA.Equal) || findIssuer(clientCA, clusterCAs) != nil {
+		if findByKey(clusterCAs, clientCA) != nil || findIssuer(clientCA, clusterCAs) != nil {
 			return nil, fmt.Errorf("the cluster's CA file already trusts %q, so it could sign for a node or an administrator", clientCA.Subject)
 		}
 	}
@@ -42,15 +43,34 @@ func findIssuer(certificate *x509.Certificate, candidates []*x509.Certificate) *
 	return nil
 }
 
-// checkChain returns an error unless chain, whose signatures are valid, ends at a CA that may sign for chain[0].
-// A clients' CA that has a SPIFFE ID signs only for its own trust domain.
+// findByKey returns the one of candidates that has the key of certificate, or nil. A CA can have several certificates.
+func findByKey(candidates []*x509.Certificate, certificate *x509.Certificate) *x509.Certificate {
+	for _, candidate := range candidates {
+		if bytes.Equal(candidate.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// checkChain returns an error unless chain, whose signatures are valid, ends at a trusted CA, and each CA in it may sign for chain[0].
+// A clients' CA is confined at any depth, since one that descends from the cluster's CA can present the path to it.
 func (r *trustRoots) checkChain(chain []*x509.Certificate) error {
 	root := chain[len(chain)-1]
-	if slices.ContainsFunc(r.clusterCAs, root.Equal) {
-		return nil
+	if !slices.ContainsFunc(r.clusterCAs, root.Equal) && !slices.ContainsFunc(r.clientCAs, root.Equal) {
+		return fmt.Errorf("CA %q is not trusted", root.Subject)
 	}
-	subject := ParseClient(chain[0])
-	if subject.Role != identity.RoleClient || !slices.ContainsFunc(r.clientCAs, root.Equal) {
+	for _, certificate := range chain {
+		if clientCA := findByKey(r.clientCAs, certificate); clientCA != nil {
+			return checkClientCA(clientCA, ParseClient(chain[0]))
+		}
+	}
+	return nil
+}
+
+// checkClientCA returns an error unless subject is a client and, if root has a SPIFFE ID, belongs to its trust domain.
+func checkClientCA(root *x509.Certificate, subject identity.Client) error {
+	if subject.Role != identity.RoleClient {
 		return fmt.Errorf("CA %q may not sign for %v", root.Subject, subject)
 	}
 	rootID, _ := x509svid.IDFromCert(root)

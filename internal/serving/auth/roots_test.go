@@ -1,10 +1,16 @@
 package auth
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -135,4 +141,43 @@ func TestClientConfigReadsItsFilesForEachHandshake(t *testing.T) {
 	require.NotEqual(t, firstKey, renewedKey)
 	require.NoError(t, os.Truncate(files.KeyFile, 0))
 	require.Equal(t, renewedKey, getPresentedKey())
+}
+
+func TestClientsWithoutACommonNameKeepTheirSPIFFEIDs(t *testing.T) {
+	subject := pkix.Name{OrganizationalUnit: []string{"client"}}
+	require.Equal(t, workloadID, ParseClient(&x509.Certificate{Subject: subject, URIs: parseURLs(t, workloadID)}).Name)
+	require.Equal(t, "client", ParseClient(&x509.Certificate{Subject: subject, URIs: parseURLs(t, "https://example.org")}).Role)
+}
+
+// newSubordinate returns a CA that parent has signed. Its pair has the chain without the root.
+func newSubordinate(t *testing.T, parent *Authority, name string) *Authority {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true,
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, parent.pair.Leaf, key.Public(), parent.pair.PrivateKey)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+	chain := append([][]byte{encoded}, parent.pair.Certificate...)
+	return &Authority{directory: directory, pair: tls.Certificate{Certificate: chain, Leaf: certificate, PrivateKey: key}}
+}
+
+func TestClientCABelowAnIntermediateOfTheClusterSignsOnlyForClients(t *testing.T) {
+	cluster := newAuthority(t)
+	clientCA := newSubordinate(t, newSubordinate(t, cluster, "intermediate"), "workloads")
+	for _, role := range Roles {
+		nodeFiles, files := issueFiles(t, cluster, RoleReplica, "node"), issueFiles(t, clientCA, role, "caller")
+		nodeFiles.ClientCAFile = files.CAFile
+		node, err := LoadCredentials(nodeFiles)
+		require.NoError(t, err)
+		pair, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+		require.NoError(t, err)
+		pair.Certificate = append(pair.Certificate, clientCA.pair.Certificate...)
+		_, err = runHandshake(t, node, &tls.Config{Certificates: []tls.Certificate{pair}, InsecureSkipVerify: true})
+		require.Equal(t, role == RoleClient, err == nil, "%v: %v", role, err)
+	}
 }
