@@ -62,3 +62,13 @@ func TestAuditTrailHasEachSavedChangeOnce(t *testing.T) {
 	require.Regexp(t, "^"+start+`grant client "maps" read \["maps/"\]\n`+start+`client "audited".*\n`+start+`.*member-timeout.*1h.*\n`+start+`.*access/.*2h.*\n$`,
 		shell.runCommand("admin permissions audit", "", exitSuccess))
 }
+
+func TestAuditTrailNamesEveryChangedPrefix(t *testing.T) {
+	shell := startVoterShell(t)
+	var file strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&file, "[[grants]]\nclient = 'service-%d'\nread = ['%s']\nwrite = ['audited/']\n", i, strings.Repeat("a", 2000))
+	}
+	shell.runCommand(buildApplyCommand(t, file.String()), "", exitSuccess)
+	require.Equal(t, 100, strings.Count(shell.runCommand("admin permissions audit", "", exitSuccess), `write ["audited/"]`))
+}

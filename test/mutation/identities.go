@@ -50,6 +50,21 @@ var identityMutations = []mutation{
 		"model/access.TestReplicaWritesOnlyInTheNameOfItsListedClients",
 	},
 	{
+		"identities: let a manager pass manage on",
+		[]edit{{"model/access/edit.go", "edited.action != actionManage &&", ""}},
+		"model/access.TestManagerChangesNoAccessOutsideItsPrefix",
+	},
+	{
+		"identities: let a manager exhaust the limits on grants",
+		[]edit{{"model/access/edit.go", "return limit - limit/8", "return limit"}},
+		"model/access.TestManagerLeavesRoomForAnAdministrator",
+	},
+	{
+		"identities: let an audit entry displace those of another category",
+		[]edit{{"model/audit/audit.go", "[]byte{byte(c)}, ^endOffset", "[]byte{0}, ^endOffset"}, {"model/audit/audit.go", "Category(key[0]) != c ||", ""}},
+		"model/audit.TestEntriesDisplaceOnlyTheOldestOfTheirCategory",
+	},
+	{
 		"identities: let a manager make any edit",
 		[]edit{{"model/access/edit.go", "err != nil || r.writesAll", "true"}},
 		"cli.TestManagerGrantsOnlyWithinItsPrefix",

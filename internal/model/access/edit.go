@@ -17,9 +17,18 @@ const (
 	maxAddedRowSize = 64 << 10
 	// maxTemplateCount bounds the index that each node rebuilds when a template changes.
 	maxTemplateCount = 10_000
-	// maxTotalSize lets one message hold the cluster state.
+	// maxTotalSize and maxRowCount let one message hold the cluster state.
 	maxTotalSize = 32 << 20
+	maxRowCount  = 500_000
 )
+
+// getLimit returns the part of limit that caller may use. A manager leaves an eighth, so that an administrator can always add a grant.
+func getLimit(limit int, caller *Rights) int {
+	if caller == nil || caller.writesAll {
+		return limit
+	}
+	return limit - limit/8
+}
 
 // ErrGrantsChanged is the refusal of an Edit whose BaseDigest is outdated.
 var ErrGrantsChanged = errors.New("the grants have since changed")
@@ -142,18 +151,26 @@ func (e Edit) ListChanges(state *clusterstate.State, caller *Rights) (changes []
 	}
 	changes = appendSummary(state, changes)
 	if next := state.ApplyChanges(changes...); getSummary(next).size > previous.size {
-		err = checkLimits(next)
+		err = checkLimits(next, caller)
 	}
 	return changes, err
 }
 
 // CheckLimits returns an error if a cluster cannot hold g.
-func (g *Grants) CheckLimits() error { return checkLimits(g.state) }
+func (g *Grants) CheckLimits() error { return checkLimits(g.state, nil) }
 
-func checkLimits(state *clusterstate.State) error {
-	size, templateCount := getSummary(state).size, state.GetRows(clusterstate.GrantTemplates).GetCount()
-	if size > maxTotalSize || templateCount > maxTemplateCount {
-		return fmt.Errorf("the grants would have %d bytes and %d templates; the limits are %d and %d", size, templateCount, maxTotalSize, maxTemplateCount)
+func checkLimits(state *clusterstate.State, caller *Rights) error {
+	for _, quantity := range []struct {
+		unit         string
+		value, limit int
+	}{
+		{"bytes", int(getSummary(state).size), getLimit(maxTotalSize, caller)},
+		{"rows", state.GetRows(clusterstate.Grants).GetCount(), getLimit(maxRowCount, caller)},
+		{"templates", state.GetRows(clusterstate.GrantTemplates).GetCount(), maxTemplateCount},
+	} {
+		if quantity.value > quantity.limit {
+			return fmt.Errorf("the grants would have %d %s; the limit is %d", quantity.value, quantity.unit, quantity.limit)
+		}
 	}
 	return nil
 }
@@ -164,8 +181,8 @@ func (e Edit) combineRules(current string, row clusterstate.Change, caller *Righ
 		return row.Value, nil
 	case e.Kind == EditWithdraw:
 		return withdrawRules(current, row, caller)
-	case len(current)+len(row.Value) > maxAddedRowSize:
-		return "", fmt.Errorf("the prefixes of the grant would have %d bytes; the limit is %d", len(current)+len(row.Value), maxAddedRowSize)
+	case len(current)+len(row.Value) > getLimit(maxAddedRowSize, caller):
+		return "", fmt.Errorf("the prefixes of the grant would have %d bytes; the limit is %d", len(current)+len(row.Value), getLimit(maxAddedRowSize, caller))
 	}
 	return encodeRules(decodeRules(current + row.Value)), nil
 }
@@ -185,14 +202,13 @@ func withdrawRules(current string, row clusterstate.Change, caller *Rights) (str
 }
 
 // DescribeRows returns one line for each row, for the audit trail.
-func (e Edit) DescribeRows(yield func(string) bool) {
+func (e Edit) DescribeRows() (lines []string) {
 	for _, row := range e.Rows {
-		verb := map[EditKind]string{EditSet: "set", EditAdd: "grant", EditWithdraw: "withdraw"}[e.Kind]
+		verb := [...]string{EditSet: "set", EditAdd: "grant", EditWithdraw: "withdraw"}[e.Kind]
 		if row.Value == "" && e.Kind == EditSet {
 			verb = "withdraw"
 		}
-		if !yield(fmt.Sprint(verb, " ", decodeGrant(row))) {
-			return
-		}
+		lines = append(lines, verb+" "+decodeGrant(row).String())
 	}
+	return lines
 }

@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -133,4 +134,62 @@ func BenchmarkCheckRead(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestManagerLeavesRoomForAnAdministrator(t *testing.T) {
+	policy := Policy{Grants: NewGrants(Grant{Client: "manager", Manage: []string{"shop/"}})}
+	manager, administrator := policy.GetRights(newClient("manager")), policy.GetRights(identity.Client{Role: identity.RoleAdministrator})
+	for name, getClient := range map[string]func(int) string{"one grant": func(int) string { return "cart" }, "all grants": strconv.Itoa} {
+		state := policy.Grants.state
+		addPrefix := func(caller *Rights, index int) error {
+			grant := Grant{Client: getClient(index), Read: []string{fmt.Sprintf("shop/%4000d", index)}}
+			changes, err := Edit{Kind: EditAdd, Rows: grant.ListRows()}.ListChanges(state, caller)
+			if err == nil {
+				state = state.ApplyChanges(changes...)
+			}
+			return err
+		}
+		index := 0
+		for addPrefix(&manager, index) == nil {
+			index++
+		}
+		require.Positive(t, index, name)
+		require.NoError(t, addPrefix(&administrator, index), name)
+	}
+}
+
+// TestManagerChangesNoAccessOutsideItsPrefix compares what each caller may do before and after an edit that a manager may make.
+func TestManagerChangesNoAccessOutsideItsPrefix(t *testing.T) {
+	initial := NewGrants(
+		Grant{Client: "{team}/admin", Manage: []string{"{team}/"}}, Grant{Client: "*", Read: []string{"public/"}},
+		Grant{Client: "cart", Read: []string{"shop", "maps/", "shop/"}, Manage: []string{"shop/a"}}, Grant{Replica: "edge", Write: []string{"shop/"}},
+	)
+	manager := Policy{Grants: initial}.GetRights(newClient("shop/admin"))
+	names := []string{"shop/admin", "maps/admin", "cart", "*", "{team}", "{team}/admin", "edge"}
+	listForeignRules := func(grants *Grants) (rules []string) {
+		for _, name := range names {
+			for _, role := range []string{identity.RoleClient, identity.RoleReplica} {
+				rights := Policy{Grants: grants}.GetForwardingRights(identity.Client{Role: role, Name: name}, newClient("cart"))
+				for held := range (rights.own + rights.wildcard).listRules {
+					if role == identity.RoleReplica || held.action == actionManage || !strings.HasPrefix(held.prefix, "shop/") {
+						rules = append(rules, fmt.Sprint(role, name, held))
+					}
+				}
+			}
+		}
+		return rules
+	}
+	prefixes := rapid.SliceOfN(rapid.SampledFrom([]string{"", "shop", "shop/", "shop/a", "shop0", "maps/", "{team}/", "shop/{team}/", "shop/*"}), 0, 1)
+	rapid.Check(t, func(t *rapid.T) {
+		for range 100 {
+			grant := Grant{Read: prefixes.Draw(t, "read"), Write: prefixes.Draw(t, "write"), Manage: prefixes.Draw(t, "manage"), IsLiteral: rapid.Bool().Draw(t, "isLiteral")}
+			*rapid.SampledFrom([]*string{&grant.Client, &grant.Replica}).Draw(t, "holder") = rapid.SampledFrom(names).Draw(t, "name")
+			edit := Edit{Kind: EditKind(rapid.IntRange(1, 3).Draw(t, "kind")), Rows: grant.ListRows()}
+			if edit.Validate() != nil || manager.CheckEdit(edit) != nil {
+				continue
+			}
+			changes, _ := edit.ListChanges(initial.state, &manager) // A refusal has no changes.
+			require.Equal(t, listForeignRules(initial), listForeignRules(indexGrants(initial.state.ApplyChanges(changes...), nil)), "%v", edit.DescribeRows())
+		}
+	})
 }

@@ -1,8 +1,14 @@
 // Package audit keeps the latest changes of grants, revocations and settings in clusterstate.Audit.
+//
+// The key of a row is a Category and the complement of the big-endian offset at which the entry ends
+// in the concatenation of all entries of that category. So the newest comes first, and no row holds a total.
 package audit
 
 import (
+	"cmp"
 	"encoding/binary"
+	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,12 +17,23 @@ import (
 )
 
 const (
-	maxEntryCount = 10_000
-	// MaxChangeSize is the size at which Entry.Change is truncated.
-	MaxChangeSize = 1 << 10
+	// retainedSize is what each category keeps: about 10,000 changes of a service's grant.
+	retainedSize = 2 << 20
+	// maxChangeSize exceeds the quoted text of any edit that a manager may make.
+	maxChangeSize = 512 << 10
 )
 
-// Entry is one saved change. Its row has a big-endian sequence number as the key.
+// Category is a set of entries that displace only each other. Its values are part of the format.
+type Category byte
+
+// The categories.
+const (
+	RevocationsAndSettings Category = iota
+	AdministratorGrants
+	ManagerGrants
+)
+
+// Entry is one saved change.
 type Entry struct {
 	// Time is the writer's wall time, which is information only.
 	Time   time.Time `json:"time"`
@@ -25,24 +42,61 @@ type Entry struct {
 	Change string    `json:"change"`
 }
 
-// ListChanges returns the changes that add e to state, and remove the oldest entry past the limit.
-func (e Entry) ListChanges(state *clusterstate.State) []clusterstate.Change {
-	rows, firstKey := state.GetRows(clusterstate.Audit), make([]byte, 8)
-	for key := range rows.ListFrom("") {
-		copy(firstKey, key)
+func (c Category) encodeKey(endOffset uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{byte(c)}, ^endOffset))
+}
+
+// listRowsFrom iterates over the rows of c that end at or before endOffset, newest first.
+func (c Category) listRowsFrom(state *clusterstate.State, endOffset uint64) iter.Seq2[string, string] {
+	return func(yield func(key, value string) bool) {
+		for key, value := range state.GetRows(clusterstate.Audit).ListFrom(c.encodeKey(endOffset)) {
+			if Category(key[0]) != c || !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// ListChanges returns the changes that add entries to c in state, and remove its entries past retainedSize.
+func (c Category) ListChanges(state *clusterstate.State, entries []Entry) (changes []clusterstate.Change) {
+	var endOffset uint64
+	for key := range c.listRowsFrom(state, ^uint64(0)) {
+		endOffset = ^binary.BigEndian.Uint64([]byte(key[1:]))
 		break
 	}
-	if len(e.Change) > MaxChangeSize {
-		e.Change = strings.ToValidUTF8(e.Change[:MaxChangeSize], "") + "..."
+	for _, entry := range entries {
+		value := entry.encodeValue()
+		endOffset += uint64(len(value))
+		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: c.encodeKey(endOffset), Value: value})
 	}
-	key := binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(firstKey)+uint64(rows.GetCount()))
-	value := binary.AppendUvarint(nil, uint64(e.Time.UnixMilli()))
-	value = wire.AppendSized(wire.AppendSized(wire.AppendSized(value, e.Role), e.Name), e.Change)
-	changes := []clusterstate.Change{{Table: clusterstate.Audit, Key: string(key), Value: string(value)}}
-	if rows.GetCount() >= maxEntryCount {
-		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: string(firstKey)})
+	for key := range c.listRowsFrom(state, endOffset-min(endOffset, retainedSize)) {
+		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: key})
 	}
 	return changes
+}
+
+func (e Entry) encodeValue() string {
+	if len(e.Change) > maxChangeSize {
+		e.Change = strings.ToValidUTF8(e.Change[:maxChangeSize], "") + "..."
+	}
+	value := binary.AppendUvarint(nil, uint64(e.Time.UnixMilli()))
+	return string(wire.AppendSized(wire.AppendSized(wire.AppendSized(value, e.Role), e.Name), e.Change))
+}
+
+// ListValues returns the input of ParseEntry for each entry in state, oldest first.
+func ListValues(state *clusterstate.State) (values [][]byte) {
+	rows := state.GetRows(clusterstate.Audit)
+	var sorted []clusterstate.Change
+	for key, value := range rows.ListFrom("") {
+		sorted = append(sorted, clusterstate.Change{Key: key, Value: value, Version: rows.GetVersion(key)})
+	}
+	slices.SortFunc(sorted, func(a, b clusterstate.Change) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(b.Key, a.Key))
+	})
+	for _, row := range sorted {
+		values = append(values, []byte(row.Value))
+	}
+	return values
 }
 
 // ParseEntry decodes the value of a row.

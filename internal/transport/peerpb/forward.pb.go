@@ -591,9 +591,8 @@ type StateUpdate struct {
 	Changes  []*StateRow            `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If set, no row of expected or changes may have a higher version. It needs format version 4.
 	MaxRowVersion *uint64 `protobuf:"varint,3,opt,name=max_row_version,json=maxRowVersion,proto3,oneof" json:"max_row_version,omitempty"`
-	// These need format version 4. A voter has validated the edit, and a description becomes an entry of the audit trail.
+	// It needs format version 4. A voter has validated it.
 	GrantEdit     *GrantEdit `protobuf:"bytes,4,opt,name=grant_edit,json=grantEdit,proto3" json:"grant_edit,omitempty"`
-	Description   string     `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,13 +653,6 @@ func (x *StateUpdate) GetGrantEdit() *GrantEdit {
 		return x.GrantEdit
 	}
 	return nil
-}
-
-func (x *StateUpdate) GetDescription() string {
-	if x != nil {
-		return x.Description
-	}
-	return ""
 }
 
 // StateRow is a clusterstate.Change. An empty value means that the row is absent.
@@ -853,14 +845,13 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tidemark.peer.v1.LeaseActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x10R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12.\n" +
-	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"\x9a\x02\n" +
+	"\x13checked_grants_hash\x18\x04 \x01(\x06R\x11checkedGrantsHash\"\xf8\x01\n" +
 	"\vStateUpdate\x126\n" +
 	"\bexpected\x18\x01 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\bexpected\x124\n" +
 	"\achanges\x18\x02 \x03(\v2\x1a.tidemark.peer.v1.StateRowR\achanges\x12+\n" +
 	"\x0fmax_row_version\x18\x03 \x01(\x04H\x00R\rmaxRowVersion\x88\x01\x01\x12:\n" +
 	"\n" +
-	"grant_edit\x18\x04 \x01(\v2\x1b.tidemark.peer.v1.GrantEditR\tgrantEdit\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescriptionB\x12\n" +
+	"grant_edit\x18\x04 \x01(\v2\x1b.tidemark.peer.v1.GrantEditR\tgrantEditB\x12\n" +
 	"\x10_max_row_version\"H\n" +
 	"\bStateRow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +

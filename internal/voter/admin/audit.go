@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -14,9 +15,5 @@ func getAuditTrail(caller identity.Client, state *clusterstate.State) (*peerpb.P
 	if caller.Role != identity.RoleAdministrator {
 		return nil, status.Errorf(codes.PermissionDenied, "%v may not read the audit trail", caller)
 	}
-	response := new(peerpb.Policy)
-	for _, value := range state.GetRows(clusterstate.Audit).ListFrom("") {
-		response.AuditEntries = append(response.AuditEntries, []byte(value))
-	}
-	return response, nil
+	return &peerpb.Policy{AuditEntries: audit.ListValues(state)}, nil
 }

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/model/access"
-	"github.com/dosmark/tidemark/internal/model/audit"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
@@ -33,23 +33,25 @@ func (s *Server) editGrants(ctx context.Context, request *peerpb.ReplaceGrantsRe
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	update := &peerpb.StateUpdate{GrantEdit: request.Edit, Description: describeEdit(edit)}
-	_, err = s.SaveCommand(ctx, request.Header, update)
-	s.Logger.Info("administrator applies permissions", "name", auth.GetClient(ctx).Name, "change", update.Description, "error", err)
+	_, err = s.SaveCommand(ctx, request.Header, &peerpb.StateUpdate{GrantEdit: request.Edit})
+	caller := auth.GetClient(ctx)
+	s.Logger.Info("administrator applies permissions", "name", caller.Name, "role", caller.Role,
+		"grant_count", len(edit.Rows), "first_change", fmt.Sprintf("%.1000s", edit.DescribeRows()[0]), "error", err)
 	return &peerpb.PolicyChange{Cursor: s.Store.GetHead().Cursor}, err
 }
 
-func describeEdit(edit access.Edit) string {
-	description := fmt.Sprint(len(edit.Rows), " grants")
-	for line := range edit.DescribeRows {
-		line = fmt.Sprintf("%.*s", audit.MaxChangeSize+1, line)
-		if len(edit.Rows) == 1 {
-			return line
-		}
-		description += "; " + line
-		if len(description) > audit.MaxChangeSize {
-			break
-		}
+// encodeManagedRows returns the grants that the caller may change. A manager's call counts as a scan, and its response as that of a read.
+func encodeManagedRows(ctx context.Context, policy access.Policy) ([]byte, error) {
+	call := admission.GetCall(ctx)
+	scan, err := call.BeginScan(ctx)
+	if err != nil {
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
-	return description
+	defer scan.Release()
+	rights := policy.GetRights(auth.GetClient(ctx))
+	encoded := access.EncodeRows(rights.ListManagedRows(policy.Grants))
+	if err := call.ReserveResponseMemory(ctx, int64(len(encoded))); err != nil {
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
+	}
+	return encoded, nil
 }

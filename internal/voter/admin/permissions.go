@@ -54,8 +54,11 @@ func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest
 	head, caller := s.Store.GetHead(), auth.GetClient(ctx)
 	response.HasGrantRows, response.Cursor, response.IsUnderReview = head.GetFeatures().HasGrantRows, head.Cursor, policy.IsUnderReview()
 	if response.HasGrantRows {
-		rights := policy.GetRights(caller)
-		response.GrantRows, response.GrantsVersion = access.EncodeRows(rights.ListManagedRows(policy.Grants)), fmt.Sprintf("%016x", policy.Grants.GetDigest())
+		rows, err := encodeManagedRows(ctx, policy)
+		if err != nil {
+			return nil, err
+		}
+		response.GrantRows, response.GrantsVersion = rows, fmt.Sprintf("%016x", policy.Grants.GetDigest())
 	} else {
 		response.Grants = []byte(policy.Grants.GetRow().Value)
 	}

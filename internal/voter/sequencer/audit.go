@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -9,23 +8,32 @@ import (
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-// recordAuditEntry adds the entry of an applied update to the batch of the update itself, so neither is saved alone.
-func (s *Sequencer) recordAuditEntry(update *peerpb.StateUpdate, client *peerpb.Client) {
-	if client.GetRole() == "" || !s.builder.GetCluster().GetFeatures().HasGrantRows {
+// recordAuditEntries adds an entry for each description to the batch of the change itself, so neither is saved alone.
+func (s *Sequencer) recordAuditEntries(category audit.Category, client *peerpb.Client, descriptions []string) {
+	cluster := s.builder.GetCluster()
+	if len(descriptions) == 0 || client.GetRole() == "" || !cluster.GetFeatures().HasGrantRows {
 		return
 	}
-	description := cmp.Or(update.Description, describeChanges(update))
-	if description != "" {
-		entry := audit.Entry{Time: s.builder.GetWallTime(), Role: client.GetRole(), Name: client.GetName(), Change: description}
-		s.builder.ChangeState(entry.ListChanges(s.builder.GetCluster().State)...)
+	entries := make([]audit.Entry, len(descriptions))
+	for i, description := range descriptions {
+		entries[i] = audit.Entry{Time: s.builder.GetWallTime(), Role: client.GetRole(), Name: client.GetName(), Change: description}
 	}
+	s.builder.ChangeState(category.ListChanges(cluster.State, entries)...)
+}
+
+func getGrantCategory(client *peerpb.Client) audit.Category {
+	if client.GetRole() == identity.RoleClient {
+		return audit.ManagerGrants
+	}
+	return audit.AdministratorGrants
 }
 
 // describeChanges names the revocations and settings that update changes.
-func describeChanges(update *peerpb.StateUpdate) string {
+func describeChanges(update *peerpb.StateUpdate) []string {
 	var parts []string
 	for _, row := range peerpb.DecodeStateRows(update.Changes) {
 		switch row.Table {
@@ -35,7 +43,10 @@ func describeChanges(update *peerpb.StateUpdate) string {
 			parts = append(parts, describeSetting(row))
 		}
 	}
-	return strings.Join(parts, "; ")
+	if len(parts) == 0 {
+		return nil
+	}
+	return []string{strings.Join(parts, "; ")}
 }
 
 func describeSetting(row clusterstate.Change) string {

@@ -98,8 +98,8 @@ func (a *authorizer) checkWrite(write *peerpb.ForwardedWrite) error {
 		return access.NewMembershipError(sender)
 	case clientRole == identity.RoleVoter && a.lacksSlot(a.client.Name):
 		return access.NewMembershipError(a.client.Decode())
-	case write.GetStateUpdate().GetGrantEdit() != nil && !isVoter, write.GetStateUpdate().GetDescription() != "" && !isVoter:
-		return fmt.Errorf("%w: grants and the audit trail change only through a voter", access.ErrDenied)
+	case write.GetStateUpdate().GetGrantEdit() != nil && !isVoter:
+		return fmt.Errorf("%w: grants change only through a voter", access.ErrDenied)
 	case isAdministrative(write) && (!isVoter || clientRole != "" && clientRole != identity.RoleAdministrator):
 		return fmt.Errorf("%w: only an administrator may change the cluster, and only through a voter", access.ErrDenied)
 	}

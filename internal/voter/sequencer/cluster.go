@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
@@ -20,8 +21,9 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 			return batch.OutcomeForbidden, []byte(err.Error()) // Unlike OutcomeInvalid, it also refuses every delayed attempt.
 		}
 		s.builder.ChangeState(changes...)
+		s.recordAuditEntries(getGrantCategory(client), client, edit.DescribeRows())
 	}
-	s.recordAuditEntry(update, client)
+	s.recordAuditEntries(audit.RevocationsAndSettings, client, describeChanges(update))
 	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)
 	return batch.OutcomeApplied, nil
