@@ -38,7 +38,7 @@ func TestCorrectStoreGetsFigures(t *testing.T) {
 	defer group.Wait()
 	for scenarioName, figureName := range map[string]string{
 		"main": "joins", "main-edits": "generator_cores", "throughput": "saved_per_s", "replica": "reads_per_s", "region-pause": "first_saved_s",
-		"contention": "successes_per_s", "watch-behind": "events_behind",
+		"contention": "successes_per_s", "overload": "best_saved_per_s", "watch-behind": "events_behind",
 	} {
 		runConcurrently(t, &group, scenarioName, func(t *testing.T) {
 			result, err := executeSmallRun(t, scenarioName, noDefect)

@@ -72,6 +72,10 @@ var Scenarios = append([]Scenario{
 		HasOnlyVoters: true, Dataset: smallDataset, Rates: risingRates, Duration: 15 * time.Second, Measure: measureThroughput,
 	},
 	{
+		Name: "overload", Summary: "T18: rewrites of 15 KiB at 1, 1.5, 2 and 3 times a third of --rate, each for --duration",
+		Dataset: workload.Dataset{KeyCount: 400_000, ValueSize: 15 << 10}, Rates: []int{3 * peakRates[0]}, Duration: 15 * time.Second, Measure: measureOverload,
+	},
+	{
 		Name: "counter", Summary: "increments of one key from all regions",
 		RequiresTidemark: true, Dataset: workload.Dataset{KeyCount: 1000, ValueSize: 1 << 10}, Rates: peakRates, Duration: 30 * time.Second, Measure: measureCounter,
 	},
