@@ -64,8 +64,8 @@ The clock does not tell them apart, since a hypervisor may restore it or let it 
 | Pass a barrier before refusing for an ended epoch | It covers one of the three refusals. The snapshot may also precede the choice of the write's nonce, so the node would not recognize the entry |
 
 The counter did not prevent it either (K491), because only the forwarder read it, and a call could be anywhere between the socket and the forwarder.
-Now a connection from before the restore fails at its next read or write. A call that was read already is still forwarded again, which its client sees as `unknown`.
-Without TLS, a request can also wait in a connection that has not been accepted, and that one is answered.
+Now a connection from before the restore fails at its next read or write. The second reader showed that this left two cases, which are fixed too.
+The forwarder drops a call that was read already, and the listener fails every connection until its backlog has been empty once.
 
 The journal stays correct in each case: every node shows the write, at one cursor. `forward.TestRevertedNodeDoesNotRefuseAWriteThatItHasForwarded` is expected to fail.
 

@@ -85,7 +85,7 @@ func (n *Node) openListener(address string) (net.Listener, error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, listener)
-	return vmgeneration.GetSystemCounter().GuardListener(congestionListener{listener}), nil
+	return congestionListener{vmgeneration.GetSystemCounter().GuardListener(listener)}, nil
 }
 
 // congestionListener selects the congestion control of each connection that it accepts.

@@ -6,6 +6,6 @@
 
 **Cause.** A new generation made only the forwarder's pending requests unknown. A request in a socket buffer or in admission was taken as new.
 
-**Fix.** Each connection fails once the generation differs from the one in which it was accepted.
+**Fix.** Each connection fails once the generation differs from the one in which it was opened, and the forwarder drops its calls.
 
-**Test.** `vmgeneration.TestConnectionFromBeforeARestoreCarriesNoCallAndNoAnswer`, with a mutation. Nothing has run under a hypervisor.
+**Test.** `vmgeneration.TestConnectionFromBeforeARestoreCarriesNoCallAndNoAnswer` and `forward.TestCallFromBeforeARestoreIsNotForwarded`, with mutations. Nothing has run under a hypervisor.

@@ -12,28 +12,37 @@ func TestConnectionFromBeforeARestoreCarriesNoCallAndNoAnswer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	acceptCall := func() net.Conn {
+	listener = counter.GuardListener(listener)
+	sendCall := func() {
 		client, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { client.Close() })
 		_, err = client.Write([]byte("call"))
 		require.NoError(t, err)
-		accepted, err := counter.GuardListener(listener).Accept()
+	}
+	acceptConnection := func() net.Conn {
+		accepted, err := listener.Accept()
 		require.NoError(t, err)
 		t.Cleanup(func() { accepted.Close() })
 		return accepted
 	}
+	requireResults := func(connection net.Conn, expected error) {
+		t.Helper()
+		_, err := connection.Read(make([]byte, 4))
+		require.ErrorIs(t, err, expected)
+		_, err = connection.Write([]byte("answer"))
+		require.ErrorIs(t, err, expected)
+		require.Equal(t, expected != nil, GetOutdatedCheck(WithConnection(t.Context(), connection.LocalAddr()))())
+	}
 
-	earlier := acceptCall()
+	sendCall()
+	accepted := acceptConnection()
+	sendCall()
+	sendCall()
 	counter[GenerationOffset]++
-	_, err = earlier.Read(make([]byte, 4))
-	require.ErrorIs(t, err, ErrRestored)
-	_, err = earlier.Write([]byte("refused"))
-	require.ErrorIs(t, err, ErrRestored)
-
-	later := acceptCall()
-	_, err = later.Read(make([]byte, 4))
-	require.NoError(t, err)
-	_, err = later.Write([]byte("saved"))
-	require.NoError(t, err)
+	requireResults(accepted, ErrRestored)
+	requireResults(acceptConnection(), ErrRestored)
+	requireResults(acceptConnection(), ErrRestored)
+	sendCall()
+	requireResults(acceptConnection(), nil)
 }

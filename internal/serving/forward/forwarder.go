@@ -118,7 +118,11 @@ func (f *Forwarder) submitRequest(request Request, callback func(Result)) (seque
 			f.skipToHead(session)
 			f.activated.Broadcast()
 		}
-		if sequence = session.submitPending(pending, f.options.Clock.GetElapsed()); f.isStopped {
+		sequence = session.submitPending(pending, f.options.Clock.GetElapsed())
+		if request.IsOutdated != nil && request.IsOutdated() {
+			pending.isSent = true // It may have been sent after the snapshot.
+			session.Cancel(sequence, vmgeneration.ErrRestored)
+		} else if f.isStopped {
 			session.Cancel(sequence, errStopped)
 		}
 	})

@@ -37,6 +37,8 @@ type Request struct {
 	ReturnsTTLClock bool
 
 	Client identity.Client
+	// IsOutdated, if not nil, reports whether the machine has been restored since the client connected.
+	IsOutdated func() bool
 	// ID, if not empty, makes every attempt of Client return the result of the first.
 	ID string
 	// FingerprintKey is txn.GetFingerprintKey of the node's state. A Forwarder sets it.

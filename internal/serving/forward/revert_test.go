@@ -101,3 +101,11 @@ func TestNewGenerationOfTheMachineStartsANewSession(t *testing.T) {
 	require.NotEqual(t, previousID, forwarder.session.id)
 	require.Equal(t, 1, forwarder.GetPendingCount())
 }
+
+func TestCallFromBeforeARestoreIsNotForwarded(t *testing.T) {
+	forwarder := New(Options{Store: newTestCluster(t).store.Reader, Clock: &clock.Manual{}})
+	var result Result
+	forwarder.Submit(Request{Transaction: put, IsOutdated: func() bool { return true }}, func(answer Result) { result = answer })
+	require.Equal(t, Result{Outcome: Unknown, Err: vmgeneration.ErrRestored}, result)
+	require.Nil(t, forwarder.session.TakeMessage(0))
+}

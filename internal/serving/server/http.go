@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -60,6 +61,7 @@ func (l *Limiter) ServeCall(handler http.Handler, isStreaming bool, writer http.
 	}
 	socket, _ := ctx.Value(socketKey{}).(net.Conn)
 	metered := &meteredWriter{ResponseWriter: writer, socket: socket, call: call, work: l.controller.StartBulkWork(call.account)}
+	ctx = vmgeneration.WithConnection(ctx, ctx.Value(http.LocalAddrContextKey))
 	handler.ServeHTTP(metered, request.WithContext(call.bindContext(ctx)))
 	return nil
 }

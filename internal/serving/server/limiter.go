@@ -21,6 +21,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -131,7 +132,7 @@ func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Contex
 		return ctx, convertRefusal(method, err)
 	}
 	connection.addCall(call)
-	return call.bindContext(ctx), nil
+	return call.bindContext(vmgeneration.WithConnection(ctx, connection.socket.LocalAddr())), nil
 }
 
 // admitPeerCall exempts the connection of a node or an administrator from the

@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -78,6 +79,7 @@ func (s *Service) admitWrite(ctx context.Context, request *WriteRequest, minSize
 	if err := s.checkWrite(ctx, request); err != nil {
 		return admission.Grant{}, err
 	}
+	request.IsOutdated = vmgeneration.GetOutdatedCheck(ctx)
 	client := admission.GetCall(ctx).GetClient()
 	if request.Client.Name == "" {
 		request.Client.Connection = xxh3.HashString(string(client))
