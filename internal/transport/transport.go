@@ -15,8 +15,8 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-// maxResponseSize admits the largest batch.
-const maxResponseSize = batch.MaxSize + 16<<20
+// maxResponseSize admits the largest batch, and the header of a snapshot whose grants and audit trail are at their limits.
+const maxResponseSize = batch.MaxSize + 48<<20
 
 // Dialer opens TCP connections. *net.Dialer implements it, and the fault layer wraps it.
 type Dialer interface {
