@@ -27,7 +27,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		sources.GetSecurity = n.getSecurityMetrics
 	}
 	mux.HandleFunc("GET /livez", monitoring.ServeLiveness)
-	mux.Handle("GET /readyz", n.requireGrantsSource(monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete)))
+	mux.Handle("GET /readyz", monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete))
 	mux.Handle("GET /metrics", n.requireRole(n.monitor.NewMetricsHandler(sources, n.service.MaySeeSizes), auth.Roles))
 	mux.Handle("GET /{$}", n.requireRole(statuspage.NewHandler(n.identity.Name, n.replica.WalkFleet), []auth.Role{auth.RoleAdministrator}))
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/access"
-	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -225,28 +224,5 @@ func (n *Node) requireRole(next http.Handler, roles []auth.Role) http.Handler {
 			return
 		}
 		next.ServeHTTP(writer, request.WithContext(auth.WithIdentity(request.Context(), caller)))
-	})
-}
-
-// errNoGrants is the state of a node that lost its permissions file before the upgrade moved the grants into the journal.
-var errNoGrants = errors.New("the node denies every client, because it has no permissions file and the cluster has format version 1: " +
-	"set permissions_file or --permissions-file until tidemark admin upgrade")
-
-func (n *Node) checkGrantsSource() error {
-	head := n.store.GetHead()
-	if n.permissions != nil && !n.permissions.HasFile() && head.Index > 0 && head.FormatVersion < batch.FormatVersion2 {
-		return errNoGrants
-	}
-	return nil
-}
-
-// requireGrantsSource fails a readiness probe, so that a rolling upgrade stops at the first such node.
-func (n *Node) requireGrantsSource(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := n.checkGrantsSource(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		next.ServeHTTP(writer, request)
 	})
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +47,7 @@ func (n *Node) monitorSecurity(ctx context.Context) {
 		if status.policy.CheckRevocation(own) != nil {
 			n.permissions.MarkOwnRevoked(own)
 		}
-		status.refusalError = cmp.Or(n.permissions.CheckOwnCertificate(), n.checkGrantsSource())
+		status.refusalError = n.permissions.CheckOwnCertificate()
 		n.connections.CloseInvalid()
 		// The first policy that a node gets, from its file or from the journal, is no change.
 		if previous.policy.Grants != nil && status.policy.IsInJournal == previous.policy.IsInJournal && status.policy != previous.policy {

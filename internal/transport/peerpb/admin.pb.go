@@ -1123,8 +1123,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x13PurgeHistoryRequest\x127\n" +
 	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x01\x10\x02\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xda\n" +
-	"\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xf4\t\n" +
 	"\x05Admin\x12^\n" +
 	"\x10GetCommandHeader\x12).tidemark.peer.v1.GetCommandHeaderRequest\x1a\x1f.tidemark.peer.v1.CommandHeader\x12W\n" +
 	"\n" +
@@ -1132,8 +1131,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\tGetPolicy\x12\".tidemark.peer.v1.GetPolicyRequest\x1a\x18.tidemark.peer.v1.Policy\x12W\n" +
 	"\rReplaceGrants\x12&.tidemark.peer.v1.ReplaceGrantsRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12a\n" +
 	"\x12RevokeCertificates\x12+.tidemark.peer.v1.RevokeCertificatesRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12W\n" +
-	"\rApproveAccess\x12&.tidemark.peer.v1.ApproveAccessRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12d\n" +
-	"\x12GetPermissionsFile\x12+.tidemark.peer.v1.GetPermissionsFileRequest\x1a!.tidemark.peer.v1.PermissionsFile\x12L\n" +
+	"\rApproveAccess\x12&.tidemark.peer.v1.ApproveAccessRequest\x1a\x1e.tidemark.peer.v1.PolicyChange\x12L\n" +
 	"\bHandOver\x12!.tidemark.peer.v1.HandOverRequest\x1a\x1d.tidemark.peer.v1.EpochChange\x12j\n" +
 	"\x14GetMembershipVersion\x12-.tidemark.peer.v1.GetMembershipVersionRequest\x1a#.tidemark.peer.v1.MembershipVersion\x12]\n" +
 	"\fReplaceVoter\x12%.tidemark.peer.v1.ReplaceVoterRequest\x1a&.tidemark.peer.v1.ReplaceVoterResponse\x12]\n" +
@@ -1183,10 +1181,8 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ReplaceGrantsRequest)(nil),        // 22: tidemark.peer.v1.ReplaceGrantsRequest
 	(*RevokeCertificatesRequest)(nil),   // 23: tidemark.peer.v1.RevokeCertificatesRequest
 	(*ApproveAccessRequest)(nil),        // 24: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil),   // 25: tidemark.peer.v1.GetPermissionsFileRequest
-	(*Policy)(nil),                      // 26: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 27: tidemark.peer.v1.PolicyChange
-	(*PermissionsFile)(nil),             // 28: tidemark.peer.v1.PermissionsFile
+	(*Policy)(nil),                      // 25: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 26: tidemark.peer.v1.PolicyChange
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
@@ -1203,32 +1199,30 @@ var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	22, // 11: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
 	23, // 12: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
 	24, // 13: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	25, // 14: tidemark.peer.v1.Admin.GetPermissionsFile:input_type -> tidemark.peer.v1.GetPermissionsFileRequest
-	4,  // 15: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 16: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 17: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 18: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
-	12, // 19: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	13, // 20: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	15, // 21: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	17, // 22: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	19, // 23: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
-	2,  // 24: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	26, // 25: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	27, // 26: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	27, // 27: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	27, // 28: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	28, // 29: tidemark.peer.v1.Admin.GetPermissionsFile:output_type -> tidemark.peer.v1.PermissionsFile
-	5,  // 30: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 31: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 32: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	11, // 33: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
-	5,  // 34: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	14, // 35: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	16, // 36: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	18, // 37: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	23, // [23:38] is the sub-list for method output_type
-	8,  // [8:23] is the sub-list for method input_type
+	4,  // 14: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 15: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 16: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 17: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
+	12, // 18: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	13, // 19: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	15, // 20: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 21: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	19, // 22: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 23: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	25, // 24: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	26, // 25: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	26, // 26: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	26, // 27: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	5,  // 28: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 29: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 30: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	11, // 31: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
+	5,  // 32: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	14, // 33: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	16, // 34: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 35: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	22, // [22:36] is the sub-list for method output_type
+	8,  // [8:22] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -25,7 +25,6 @@ const (
 	Admin_ReplaceGrants_FullMethodName        = "/tidemark.peer.v1.Admin/ReplaceGrants"
 	Admin_RevokeCertificates_FullMethodName   = "/tidemark.peer.v1.Admin/RevokeCertificates"
 	Admin_ApproveAccess_FullMethodName        = "/tidemark.peer.v1.Admin/ApproveAccess"
-	Admin_GetPermissionsFile_FullMethodName   = "/tidemark.peer.v1.Admin/GetPermissionsFile"
 	Admin_HandOver_FullMethodName             = "/tidemark.peer.v1.Admin/HandOver"
 	Admin_GetMembershipVersion_FullMethodName = "/tidemark.peer.v1.Admin/GetMembershipVersion"
 	Admin_ReplaceVoter_FullMethodName         = "/tidemark.peer.v1.Admin/ReplaceVoter"
@@ -52,8 +51,6 @@ type AdminClient interface {
 	ReplaceGrants(ctx context.Context, in *ReplaceGrantsRequest, opts ...grpc.CallOption) (*PolicyChange, error)
 	RevokeCertificates(ctx context.Context, in *RevokeCertificatesRequest, opts ...grpc.CallOption) (*PolicyChange, error)
 	ApproveAccess(ctx context.Context, in *ApproveAccessRequest, opts ...grpc.CallOption) (*PolicyChange, error)
-	// Every node answers GetPermissionsFile for itself.
-	GetPermissionsFile(ctx context.Context, in *GetPermissionsFileRequest, opts ...grpc.CallOption) (*PermissionsFile, error)
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*EpochChange, error)
 	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
 	GetMembershipVersion(ctx context.Context, in *GetMembershipVersionRequest, opts ...grpc.CallOption) (*MembershipVersion, error)
@@ -128,16 +125,6 @@ func (c *adminClient) ApproveAccess(ctx context.Context, in *ApproveAccessReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PolicyChange)
 	err := c.cc.Invoke(ctx, Admin_ApproveAccess_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *adminClient) GetPermissionsFile(ctx context.Context, in *GetPermissionsFileRequest, opts ...grpc.CallOption) (*PermissionsFile, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PermissionsFile)
-	err := c.cc.Invoke(ctx, Admin_GetPermissionsFile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -240,8 +227,6 @@ type AdminServer interface {
 	ReplaceGrants(context.Context, *ReplaceGrantsRequest) (*PolicyChange, error)
 	RevokeCertificates(context.Context, *RevokeCertificatesRequest) (*PolicyChange, error)
 	ApproveAccess(context.Context, *ApproveAccessRequest) (*PolicyChange, error)
-	// Every node answers GetPermissionsFile for itself.
-	GetPermissionsFile(context.Context, *GetPermissionsFileRequest) (*PermissionsFile, error)
 	HandOver(context.Context, *HandOverRequest) (*EpochChange, error)
 	// GetMembershipVersion needs no quorum. Older releases answer UNIMPLEMENTED, and ignore expected_version.
 	GetMembershipVersion(context.Context, *GetMembershipVersionRequest) (*MembershipVersion, error)
@@ -279,9 +264,6 @@ func (UnimplementedAdminServer) RevokeCertificates(context.Context, *RevokeCerti
 }
 func (UnimplementedAdminServer) ApproveAccess(context.Context, *ApproveAccessRequest) (*PolicyChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApproveAccess not implemented")
-}
-func (UnimplementedAdminServer) GetPermissionsFile(context.Context, *GetPermissionsFileRequest) (*PermissionsFile, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetPermissionsFile not implemented")
 }
 func (UnimplementedAdminServer) HandOver(context.Context, *HandOverRequest) (*EpochChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method HandOver not implemented")
@@ -432,24 +414,6 @@ func _Admin_ApproveAccess_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ApproveAccess(ctx, req.(*ApproveAccessRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Admin_GetPermissionsFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetPermissionsFileRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).GetPermissionsFile(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_GetPermissionsFile_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).GetPermissionsFile(ctx, req.(*GetPermissionsFileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -628,10 +592,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApproveAccess",
 			Handler:    _Admin_ApproveAccess_Handler,
-		},
-		{
-			MethodName: "GetPermissionsFile",
-			Handler:    _Admin_GetPermissionsFile_Handler,
 		},
 		{
 			MethodName: "HandOver",

@@ -473,96 +473,6 @@ func (*ApproveAccessRequest) Descriptor() ([]byte, []int) {
 	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{6}
 }
 
-type GetPermissionsFileRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetPermissionsFileRequest) Reset() {
-	*x = GetPermissionsFileRequest{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetPermissionsFileRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetPermissionsFileRequest) ProtoMessage() {}
-
-func (x *GetPermissionsFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetPermissionsFileRequest.ProtoReflect.Descriptor instead.
-func (*GetPermissionsFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{7}
-}
-
-// PermissionsFile is empty unless the node has TLS, and the journal has no grants yet.
-type PermissionsFile struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	IsInForce bool                   `protobuf:"varint,1,opt,name=is_in_force,json=isInForce,proto3" json:"is_in_force,omitempty"`
-	// Empty if the node has no file.
-	GrantsVersion string `protobuf:"bytes,2,opt,name=grants_version,json=grantsVersion,proto3" json:"grants_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PermissionsFile) Reset() {
-	*x = PermissionsFile{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PermissionsFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PermissionsFile) ProtoMessage() {}
-
-func (x *PermissionsFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PermissionsFile.ProtoReflect.Descriptor instead.
-func (*PermissionsFile) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *PermissionsFile) GetIsInForce() bool {
-	if x != nil {
-		return x.IsInForce
-	}
-	return false
-}
-
-func (x *PermissionsFile) GetGrantsVersion() string {
-	if x != nil {
-		return x.GrantsVersion
-	}
-	return ""
-}
-
 // PolicyChange reports a saved change.
 type PolicyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +484,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +496,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_security_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_security_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +509,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_security_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PolicyChange) GetCursor() uint64 {
@@ -650,11 +560,7 @@ const file_internal_transport_peerpb_security_proto_rawDesc = "" +
 	"\x19RevokeCertificatesRequest\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x19\n" +
 	"\bkey_only\x18\x02 \x01(\bR\akeyOnly\"\x16\n" +
-	"\x14ApproveAccessRequest\"\x1b\n" +
-	"\x19GetPermissionsFileRequest\"X\n" +
-	"\x0fPermissionsFile\x12\x1e\n" +
-	"\vis_in_force\x18\x01 \x01(\bR\tisInForce\x12%\n" +
-	"\x0egrants_version\x18\x02 \x01(\tR\rgrantsVersion\"&\n" +
+	"\x14ApproveAccessRequest\"&\n" +
 	"\fPolicyChange\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursorB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
 
@@ -670,7 +576,7 @@ func file_internal_transport_peerpb_security_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_security_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_transport_peerpb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_transport_peerpb_security_proto_goTypes = []any{
 	(*GetPolicyRequest)(nil),          // 0: tidemark.peer.v1.GetPolicyRequest
 	(*Policy)(nil),                    // 1: tidemark.peer.v1.Policy
@@ -679,20 +585,18 @@ var file_internal_transport_peerpb_security_proto_goTypes = []any{
 	(*ReplaceGrantsRequest)(nil),      // 4: tidemark.peer.v1.ReplaceGrantsRequest
 	(*RevokeCertificatesRequest)(nil), // 5: tidemark.peer.v1.RevokeCertificatesRequest
 	(*ApproveAccessRequest)(nil),      // 6: tidemark.peer.v1.ApproveAccessRequest
-	(*GetPermissionsFileRequest)(nil), // 7: tidemark.peer.v1.GetPermissionsFileRequest
-	(*PermissionsFile)(nil),           // 8: tidemark.peer.v1.PermissionsFile
-	(*PolicyChange)(nil),              // 9: tidemark.peer.v1.PolicyChange
-	(*CommandHeader)(nil),             // 10: tidemark.peer.v1.CommandHeader
+	(*PolicyChange)(nil),              // 7: tidemark.peer.v1.PolicyChange
+	(*CommandHeader)(nil),             // 8: tidemark.peer.v1.CommandHeader
 }
 var file_internal_transport_peerpb_security_proto_depIdxs = []int32{
-	3,  // 0: tidemark.peer.v1.Policy.revocations:type_name -> tidemark.peer.v1.Revocation
-	2,  // 1: tidemark.peer.v1.ReplaceGrantsRequest.edit:type_name -> tidemark.peer.v1.GrantEdit
-	10, // 2: tidemark.peer.v1.ReplaceGrantsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	3, // 0: tidemark.peer.v1.Policy.revocations:type_name -> tidemark.peer.v1.Revocation
+	2, // 1: tidemark.peer.v1.ReplaceGrantsRequest.edit:type_name -> tidemark.peer.v1.GrantEdit
+	8, // 2: tidemark.peer.v1.ReplaceGrantsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_security_proto_init() }
@@ -710,7 +614,7 @@ func file_internal_transport_peerpb_security_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_security_proto_rawDesc), len(file_internal_transport_peerpb_security_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

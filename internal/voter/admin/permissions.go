@@ -121,15 +121,3 @@ func (s *Server) ApproveAccess(ctx context.Context, _ *peerpb.ApproveAccessReque
 	s.Logger.Info("administrator approves the access of a restored cluster", "name", auth.GetClient(ctx).Name, "error", err)
 	return &peerpb.PolicyChange{Cursor: s.Store.GetHead().Cursor}, err
 }
-
-// GetPermissionsFile describes this node's own file. Every node answers it.
-func (s *Server) GetPermissionsFile(context.Context, *peerpb.GetPermissionsFileRequest) (*peerpb.PermissionsFile, error) {
-	if s.Permissions == nil || s.Permissions.GetPolicy().IsInJournal {
-		return &peerpb.PermissionsFile{}, nil
-	}
-	file := &peerpb.PermissionsFile{IsInForce: true}
-	if s.Permissions.HasFile() {
-		file.GrantsVersion = s.Permissions.GetFileGrants().GetVersion()
-	}
-	return file, nil
-}
