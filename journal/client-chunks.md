@@ -28,5 +28,5 @@ The frame parser (186 lines), hedging with its silence timers (95) and both limi
 | Deleted test | Successor |
 |---|---|
 | `rpc.TestTransferMeter...` | `rpc.TestResponsesOfAnySizeArriveWholeInBoundedChunks`. The client's tests on a slow link are unchanged |
-| `TestRetryDelayEndsOnceTheOtherWaitersHaveLeft` | None: no delay depends on other reads |
+| `TestRetryDelayEndsOnceTheOtherWaitersHaveLeft` | `TestLiveHeartbeatShortensTheDelayOfARefusedRead` |
 | `TestRepeatsOfWaitFleetAreLimited` | `TestLongWaitForTheFleetIsNotRepeated` |

@@ -13,3 +13,5 @@
 **Cost.** Each waiting read wakes twice a second.
 
 **Test.** `client.TestRetryDelayEndsOnceTheOtherWaitersHaveLeft`. With real processes the 20 gets ended before the new one, in three runs.
+
+**Redesign.** No delay depends on other reads now, and a live node's heartbeat limits it to about 500 ms; see [the client](../client-chunks.md). The test is `client.TestLiveHeartbeatShortensTheDelayOfARefusedRead`.

@@ -40,8 +40,8 @@ func (w *Writer) checkOwnEpoch(report *Report) error {
 	if w == nil || last.Epoch != w.state.Epoch || last.Index < w.log.base.Index || w.log.containsPosition(last) {
 		return nil
 	}
-	// After a wrong force-quorum, another history can have another writer in the same epoch.
-	if !report.Vote.IsZero() && report.Vote != w.state.Incarnation {
+	// After a wrong force-quorum, another history can have another writer in the same epoch. Only a vote shows whose batch it is.
+	if report.Vote != w.state.Incarnation {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has the batch %v, which this writer does not remember sealing", ErrReverted, report.Name, last)

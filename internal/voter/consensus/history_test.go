@@ -47,6 +47,38 @@ func TestDivergedVoterHaltsOnContactWithTheWriter(t *testing.T) {
 	}
 }
 
+func TestWriterOutlastsADivergedVoterWithBatchesOfItsEpoch(t *testing.T) {
+	for name, electors := range map[string]string{"it voted in that epoch": "ABC", "it missed that election": "AB"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			backupOfA, backupOfB := c.getVoter("A").disk.cloneDisk(), c.getVoter("B").disk.cloneDisk()
+			c.partitionNetwork(electors)
+			c.handOverInSequence("B")
+			c.advanceTime(time.Second)
+			c.inFlight = nil
+			c.healNetwork()
+			c.advanceTime(6 * time.Second)
+			diverged := c.getMachine("C").self.report
+			require.Equal(t, electors == "AB", diverged.Vote.IsZero())
+
+			c.stopVoters("C")
+			c.mayDiverge = true
+			c.getVoter("A").disk, c.getVoter("B").disk = backupOfA, backupOfB
+			c.startVoters("AB")
+			require.NoError(t, c.requestForcedQuorum("A"))
+			writer := c.waitForWriter("AB")
+			require.Equal(t, diverged.Last.Epoch, writer.machine.state.Epoch)
+			require.Greater(t, diverged.Watermark.Index, writer.machine.log.getLastIndex())
+
+			c.startVoters("C")
+			c.advanceTime(3 * time.Second)
+			require.NoError(t, writer.halt)
+			require.ErrorIs(t, c.getVoter("C").halt, ErrDiverged)
+			c.waitForPublication("AB", c.saveBatch(writer.Name))
+		})
+	}
+}
+
 func TestEmptyVoterDelaysNoColdStart(t *testing.T) {
 	for name, initialGroups := range map[string][]string{
 		"first report from a current voter": {"ABCD", "ABCE"},
