@@ -17,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/maxprocs"
 	"github.com/dosmark/tidemark/internal/platform/version"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica"
@@ -134,6 +135,7 @@ func (n *Node) openStore() (err error) {
 		Retention:     store.Retention{MaxAge: n.settings.Retention.Duration.Duration, MaxBytes: n.settings.Retention.Bytes, MaxChanges: n.settings.Retention.Changes},
 		TrackRequests: n.identity.IsVoter,
 
+		WorkerCount:      store.ComputeWorkerCount(maxprocs.GetLimit()),
 		MayHoldLastCopy:  n.identity.IsVoter,
 		MaxBacklogLength: admission.ScaleLimit(store.DefaultMaxBacklogLength),
 	})

@@ -1,17 +1,20 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/chunk"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
-// chunkSize is the size at which a chunk is sealed. Small chunks let the
+// chunkSize is the usual size of a chunk. Small chunks let the
 // receiver's decoding overlap the sender's encoding.
 const chunkSize = 256 << 10
 
@@ -39,7 +42,7 @@ func (r *journalReader) ExportSnapshot(withRequests bool) (*Export, error) {
 		cut.dictionaries = new(compression.Dictionaries) // They are retired.
 	}
 	export := &Export{Head: r.GetHead(), encoder: r.newCutEncoder(&cut)}
-	export.encoder.withRequests = withRequests
+	export.encoder.withRequests, export.encoder.workerCount = withRequests, r.options.WorkerCount
 	r.pins[export] = struct{}{}
 	return export, nil
 }
@@ -63,13 +66,16 @@ type cutEncoder struct {
 	header        chunk.Header
 	withRequests  bool
 	withLocations bool
+	workerCount   int
 
-	output        *chunk.Encoder
-	remainingKeys index.Interval
-	nextRequest   uint64
-	nextRetained  uint64
-	keysDone      bool
-	done          bool
+	output *chunk.Encoder
+	// pending is the chunks that are encoded and not yet returned.
+	pending      [][]byte
+	nextKey      []byte
+	nextRequest  uint64
+	nextRetained uint64
+	keysDone     bool
+	done         bool
 }
 
 // newCutEncoder needs the mutex.
@@ -78,40 +84,91 @@ func (s *state) newCutEncoder(cut *batchRecord) *cutEncoder {
 		ClusterID: s.GetHead().ClusterID, Position: cut.position, Cluster: cut.cluster,
 		Membership: cut.membership, CompactCursor: cut.compactCursor, Dictionaries: *cut.dictionaries,
 	}
-	return &cutEncoder{state: s, index: s.index, cut: *cut, header: header}
+	return &cutEncoder{state: s, index: s.index, cut: *cut, header: header, workerCount: 1}
 }
 
 func (e *cutEncoder) encodeChunk() (data []byte, err error) {
-	if e.done {
-		return nil, io.EOF
-	}
 	if e.output == nil { // Encoding a large cluster state must not hold the mutex.
 		e.output = chunk.NewEncoder(e.header)
+		e.pending = append(e.pending, e.output.SealChunk())
 	}
-	s := e.state
-	runSteps(s.mutex.GetReader(), func() bool {
-		switch head := s.GetHead(); {
-		case head.TrimIndex > e.cut.position.Index || s.index != e.index:
-			err = head.newTrimmedError()
-		case !e.keysDone:
-			e.keysDone = e.index.Scan(&e.remainingKeys, e.cut.position.Cursor, false, index.GroupLength, e.encodeKey)
-		default:
-			e.encodeRequests()
+	if e.done && len(e.pending) == 0 {
+		return nil, io.EOF
+	}
+	err = e.runSteps(func() bool { return true }) // After a failure, pending may lack keys.
+	for err == nil && len(e.pending) == 0 {
+		if e.keysDone {
+			err = e.encodeRequestChunk()
+		} else {
+			err = e.encodeKeys()
 		}
-		return err != nil || e.done || e.output.GetSize() >= min(chunkSize, int(s.options.SegmentSize))
-	})
+	}
 	if err != nil {
 		return nil, err
 	}
-	return e.output.SealChunk(), nil
+	data, e.pending = e.pending[0], e.pending[1:]
+	return data, nil
 }
 
-func (e *cutEncoder) encodeKey(key []byte, revision *index.Revision) {
-	encoded := *revision
-	if !e.withLocations {
-		encoded.Location = index.Location{}
+func (e *cutEncoder) getChunkSize() int { return min(chunkSize, int(e.state.options.SegmentSize)) }
+
+// runSteps calls step under the read lock until it is done, or the state at the cut is lost.
+func (e *cutEncoder) runSteps(step func() (done bool)) (err error) {
+	s := e.state
+	runSteps(s.mutex.GetReader(), func() bool {
+		if head := s.GetHead(); head.TrimIndex > e.cut.position.Index || s.index != e.index {
+			err = head.newTrimmedError()
+		}
+		return err != nil || step()
+	})
+	return err
+}
+
+// encodeKeys encodes the next intervals of keys in parallel, each of about one chunk.
+func (e *cutEncoder) encodeKeys() error {
+	var intervals []index.Interval
+	err := e.runSteps(func() bool {
+		end := e.index.FindKeyAfter(e.nextKey, max(1, e.getChunkSize()/estimatedItemSize))
+		intervals = append(intervals, index.Interval{Start: e.nextKey, End: end})
+		e.nextKey, e.keysDone = end, end == nil
+		return e.keysDone || len(intervals) == e.workerCount
+	})
+	if err != nil {
+		return err
 	}
-	e.output.AppendKey(key, encoded, e.index.GetLease(key, revision))
+	encoded, failures := make([][]chunk.Items, len(intervals)), make([]error, len(intervals))
+	syncutil.RunTasks(e.workerCount, len(intervals), func(_, i int) { encoded[i], failures[i] = e.encodeInterval(intervals[i]) })
+	for _, items := range slices.Concat(encoded...) {
+		e.pending = append(e.pending, e.output.SealItems(items))
+	}
+	return cmp.Or(failures...)
+}
+
+// encodeInterval returns several chunks only if the keys are long.
+func (e *cutEncoder) encodeInterval(interval index.Interval) (chunks []chunk.Items, err error) {
+	encodeKey := func(key []byte, revision *index.Revision) {
+		if len(chunks) == 0 || chunks[len(chunks)-1].GetSize() >= 2*e.getChunkSize() {
+			chunks = append(chunks, chunk.NewItems(e.getChunkSize()))
+		}
+		encoded := *revision
+		if !e.withLocations {
+			encoded.Location = index.Location{}
+		}
+		chunks[len(chunks)-1].AppendKey(key, encoded, e.index.GetLease(key, revision))
+	}
+	err = e.runSteps(func() bool {
+		return e.index.Scan(&interval, e.cut.position.Cursor, false, index.GroupLength, encodeKey)
+	})
+	return chunks, err
+}
+
+func (e *cutEncoder) encodeRequestChunk() error {
+	err := e.runSteps(func() bool {
+		e.encodeRequests()
+		return e.done || e.output.GetSize() >= e.getChunkSize()
+	})
+	e.pending = append(e.pending, e.output.SealChunk())
+	return err
 }
 
 // encodeRequests skips the requests that were evicted after the cut. The evicted

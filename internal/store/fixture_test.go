@@ -30,7 +30,7 @@ func newFixture(t require.TestingT, m *model, configure ...func(*store.Options))
 	f.options = store.Options{
 		FS: f.disk, Directory: "store", Clock: f.clock,
 		Retention:     store.Retention{MinAge: time.Millisecond, MaxChanges: 40},
-		TrackRequests: true, RequestWindow: 30,
+		TrackRequests: true, RequestWindow: 30, WorkerCount: 2,
 		SegmentSize: 8 << 10, CheckpointInterval: 16 << 10, PurgeInterval: 30 * time.Millisecond,
 	}
 	for _, apply := range configure {

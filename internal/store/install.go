@@ -17,11 +17,14 @@ type Install struct {
 
 // BeginInstall starts to receive a snapshot.
 func (s *Store) BeginInstall() *Install {
-	return &Install{store: s, decoder: chunk.NewDecoder(s.options.RequestWindow, func(uint32) bool { return false })}
+	return &Install{store: s, decoder: chunk.NewDecoder(s.options.RequestWindow, s.options.WorkerCount, func(uint32) bool { return false })}
 }
 
 // AddChunk decodes the next chunk. It does not retain data.
 func (i *Install) AddChunk(data []byte) error { return i.decoder.AddChunk(data) }
+
+// AddChunks is AddChunk for each of chunks, on up to Options.WorkerCount goroutines.
+func (i *Install) AddChunks(chunks [][]byte) error { return i.decoder.AddChunks(chunks) }
 
 // Commit verifies the snapshot and makes it the store's state, atomically. Values
 // that the store already holds are kept; the others are missing. The history

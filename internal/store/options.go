@@ -12,6 +12,8 @@ import (
 // DefaultMaxBacklogLength is the default of Options.MaxBacklogLength.
 const DefaultMaxBacklogLength = 32
 
+const maxWorkerCount = 4
+
 // Options configures a store. FS, Directory and Clock are required; any other
 // zero field takes its default.
 type Options struct {
@@ -30,6 +32,8 @@ type Options struct {
 	TrackRequests bool
 	RequestWindow int
 
+	// WorkerCount bounds the goroutines of a call that encodes or decodes a snapshot, or loads a checkpoint.
+	WorkerCount int
 	// SegmentSize is the size in bytes by which a segment is written to disk.
 	SegmentSize int64
 	// MaxBacklogLength bounds the full segments that wait in memory for a slow or failed disk (I10).
@@ -40,6 +44,9 @@ type Options struct {
 	// PurgeInterval is the time between two purges of dead data. It grows with the size of a checkpoint.
 	PurgeInterval time.Duration
 }
+
+// ComputeWorkerCount returns the Options.WorkerCount that leaves half of processorCount to the journal and to clients.
+func ComputeWorkerCount(processorCount int) int { return min(max(processorCount/2, 1), maxWorkerCount) }
 
 // Retention bounds the history: the batches that watches and followers can
 // resume from, and the cursors that can be read. A batch is trimmed once it is
@@ -60,6 +67,7 @@ func (o Options) applyDefaults() Options {
 	o.Retention.MinAge = cmp.Or(o.Retention.MinAge, min(5*time.Second, o.Retention.MaxAge))
 	o.Retention.MaxBytes = cmp.Or(o.Retention.MaxBytes, 2<<30)
 	o.Retention.MaxChanges = cmp.Or(o.Retention.MaxChanges, 1<<20)
+	o.WorkerCount = cmp.Or(o.WorkerCount, 1)
 	o.SegmentSize = cmp.Or(o.SegmentSize, 8<<20)
 	o.MaxBacklogLength = cmp.Or(o.MaxBacklogLength, DefaultMaxBacklogLength)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 16*o.SegmentSize)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -104,8 +105,13 @@ func (s *Store) loadCheckpoint(name segment.Name) error {
 		return fmt.Errorf("%w: footer has %d bytes, expected 4", segment.ErrCorrupt, len(footer))
 	}
 	s.checkpointSize = int64(len(body))
-	decoder := chunk.NewDecoder(s.options.RequestWindow, func(id uint32) bool { return s.segments[id] != nil })
-	if err := chunk.VisitChunks(body, decoder.AddChunk); err != nil {
+	decoder := chunk.NewDecoder(s.options.RequestWindow, s.options.WorkerCount, func(id uint32) bool { return s.segments[id] != nil })
+	var chunks [][]byte
+	splitErr := chunk.VisitChunks(body, func(data []byte) error {
+		chunks = append(chunks, data)
+		return nil
+	})
+	if err := cmp.Or(decoder.AddChunks(chunks), splitErr); err != nil {
 		return err
 	}
 	snapshot, err := decoder.GetSnapshot()

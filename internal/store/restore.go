@@ -53,7 +53,8 @@ func (s *Store) restoreContent(content Content) error {
 	if position := s.GetHead().Position; position != batch.Genesis {
 		return fmt.Errorf("cannot restore into %s, which holds a store at %v", s.options.Directory, position)
 	}
-	snapshot, loader := s.newEmptySnapshot(), index.NewLoader()
+	snapshot, loader := s.newEmptySnapshot(), index.NewLoader(1)
+	keys := loader.GetBuilder(0)
 	snapshot.Position.Cursor, snapshot.Position.Digest = cursor, cluster.State.GetDigest()
 	if cluster.FormatVersion != 0 {
 		snapshot.Cluster = cluster
@@ -80,13 +81,14 @@ func (s *Store) restoreContent(content Content) error {
 			group.AddValue(record.Key, record.Version, stored)
 			revision.Location = s.buffers.bufferValues(&group) // The store is not shared.
 		}
-		loader.AppendKey(record.Key, revision, record.Lease)
+		keys.AppendKey(record.Key, revision, record.Lease)
 		snapshot.Position.Digest += kv.HashRecord(record.Key, record.Metadata)
 		previousKey = append(previousKey[:0], record.Key...)
 		if err := s.buffers.flushSegments(s.buffers.sealed); err != nil {
 			return err
 		}
 	}
-	snapshot.Index = loader.GetIndex()
+	loader.AppendRun(keys.FinishRun())
+	snapshot.Index = loader.BuildIndex()
 	return s.installSnapshot(snapshot)
 }

@@ -356,7 +356,7 @@ var mutations = []mutation{
 	},
 	{
 		"read a snapshot at the moving head",
-		[]edit{{"store/export.go", "&e.remainingKeys, e.cut.position.Cursor,", "&e.remainingKeys, e.state.GetHead().Cursor,"}},
+		[]edit{{"store/export.go", "&interval, e.cut.position.Cursor,", "&interval, e.state.GetHead().Cursor,"}},
 		"store.TestSnapshotPlusTailEqualsReplayAtEveryCut",
 	},
 	{

@@ -9,4 +9,9 @@ var storeFileMutations = []mutation{
 		[]edit{{"model/batch/cluster.go", "c.MaxChangeTime = unboundedChangeTime", "c.MaxChangeTime = b.GetTime().UnixNano()"}},
 		"store/archive.TestHistorySinceATimeReportsRemovedChangesAfterAnUpgradeWithTheClockSteppedBack",
 	},
+	{
+		"snapshot: accept chunks whose keys overlap",
+		[]edit{{"store/chunk/key_decoder.go", "bytes.Compare(keys.firstKey, d.lastKey) <= 0", "false"}},
+		"store/chunk.TestParallelDecodingRejectsChunksWhoseKeysOverlap",
+	},
 }

@@ -71,7 +71,7 @@ func (s Source) fetchRequestIDs(ctx context.Context, node api.TidemarkClient, re
 
 // readRequestIDs returns nil if the section is empty.
 func readRequestIDs(frames *frameReader) (*requests.Retained, error) {
-	decoder := chunk.NewDecoder(0, func(uint32) bool { return false })
+	decoder := chunk.NewDecoder(0, 1, func(uint32) bool { return false })
 	for chunkCount := 0; ; chunkCount++ {
 		var response api.ExportRequestIDsResponse
 		if err := frames.readFrame(&response); err != nil {

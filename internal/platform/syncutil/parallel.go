@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 )
 
 // MapInOrder yields convert(item) for each item of inputs, in order. It converts up to
@@ -43,4 +44,21 @@ func MapInOrder[Input, Output any](inputs iter.Seq2[Input, error], limit int, co
 			}
 		}
 	}
+}
+
+// RunTasks calls runTask for each taskIndex below taskCount, on up to workerCount goroutines, and returns
+// when all calls have. Calls with the same workerIndex do not overlap. Worker 0 is the caller's goroutine.
+func RunTasks(workerCount, taskCount int, runTask func(workerIndex, taskIndex int)) {
+	var startedCount atomic.Int64
+	runWorker := func(workerIndex int) {
+		for count := int(startedCount.Add(1)); count <= taskCount; count = int(startedCount.Add(1)) {
+			runTask(workerIndex, count-1)
+		}
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for workerIndex := 1; workerIndex < min(workerCount, taskCount); workerIndex++ {
+		workers.Go(func() { runWorker(workerIndex) })
+	}
+	runWorker(0)
 }

@@ -24,8 +24,9 @@ import (
 )
 
 var (
-	keyCount  = flag.Int("keys", 2_000_000, "number of keys in BenchmarkJoin")
-	valueSize = flag.Int("value-size", 1024, "size of each value in BenchmarkJoin")
+	keyCount    = flag.Int("keys", 2_000_000, "number of keys in BenchmarkJoin")
+	workerCount = flag.Int("workers", 4, "store.Options.WorkerCount in BenchmarkJoin")
+	valueSize   = flag.Int("value-size", 1024, "size of each value in BenchmarkJoin")
 )
 
 // singleSource is a Topology with one complete peer, and that peer's server.
@@ -48,7 +49,7 @@ func (s singleSource) ProbePeer(context.Context, *peerpb.Peer, *peerpb.ProbeRequ
 }
 
 func openStore(b *testing.B) *store.Store {
-	opened, err := store.Open(store.Options{FS: vfs.OS{}, Directory: b.TempDir(), Clock: clock.System{}})
+	opened, err := store.Open(store.Options{FS: vfs.OS{}, Directory: b.TempDir(), Clock: clock.System{}, WorkerCount: *workerCount})
 	require.NoError(b, err)
 	return opened
 }
@@ -72,6 +73,30 @@ func startSource(b *testing.B) singleSource {
 	go func() { _ = server.Serve(listener) }()
 	b.Cleanup(server.Stop)
 	return source
+}
+
+// BenchmarkIndex times each end of the transfer of an index by itself.
+func BenchmarkIndex(b *testing.B) {
+	source := startSource(b)
+	var chunks [][]byte
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			export, err := source.reader.ExportSnapshot(false)
+			require.NoError(b, err)
+			chunks = nil
+			for chunk, err := export.ReadChunk(); err == nil; chunk, err = export.ReadChunk() {
+				chunks = append(chunks, chunk)
+			}
+			export.Close()
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			install := openStore(b).BeginInstall()
+			require.NoError(b, install.AddChunks(chunks))
+			require.NoError(b, install.Commit())
+		}
+	})
 }
 
 // BenchmarkJoin copies an idle store over loopback, without TLS.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -19,6 +20,8 @@ const (
 	renewalInterval = time.Second
 	// minProgressSize exceeds the size of the responses to the renewals of one stallTimeout, which share the connection with the chunks.
 	minProgressSize = 2 << 10
+	// maxQueuedChunkCount is several chunks for each of the store's workers.
+	maxQueuedChunkCount = 32
 )
 
 var errStalled = fmt.Errorf("the source sent less than %d bytes in %v", minProgressSize, stallTimeout)
@@ -57,9 +60,11 @@ func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
 		progress.SetMinSize(minProgressSize)
 		go renewSnapshot(ctx, connection, header.SnapshotId)
 		install := t.Store.BeginInstall()
-		err = receiveChunks(ctx, connection, header.SnapshotId, func(chunk []byte) error {
-			t.OnReceive(len(chunk))
-			return install.AddChunk(chunk)
+		err = receiveChunks(ctx, connection, header.SnapshotId, func(chunks [][]byte) error {
+			for _, chunk := range chunks {
+				t.OnReceive(len(chunk))
+			}
+			return install.AddChunks(chunks)
 		})
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
@@ -95,17 +100,45 @@ func renewSnapshot(ctx context.Context, connection *grpc.ClientConn, snapshotID 
 	}
 }
 
-// receiveChunks passes the chunks of an open snapshot to addChunk.
-func receiveChunks(ctx context.Context, connection *grpc.ClientConn, snapshotID uint64, addChunk func([]byte) error) error {
+// receiveChunks passes the chunks of an open snapshot to addChunks. Each call gets those that arrived during the previous one.
+func receiveChunks(ctx context.Context, connection *grpc.ClientConn, snapshotID uint64, addChunks func([][]byte) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	received := make(chan []byte, maxQueuedChunkCount)
+	group.Go(func() error {
+		defer close(received)
+		return readChunks(ctx, connection, snapshotID, received)
+	})
+	group.Go(func() error {
+		for first := range received {
+			chunks := [][]byte{first}
+			for range len(received) {
+				chunks = append(chunks, <-received)
+			}
+			if err := addChunks(chunks); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func readChunks(ctx context.Context, connection *grpc.ClientConn, snapshotID uint64, received chan<- []byte) error {
 	stream, err := peerpb.NewReplicationClient(connection).ReadSnapshot(ctx, &peerpb.ReadSnapshotRequest{SnapshotId: snapshotID})
-	for err == nil {
-		var chunk *peerpb.SnapshotChunk
-		if chunk, err = stream.Recv(); err == nil {
-			err = addChunk(chunk.Data)
+	if err != nil {
+		return err
+	}
+	for {
+		chunk, err := stream.Recv()
+		if err == io.EOF { //nolint:errorlint // gRPC returns io.EOF itself; a wrapped one is a truncated chunk.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case received <- chunk.Data:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	if err == io.EOF { //nolint:errorlint // gRPC returns io.EOF itself; a wrapped one is a truncated chunk.
-		return nil
-	}
-	return err
 }

@@ -9,7 +9,8 @@
 //	4  number of the chunk, from 0
 //
 // Each item starts with a tag byte. There is one header, then the keys in
-// order, then the requests from oldest to newest, and one end.
+// order, then the requests from oldest to newest, and one end. The first key
+// of a chunk shares no prefix, except in chunks of earlier releases.
 //
 //	header   4 format version, 16 cluster ID, 48 position, v compact cursor,
 //	         v size and membership record, v number of dictionaries, and v size and bytes of each;
@@ -98,10 +99,21 @@ func VerifyChecksum(chunk []byte) error {
 
 // Encoder builds the chunks of one snapshot.
 type Encoder struct {
-	buffer        []byte // the open chunk
+	// Items is the open chunk.
+	Items
 	formatVersion uint32
 	chunkNumber   uint32
-	previousKey   []byte
+}
+
+// Items is a chunk that is not sealed. Chunks of keys can be built apart from the Encoder, and concurrently.
+type Items struct {
+	buffer      []byte
+	previousKey []byte
+}
+
+// NewItems returns an empty chunk with the capacity for size bytes.
+func NewItems(size int) Items {
+	return Items{buffer: make([]byte, frameHeaderSize, frameHeaderSize+size)}
 }
 
 // NewEncoder returns an encoder whose first chunk starts with header.
@@ -126,14 +138,14 @@ func NewEncoder(header Header) *Encoder {
 	if header.Cluster.GetFeatures().HasChangeTimeBound {
 		buffer = binary.AppendUvarint(buffer, uint64(header.Cluster.MaxChangeTime))
 	}
-	return &Encoder{buffer: buffer, formatVersion: header.Cluster.FormatVersion}
+	return &Encoder{Items: Items{buffer: buffer}, formatVersion: header.Cluster.FormatVersion}
 }
 
-// GetSize returns the size of the open chunk.
-func (e *Encoder) GetSize() int { return len(e.buffer) }
+// GetSize returns the size of the chunk.
+func (e *Items) GetSize() int { return len(e.buffer) }
 
 // AppendKey adds a live key, which must be greater than the previous one.
-func (e *Encoder) AppendKey(key []byte, revision index.Revision, leaseID int64) {
+func (e *Items) AppendKey(key []byte, revision index.Revision, leaseID int64) {
 	shared := 0
 	for shared < min(len(key), len(e.previousKey)) && key[shared] == e.previousKey[shared] {
 		shared++
@@ -180,11 +192,17 @@ func (e *Encoder) AppendEnd(evictedRequestCursor uint64, incompleteUntil time.Du
 
 // SealChunk returns the open chunk, which the caller then owns, and opens the next.
 func (e *Encoder) SealChunk() []byte {
-	chunk := e.buffer
+	chunk := e.SealItems(e.Items)
+	e.Items = NewItems(len(chunk) + len(chunk)/8)
+	return chunk
+}
+
+// SealItems returns items as the next chunk.
+func (e *Encoder) SealItems(items Items) []byte {
+	chunk := items.buffer
 	binary.LittleEndian.PutUint32(chunk[sizeOffset:], uint32(len(chunk)))
 	binary.LittleEndian.PutUint32(chunk[numberOffset:], e.chunkNumber)
 	binary.LittleEndian.PutUint64(chunk, xxh3.Hash(chunk[sizeOffset:]))
-	e.buffer = make([]byte, frameHeaderSize, len(chunk)+len(chunk)/8)
 	e.chunkNumber++
 	return chunk
 }

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -42,7 +43,7 @@ func encodeSample(keys, digestKeys []string) []byte {
 }
 
 func decodeSnapshot(data []byte) (Snapshot, error) {
-	decoder := NewDecoder(10, func(uint32) bool { return true })
+	decoder := NewDecoder(10, 1, func(uint32) bool { return true })
 	_ = decoder.AddChunk(data) // GetSnapshot repeats the error.
 	return decoder.GetSnapshot()
 }
@@ -69,6 +70,63 @@ func TestDecoderRejectsInconsistentKeys(t *testing.T) {
 	}
 }
 
+// encodeKeyChunks returns a snapshot with one chunk for each list of keys. With sharesPrefixes, a
+// chunk's first key is encoded against the last of the previous one, as earlier releases do.
+func encodeKeyChunks(keyLists [][]string, sharesPrefixes bool) (chunks [][]byte) {
+	header := Header{Position: batch.Position{Index: 2, Cursor: 5}, Cluster: batch.Cluster{FormatVersion: batch.FormatVersion3}}
+	for _, key := range slices.Concat(keyLists...) {
+		header.Position.Digest += kv.HashRecord([]byte(key), sampleRevision.GetMetadata(7))
+	}
+	encoder := NewEncoder(header)
+	for _, keys := range keyLists {
+		previousKey := encoder.previousKey
+		chunks = append(chunks, encoder.SealChunk())
+		if sharesPrefixes {
+			encoder.previousKey = previousKey
+		}
+		for _, key := range keys {
+			encoder.AppendKey([]byte(key), sampleRevision, 7)
+		}
+	}
+	encoder.AppendEnd(4, 0)
+	return append(chunks, encoder.SealChunk())
+}
+
+func decodeInParallel(chunks [][]byte) (Snapshot, error) {
+	decoder := NewDecoder(10, 4, func(uint32) bool { return true })
+	_ = decoder.AddChunks(chunks) // GetSnapshot repeats the error.
+	return decoder.GetSnapshot()
+}
+
+func TestParallelDecodingYieldsEveryKeyInOrder(t *testing.T) {
+	var keys []string
+	for number := range 20_000 {
+		keys = append(keys, fmt.Sprintf("key/%05d", number))
+	}
+	for _, chunkLength := range []int{1, 100, 3000} {
+		for _, sharesPrefixes := range []bool{false, true} {
+			snapshot, err := decodeInParallel(encodeKeyChunks(slices.Collect(slices.Chunk(keys, chunkLength)), sharesPrefixes))
+			require.NoError(t, err)
+			var scanned []string
+			snapshot.Index.Scan(&index.Interval{}, 5, false, len(keys), func(key []byte, revision *index.Revision) {
+				if *revision == snapshot.Index.Get(key, 5) && snapshot.Index.GetLease(key, revision) == 7 {
+					scanned = append(scanned, string(key))
+				}
+			})
+			require.Equal(t, keys, scanned)
+			require.EqualValues(t, len(keys), snapshot.Index.GetTotals().Live.Count)
+			require.Equal(t, snapshot.Index.GetTotals().Live, snapshot.Index.GetSegmentUsage(sampleRevision.Location.Segment).Usage)
+		}
+	}
+}
+
+func TestParallelDecodingRejectsChunksWhoseKeysOverlap(t *testing.T) {
+	for _, keyLists := range [][][]string{{{"a", "c"}, {"b", "d"}}, {{"a", "b"}, {"b"}}, {{"b"}, {}, {"a"}}} {
+		_, err := decodeInParallel(encodeKeyChunks(keyLists, false))
+		require.ErrorContains(t, err, "not greater")
+	}
+}
+
 func TestNewerFormatVersionIsNotCorruption(t *testing.T) {
 	encoder := NewEncoder(Header{Cluster: batch.Cluster{FormatVersion: 99}})
 	_, err := decodeSnapshot(encoder.SealChunk())
@@ -84,7 +142,7 @@ func FuzzDecoder(f *testing.F) {
 		if first, rest, err := Split(items); err == nil {
 			require.Equal(t, items, slices.Concat(first, rest))
 		}
-		encoder := Encoder{buffer: append(make([]byte, frameHeaderSize), items...)}
+		encoder := Encoder{Items: Items{buffer: append(make([]byte, frameHeaderSize), items...)}}
 		snapshot, err := decodeSnapshot(encoder.SealChunk())
 		if err != nil {
 			require.True(t, errors.Is(err, ErrCorrupt) || errors.Is(err, wire.ErrUnsupported), err)

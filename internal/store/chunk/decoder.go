@@ -1,11 +1,9 @@
 package chunk
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,8 +11,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/compression"
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
@@ -30,30 +28,58 @@ type Snapshot struct {
 // Decoder builds a Snapshot from untrusted chunks. Its first error is permanent.
 type Decoder struct {
 	snapshot        Snapshot
-	keys            *index.Loader
+	loader          *index.Loader
+	workerCount     int
 	hasSegment      func(id uint32) bool
 	chunkNumber     uint32
 	lastTag         uint8
-	key             []byte
+	lastKey         []byte
 	digest          uint64
 	pendingRequests []requests.Entry
 	err             error
 }
 
-// NewDecoder returns a decoder that keeps the newest requestCapacity requests.
-// It marks a value missing unless hasSegment accepts the segment that holds it.
-func NewDecoder(requestCapacity int, hasSegment func(id uint32) bool) *Decoder {
+// openedChunk is the part of a chunk's decoding that needs no chunk but the header's.
+type openedChunk struct {
+	number uint32
+	keys   decodedKeys
+	// remaining is the items after keys.
+	remaining wire.Decoder
+	err       error
+}
+
+// NewDecoder returns a decoder that keeps the newest requestCapacity requests, and runs up to workerCount
+// goroutines during a call. It marks a value missing unless hasSegment accepts the segment that holds it.
+func NewDecoder(requestCapacity, workerCount int, hasSegment func(id uint32) bool) *Decoder {
 	snapshot := Snapshot{Requests: requests.NewTable(requestCapacity), RetainedRequests: requests.NewRetained()}
-	return &Decoder{snapshot: snapshot, keys: index.NewLoader(), hasSegment: hasSegment}
+	return &Decoder{snapshot: snapshot, loader: index.NewLoader(workerCount), workerCount: workerCount, hasSegment: hasSegment}
 }
 
 // AddChunk decodes the next chunk. It does not retain chunk.
-func (d *Decoder) AddChunk(chunk []byte) error {
-	if d.err == nil {
-		if d.err = d.decodeChunk(chunk); d.err != nil && !errors.Is(d.err, wire.ErrUnsupported) {
-			d.err = fmt.Errorf("%w: chunk %d: %w", ErrCorrupt, d.chunkNumber, d.err)
+func (d *Decoder) AddChunk(chunk []byte) error { return d.AddChunks([][]byte{chunk}) }
+
+// AddChunks is AddChunk for each of chunks. Those that start with a whole key are decoded in parallel.
+func (d *Decoder) AddChunks(chunks [][]byte) error {
+	for len(chunks) > 0 && d.err == nil {
+		if d.lastTag == tagEnd {
+			d.err = fmt.Errorf("%w: chunk %d follows the end", ErrCorrupt, d.chunkNumber)
+			break
 		}
-		d.chunkNumber++
+		opened := make([]openedChunk, len(chunks))
+		if d.lastTag == 0 {
+			opened = opened[:1] // The keys are validated against the header.
+		}
+		syncutil.RunTasks(d.workerCount, len(opened), func(workerIndex, i int) {
+			opened[i] = d.openChunk(chunks[i], d.loader.GetBuilder(workerIndex))
+		})
+		for i := 0; i < len(opened) && d.err == nil; i++ {
+			d.err = d.finishChunk(&opened[i])
+			if d.err != nil && !errors.Is(d.err, wire.ErrUnsupported) {
+				d.err = fmt.Errorf("%w: chunk %d: %w", ErrCorrupt, d.chunkNumber, d.err)
+			}
+			d.chunkNumber++
+		}
+		chunks = chunks[len(opened):]
 	}
 	return d.err
 }
@@ -69,38 +95,65 @@ func (d *Decoder) GetSnapshot() (Snapshot, error) {
 	case d.digest != expected:
 		return Snapshot{}, fmt.Errorf("%w: its keys have digest %016x, expected %016x", ErrCorrupt, d.digest, expected)
 	}
-	d.snapshot.Index = d.keys.GetIndex()
+	if d.snapshot.Index == nil {
+		d.snapshot.Index = d.loader.BuildIndex()
+	}
 	return d.snapshot, nil
 }
 
-func (d *Decoder) decodeChunk(chunk []byte) error {
+// openChunk does not modify d.
+func (d *Decoder) openChunk(chunk []byte, builder *index.RunBuilder) openedChunk {
 	input := wire.NewDecoder(chunk, 0)
 	checksum, size, number := input.ReadUint64(), input.ReadUint32(), input.ReadUint32()
 	if input.GetError() != nil || int(size) != len(chunk) || checksum != xxh3.Hash(chunk[sizeOffset:]) {
-		return errors.New("checksum mismatch")
+		return openedChunk{err: errors.New("checksum mismatch")}
 	}
-	if number != d.chunkNumber {
-		return fmt.Errorf("received chunk %d instead", number)
+	opened := openedChunk{number: number, remaining: input}
+	if startsWithWholeKey(input) {
+		opened.keys, opened.err = d.decodeKeys(&opened.remaining, nil, builder)
 	}
-	for input.HasRemaining() {
-		if err := d.decodeItem(&input); err != nil {
-			return err
-		}
-	}
-	return input.GetError()
+	return opened
 }
 
-func (d *Decoder) decodeItem(input *wire.Decoder) error {
-	previousTag := d.lastTag
-	d.lastTag = input.ReadUint8()
-	if (d.lastTag == tagHeader) != (previousTag == 0) || d.lastTag < previousTag || previousTag == tagEnd {
-		return fmt.Errorf("item with tag %d follows tag %d", d.lastTag, previousTag)
+func (d *Decoder) finishChunk(opened *openedChunk) (err error) {
+	switch {
+	case opened.err != nil:
+		return opened.err
+	case opened.number != d.chunkNumber:
+		return fmt.Errorf("received chunk %d instead", opened.number)
+	case opened.keys.firstKey != nil:
+		err = d.appendKeys(opened.keys)
+	}
+	for err == nil && opened.remaining.HasRemaining() {
+		err = d.decodeItems(&opened.remaining)
+	}
+	return cmp.Or(err, opened.remaining.GetError())
+}
+
+// advanceTag returns an error unless an item with tag may come next.
+func (d *Decoder) advanceTag(tag uint8) error {
+	if (tag == tagHeader) != (d.lastTag == 0) || tag < d.lastTag || d.lastTag == tagEnd {
+		return fmt.Errorf("item with tag %d follows tag %d", tag, d.lastTag)
+	}
+	d.lastTag = tag
+	return nil
+}
+
+// decodeItems decodes the next item, or all consecutive keys.
+func (d *Decoder) decodeItems(input *wire.Decoder) error {
+	if startsWithKey(*input) {
+		keys, err := d.decodeKeys(input, d.lastKey, d.loader.GetBuilder(0))
+		if err != nil {
+			return err
+		}
+		return d.appendKeys(keys)
+	}
+	if err := d.advanceTag(input.ReadUint8()); err != nil {
+		return err
 	}
 	switch d.lastTag {
 	case tagHeader:
 		return d.decodeHeader(input)
-	case tagKey:
-		return d.decodeKey(input)
 	case tagRequest:
 		d.decodeRequest(input)
 	case tagEnd:
@@ -140,43 +193,6 @@ func (d *Decoder) decodeHeader(input *wire.Decoder) (err error) {
 	}
 	d.digest = header.Cluster.State.GetDigest()
 	return err
-}
-
-func (d *Decoder) decodeKey(input *wire.Decoder) error {
-	shared, suffix := input.ReadUvarint(), input.ReadSized()
-	if shared > uint64(len(d.key)) || bytes.Compare(suffix, d.key[shared:]) <= 0 {
-		return fmt.Errorf("the key after %q is not greater", d.key)
-	}
-	d.key = append(d.key[:shared], suffix...)
-
-	var revision index.Revision
-	revision.Version = input.ReadUvarint()
-	revision.CreateVersion = revision.Version - input.ReadUvarint()
-	var leaseID int64
-	revision.PutCount, leaseID = batch.ReadPutCount(input)
-	revision.ValueHash = input.ReadUint64()
-	size, savedSize := int(min(input.ReadUvarint(), math.MaxInt32)), int(min(input.ReadUvarint(), math.MaxInt32))
-	revision.SetSizes(size, size-savedSize)
-	if err := cmp.Or(compression.ValidateSizes(size, size-savedSize), ValidateKey(d.key, &revision, d.snapshot.Position.Cursor)); err != nil {
-		return err
-	}
-	if segment := uint32(input.ReadUvarint()); segment != 0 {
-		if offset := uint32(input.ReadUvarint()); d.hasSegment(segment) {
-			revision.Location = index.Location{Segment: segment, Offset: offset}
-		}
-	}
-	d.digest += kv.HashRecord(d.key, revision.GetMetadata(leaseID))
-	d.keys.AppendKey(d.key, revision, leaseID)
-	return nil
-}
-
-// ValidateKey returns an error unless key and revision can be part of the state at cursor.
-func ValidateKey(key []byte, revision *index.Revision, cursor uint64) error {
-	isOrdered := 0 < revision.CreateVersion && revision.CreateVersion <= revision.Version && revision.Version <= cursor
-	if !isOrdered || !revision.IsLive() || revision.ValueSize > kv.MaxValueSize {
-		return fmt.Errorf("key %q has metadata %+v and value size %d at cursor %d", key, revision.GetMetadata(0), revision.ValueSize, cursor)
-	}
-	return kv.ValidateKey(key)
 }
 
 func (d *Decoder) decodeRequest(input *wire.Decoder) {

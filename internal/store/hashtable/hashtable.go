@@ -30,7 +30,9 @@ type bucket[Ref ~uint32] struct {
 	ref  Ref // 0 if the bucket is empty
 }
 
-func (t *Table[Ref]) getShard(hash uint64) *shard[Ref] { return &t.shards[hash>>32%shardCount] }
+func getShardIndex(hash uint64) uint64 { return hash >> 32 % shardCount }
+
+func (t *Table[Ref]) getShard(hash uint64) *shard[Ref] { return &t.shards[getShardIndex(hash)] }
 
 // Find returns the reference with this hash for which matches is true, or 0.
 func (t *Table[Ref]) Find(hash uint64, matches func(Ref) bool) Ref {

@@ -88,14 +88,27 @@ func (a *itemArena) findItemBefore(id, end itemID) (next itemID, found bool) {
 func (a *itemArena) addItem(key []byte, revision Revision) itemID {
 	id := a.findGap(getItemWordCount(len(key)))
 	usage := a.usages[id/chunkWordCount]
-	if usage.itemCount++; usage.itemCount == 1 {
+	if usage.itemCount == 0 {
 		a.chunks[id/chunkWordCount] = new([chunkWordCount]uint64)
 	}
+	writeItem(a.chunks[id/chunkWordCount], usage, id, key, revision)
+	return id
+}
+
+// writeItem stores an item in the free words at id, which lie in chunk.
+func writeItem(chunk *[chunkWordCount]uint64, usage *chunkUsage, id itemID, key []byte, revision Revision) {
+	usage.itemCount++
 	usage.starts[id%chunkWordCount/64] |= 1 << (id % 64)
-	s := a.getItem(id)
+	s := (*item)(unsafe.Pointer(&chunk[id%chunkWordCount]))
 	s.revision, s.previous, s.keySize = revision, 0, uint16(len(key))
 	copy(s.getKey(), key)
-	return id
+}
+
+// appendChunk returns the ID of the first word of chunk.
+func (a *itemArena) appendChunk(chunk *[chunkWordCount]uint64, usage *chunkUsage) itemID {
+	firstID := a.getEnd()
+	a.chunks, a.usages = append(a.chunks, chunk), append(a.usages, usage)
+	return firstID
 }
 
 // findGap returns wordCount free words, and continues the search after them.
@@ -103,7 +116,7 @@ func (a *itemArena) findGap(wordCount itemID) itemID {
 	for length := 0; ; length++ {
 		if len(a.queue) == 0 || length == maxSearchLength {
 			a.queue, a.nextOffset = slices.Insert(a.queue, 0, itemID(len(a.chunks))), 0
-			a.chunks, a.usages = append(a.chunks, &emptyChunk), append(a.usages, new(chunkUsage))
+			a.appendChunk(&emptyChunk, new(chunkUsage))
 		}
 		id := a.queue[0]*chunkWordCount + a.nextOffset
 		if a.nextOffset == 0 {

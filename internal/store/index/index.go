@@ -86,13 +86,12 @@ type Index struct {
 	// changedLeafIndex was that of the last leaf in which Set deleted or revived a key.
 	changedLeafIndex int
 
-	totals   Totals
-	segments map[uint32]SegmentUsage
+	usageTable
 }
 
 // New returns an empty index.
 func New() *Index {
-	x := &Index{items: newItemArena(), seed: maphash.MakeSeed(), leaves: []*leaf{newLeaf(nil)}, segments: map[uint32]SegmentUsage{}}
+	x := &Index{items: newItemArena(), seed: maphash.MakeSeed(), leaves: []*leaf{newLeaf(nil)}, usageTable: newUsageTable()}
 	x.leases = newLeaseIndex()
 	x.history.Append(historyEntry{})
 	x.history.RemoveFirst() // historyID 0 is now below the start, like any trimmed entry.

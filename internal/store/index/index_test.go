@@ -203,11 +203,12 @@ func TestValueIDDoesNotFollowReusedItem(t *testing.T) {
 }
 
 func TestSweepSeesKeysOfEverySize(t *testing.T) {
-	loader := NewLoader()
+	loader := NewLoader(1)
 	for size := 1; size <= kv.MaxKeySize; size++ {
-		loader.AppendKey(bytes.Repeat([]byte("k"), size), newPut(uint64(size)), 0)
+		loader.GetBuilder(0).AppendKey(bytes.Repeat([]byte("k"), size), newPut(uint64(size)), 0)
 	}
-	x, count := loader.GetIndex(), 0
+	loader.AppendRun(loader.GetBuilder(0).FinishRun())
+	x, count := loader.BuildIndex(), 0
 	require.True(t, x.SweepValues(&Sweep{}, 2*kv.MaxKeySize, func(id ValueID, _ *Revision) {
 		count++
 		value, _ := x.FindValue(bytes.Repeat([]byte("k"), count), uint64(count))

@@ -59,6 +59,20 @@ func (x *Index) Scan(interval *Interval, cursor uint64, descending bool, maxItem
 	return true
 }
 
+// FindKeyAfter returns a copy of the key that is itemCount items after start, or nil if there
+// is none. Deleted keys with history count too, so at no retained cursor do more keys lie between the two.
+func (x *Index) FindKeyAfter(start []byte, itemCount int) []byte {
+	leafIndex, itemIndex := x.findPosition(start)
+	itemIndex += itemCount
+	for _, l := range x.leaves[leafIndex:] {
+		if itemIndex < len(l.items) {
+			return bytes.Clone(x.getKey(l.items[itemIndex]))
+		}
+		itemIndex -= len(l.items)
+	}
+	return nil
+}
+
 // Count returns the number of keys in a prefix of interval that are live at cursor, and have not
 // expired when the TTL clock reads now. It removes that prefix from interval, and reports whether nothing remains.
 // A leaf without TTLs, in which no key was created or deleted after cursor, is counted without reading its items.

@@ -143,7 +143,7 @@ func TestSnapshotHoldsTheResultsOfIncrements(t *testing.T) {
 	export, err := writer.store.ExportSnapshot(true)
 	require.NoError(t, err)
 	defer export.Close()
-	decoder := chunk.NewDecoder(requestWindow, nil)
+	decoder := chunk.NewDecoder(requestWindow, 1, nil)
 	for data, err := export.ReadChunk(); !errors.Is(err, io.EOF); data, err = export.ReadChunk() {
 		require.NoError(t, errors.Join(err, decoder.AddChunk(data)))
 	}

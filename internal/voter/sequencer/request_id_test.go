@@ -171,7 +171,7 @@ func TestRetryAfterTheConversionFindsItsFirstAttempt(t *testing.T) {
 func TestExportOfRequestIDsEndsAtItsCursor(t *testing.T) {
 	writer := newUpgradedWriter(t)
 	earlier, later := writer.savePut("a", 1, 0), writer.savePut("a", 2, 0)
-	decoder := chunk.NewDecoder(0, nil)
+	decoder := chunk.NewDecoder(0, 1, nil)
 	for data := range writer.store.ExportRetainedRequests(earlier.Cursor) {
 		require.NoError(t, decoder.AddChunk(data))
 	}
