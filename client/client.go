@@ -10,6 +10,8 @@
 //   - A watch delivers each change exactly once, in order.
 //
 // Concurrent gets and writes share messages, so use one Client per process.
+//
+// A Mirror holds some prefixes in the memory of the process, for reads that need no network.
 package client
 
 import (
@@ -81,13 +83,8 @@ type Client struct {
 // New returns a Client, which connects in the background. Calls wait for a
 // connection until their context ends.
 func New(options Options) (*Client, error) {
-	if len(options.Endpoints) == 0 {
-		return nil, errors.New("no endpoint is configured")
-	}
-	for _, endpoint := range options.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return nil, fmt.Errorf("endpoint %q is not host:port: %w", endpoint, err)
-		}
+	if err := validateEndpoints(options.Endpoints); err != nil {
+		return nil, err
 	}
 	options.Endpoints = slices.Clone(options.Endpoints)
 	if options.GetConnections <= 0 {
@@ -106,6 +103,18 @@ func New(options Options) (*Client, error) {
 		c.writes.abandonAll()
 	})
 	return c, nil
+}
+
+func validateEndpoints(endpoints []string) error {
+	if len(endpoints) == 0 {
+		return errors.New("no endpoint is configured")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return fmt.Errorf("endpoint %q is not host:port: %w", endpoint, err)
+		}
+	}
+	return nil
 }
 
 // Close ends every pending call with ErrClosed and releases the connections. It

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/mirror"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
@@ -26,9 +27,9 @@ var (
 	ErrTrimmed = kv.ErrTrimmed
 	// ErrClusterChanged means that the endpoints serve another history, as after
 	// a restore. Discard all cursors and cached records, and create a new Client.
-	ErrClusterChanged = errors.New("cluster identity changed")
-	// ErrClosed means that the Client was closed.
-	ErrClosed = errors.New("client is closed")
+	ErrClusterChanged = mirror.ErrClusterChanged
+	// ErrClosed means that the Client or the Mirror was closed.
+	ErrClosed = mirror.ErrClosed
 )
 
 // WriteError is the error of a write that is not known to be saved.

@@ -20,13 +20,14 @@ var allowedImports = map[string][]string{
 	"model":     {"platform"},
 	"store":     {"platform", "model"},
 	"transport": {"platform", "model"},
+	"mirror":    {"model", "api"},
 	"replica":   {"platform", "model", "store", "transport"},
 	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "config", "api"},
 	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "replica/roster/ownership", "serving/admission", "serving/auth", "serving/forward", "config"},
 	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "api"},
 	"dev":       {"platform", "config", "transport", "serving/auth", "voter", "node", "api", "client"},
 	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "dev", "api", "client"},
-	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "api", "client", "embed"},
+	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "mirror", "api", "client", "embed"},
 }
 
 // listPackages maps each package in pattern to this module's packages in its field, Imports or Deps.

@@ -1,0 +1,96 @@
+package mirror
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// maxDiscoveredAttempts is the number of discovered nodes that one round tries.
+	maxDiscoveredAttempts = 3
+	// The mean pause after a round doubles from minRoundDelay. It stays within maxUnconnectedDelay while the mirror
+	// has no stream. Otherwise it reaches maxSearchDelay, because in a long outage every mirror of every node searches.
+	minRoundDelay       = 100 * time.Millisecond
+	maxUnconnectedDelay = time.Second
+	maxSearchDelay      = 8 * time.Second
+)
+
+// address is one of the configured endpoints, or a node that one of them has named.
+type address struct {
+	hostPort     string
+	isDiscovered bool
+}
+
+// addressBook chooses the address of each new stream. A round tries a few discovered nodes and every endpoint.
+type addressBook struct {
+	random                *rand.Rand
+	endpoints, discovered []string
+	// reachesDiscovered is true once a discovered node has responded. Behind a load balancer none may be reachable.
+	reachesDiscovered bool
+	// round holds the remaining addresses of the current round.
+	round      []address
+	roundCount int
+}
+
+// takeAddress returns the next address. The node at avoided comes last in a new round.
+func (b *addressBook) takeAddress(avoided string) address {
+	if len(b.round) == 0 {
+		b.startRound(avoided)
+	}
+	next := b.round[0]
+	b.round = b.round[1:]
+	return next
+}
+
+func (b *addressBook) startRound(avoided string) {
+	var endpoints, discovered []address
+	for _, endpoint := range b.endpoints {
+		endpoints = append(endpoints, address{hostPort: endpoint})
+	}
+	for _, index := range b.random.Perm(len(b.discovered)) {
+		if len(discovered) < maxDiscoveredAttempts && b.discovered[index] != avoided {
+			discovered = append(discovered, address{b.discovered[index], true})
+		}
+	}
+	if index := slices.Index(endpoints, address{hostPort: avoided}); index >= 0 {
+		endpoints = append(slices.Delete(endpoints, index, index+1), address{hostPort: avoided})
+	}
+	b.round = slices.Concat(endpoints, discovered)
+	if b.reachesDiscovered {
+		b.round = slices.Concat(discovered, endpoints)
+	}
+	b.roundCount++
+}
+
+// chooseSpreadTarget returns a random discovered node, and false if that is the one at current.
+func (b *addressBook) chooseSpreadTarget(current string) (_ address, isOther bool) {
+	if len(b.discovered) == 0 {
+		return address{}, false
+	}
+	target := b.discovered[b.random.IntN(len(b.discovered))]
+	b.reachesDiscovered = b.reachesDiscovered || target == current
+	return address{target, true}, target != current
+}
+
+// drawRetryDelay returns the pause before the next address.
+func (b *addressBook) drawRetryDelay(hasStream bool) time.Duration {
+	const maxDoublingCount = 10
+	mean := minRoundDelay
+	if len(b.round) == 0 {
+		mean <<= min(b.roundCount, maxDoublingCount)
+	} else if hasStream && b.roundCount > 1 {
+		mean = maxUnconnectedDelay
+	}
+	if mean = min(mean, maxSearchDelay); !hasStream {
+		mean = min(mean, maxUnconnectedDelay)
+	}
+	return mean/2 + drawDuration(b.random, mean)
+}
+
+// endSearch makes the next address begin a first round.
+func (b *addressBook) endSearch() { b.round, b.roundCount = nil, 0 }
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}

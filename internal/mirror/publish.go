@@ -1,0 +1,49 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+)
+
+// publishState completes the State from the streams, and hands a copy to the host.
+func (m *Machine) publishState(now time.Duration) {
+	state := &m.state
+	state.leaseEnd = m.orphanedLeaseEnd
+	for _, s := range m.streams {
+		state.leaseEnd = max(state.leaseEnd, s.leaseEnd)
+	}
+	if m.options.AllowStale && state.Cursor != 0 {
+		state.leaseEnd = noDeadline
+	}
+	if index := slices.IndexFunc(m.streams, func(s *stream) bool { return s.position != nil }); index >= 0 {
+		state.staleReason, state.liveUntil = m.streams[index].staleReason, m.streams[index].liveUntil
+	}
+	state.boundsEnd = noDeadline
+	for _, bound := range state.bounds {
+		state.boundsEnd = min(state.boundsEnd, state.safeTime+bound.maxStaleness)
+	}
+	reason := state.GetStaleReason(now)
+	if m.wasLive && reason != "" {
+		state.StaleCount, state.LastStaleReason = state.StaleCount+1, reason
+	}
+	m.isChanged, m.publishTime, m.wasLive = false, now, reason == ""
+	m.options.Host.PublishState(new(*state))
+}
+
+// countSilence publishes a stale period that time alone has begun, before an input can end it.
+func (m *Machine) countSilence(now time.Duration) {
+	if m.wasLive && now >= m.state.liveUntil {
+		m.publishState(now)
+	}
+}
+
+// getStateDeadline returns the next time at which the published State changes its answers. Publishing it again then wakes the watches.
+func (m *Machine) getStateDeadline() time.Duration {
+	next := noDeadline
+	for _, deadline := range [...]time.Duration{m.state.liveUntil, m.state.leaseEnd, m.state.boundsEnd} {
+		if deadline > m.publishTime {
+			next = min(next, deadline)
+		}
+	}
+	return next
+}

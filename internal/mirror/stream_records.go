@@ -1,0 +1,84 @@
+package mirror
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// streamRecords is the copy of the prefixes that one stream maintains. It shares its memory with the published State.
+type streamRecords struct {
+	// committed is the state at the stream's latest commit, and before that at the position of its start.
+	committed recordset.Set
+	// staged is nil if the stream has sent nothing since its latest commit.
+	staged       *recordset.Builder
+	isInSnapshot bool
+}
+
+// stageResponse applies the fields of response that precede its commit, and checks the digest.
+func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes prefixSet, maxMemory int64) error {
+	if response.Snapshot != nil {
+		r.staged, r.isInSnapshot = recordset.NewBuilder(recordset.Set{}), true
+	}
+	if r.staged == nil && len(response.Records) == 0 {
+		return nil
+	}
+	if r.staged == nil {
+		r.staged = recordset.NewBuilder(r.committed)
+	}
+	for _, change := range response.Records {
+		if err := r.stageChange(change, prefixes); err != nil {
+			return err
+		}
+	}
+	if r.staged.Size > maxMemory {
+		return fmt.Errorf("%w of %d bytes: its first %d records take %d bytes", ErrMemoryLimit, maxMemory, r.staged.Count, r.staged.Size)
+	}
+	if response.Commit != nil && r.isInSnapshot && !isSameDigest(response.Digest, r.staged.Set) {
+		return fmt.Errorf("%w: the snapshot has digest {%v}, expected {%v}", errRecordsDiffer, encodeDigest(r.staged.Set), response.Digest)
+	}
+	return nil
+}
+
+func (r *streamRecords) stageChange(change *api.MirrorRecord, prefixes prefixSet) error {
+	key := string(change.Key)
+	switch {
+	case !prefixes.containsKey(key):
+		return fmt.Errorf("%w: key %q is %w", errMalformedResponse, key, ErrNotMirrored)
+	case change.Deleted:
+		r.staged.DeleteRecord(key)
+	case change.Unchanged:
+		record := r.committed.GetRecord(key)
+		if record == nil || record.Version != change.Version {
+			return fmt.Errorf("%w: it lacks version %d of key %q", errRecordsDiffer, change.Version, key)
+		}
+		r.staged.PutRecord(record)
+	default:
+		r.staged.PutRecord(&recordset.Record{
+			Key: key, Value: change.Value[:len(change.Value):len(change.Value)], Version: change.Version,
+			TTLDeadline: int64(change.GetTtlDeadlineMs()), HasLease: change.Lease != 0, Checksum: computeChecksum(change),
+		})
+	}
+	return nil
+}
+
+func (r *streamRecords) commitStaged() {
+	if r.staged != nil {
+		r.committed, r.staged, r.isInSnapshot = r.staged.Build(), nil, false
+	}
+}
+
+func computeChecksum(record *api.MirrorRecord) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(record.Key), crc32.IEEETable, binary.LittleEndian.AppendUint64(nil, record.Version))
+}
+
+func encodeDigest(records recordset.Set) *api.MirrorDigest {
+	return &api.MirrorDigest{RecordCount: records.Count, Checksum: records.Checksum}
+}
+
+func isSameDigest(digest *api.MirrorDigest, records recordset.Set) bool {
+	return digest != nil && digest.RecordCount == records.Count && digest.Checksum == records.Checksum
+}
