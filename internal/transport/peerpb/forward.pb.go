@@ -95,6 +95,8 @@ type ForwardRequest struct {
 	Clients               []*Client         `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
 	// For each write, the index of its client.
 	ClientIndexes []uint32 `protobuf:"varint,7,rep,packed,name=client_indexes,json=clientIndexes,proto3" json:"client_indexes,omitempty"`
+	// If set, the request has no writes. It reports applied_index as the progress of a voter or relay in this region.
+	ProgressRegion string `protobuf:"bytes,13,opt,name=progress_region,json=progressRegion,proto3" json:"progress_region,omitempty"`
 	// The writer's address may have passed to another cluster. An empty ID identifies release 0.1.0.
 	ClusterId []byte `protobuf:"bytes,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If set, this is the only field: a whole ForwardRequest as a compressed message.
@@ -180,6 +182,13 @@ func (x *ForwardRequest) GetClientIndexes() []uint32 {
 		return x.ClientIndexes
 	}
 	return nil
+}
+
+func (x *ForwardRequest) GetProgressRegion() string {
+	if x != nil {
+		return x.ProgressRegion
+	}
+	return ""
 }
 
 func (x *ForwardRequest) GetClusterId() []byte {
@@ -800,7 +809,7 @@ var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\xe9\x02\n" +
+	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\x92\x03\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12#\n" +
@@ -808,7 +817,8 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x17lowest_pending_sequence\x18\x04 \x01(\x04R\x15lowestPendingSequence\x128\n" +
 	"\x06writes\x18\x05 \x03(\v2 .tidemark.peer.v1.ForwardedWriteR\x06writes\x122\n" +
 	"\aclients\x18\x06 \x03(\v2\x18.tidemark.peer.v1.ClientR\aclients\x12%\n" +
-	"\x0eclient_indexes\x18\a \x03(\rR\rclientIndexes\x12\x1d\n" +
+	"\x0eclient_indexes\x18\a \x03(\rR\rclientIndexes\x12'\n" +
+	"\x0fprogress_region\x18\r \x01(\tR\x0eprogressRegion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\fR\tclusterId\x12\x16\n" +
 	"\x06packed\x18\x0f \x01(\fR\x06packed\"\x91\x01\n" +
