@@ -65,6 +65,11 @@ var identityMutations = []mutation{
 		"model/audit.TestEntriesDisplaceOnlyTheOldestOfTheirCategory",
 	},
 	{
+		"identities: keep a connection's rights after a change of the grants",
+		[]edit{{"model/access/policy.go", "PolicyKey{p.Grants.serial,", "PolicyKey{0,"}},
+		"serving/auth.TestEachCallOfAConnectionGetsTheRightsInForce",
+	},
+	{
 		"identities: let a manager make any edit",
 		[]edit{{"model/access/edit.go", "err != nil || r.writesAll", "true"}},
 		"cli.TestManagerGrantsOnlyWithinItsPrefix",

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -50,11 +51,16 @@ type Grants struct {
 	// everyClient is the grant of the client "*".
 	everyClient ruleList
 	digest      uint64
+	// serial differs between any two Grants of a process.
+	serial uint64
 	// listHash is the hash of the argument of ParseGrants, or else 0.
 	listHash uint64
 }
 
-var noGrants = NewGrants()
+var (
+	lastSerial atomic.Uint64
+	noGrants   = NewGrants()
+)
 
 // NewGrants returns the union of list. It validates nothing.
 func NewGrants(list ...Grant) *Grants {
@@ -83,7 +89,7 @@ func NewGrantsFromRows(rows []clusterstate.Change) *Grants {
 
 // indexGrants returns the grants in the rows of state. previous may be nil.
 func indexGrants(state *clusterstate.State, previous *Grants) *Grants {
-	grants := &Grants{state: state, digest: getSummary(state).digest}
+	grants := &Grants{state: state, digest: getSummary(state).digest, serial: lastSerial.Add(1)}
 	grants.everyClient = grants.getRules("", wildcardName)
 	templateRows := state.GetRows(clusterstate.GrantTemplates)
 	if previous != nil && previous.state.GetRows(clusterstate.GrantTemplates) == templateRows {

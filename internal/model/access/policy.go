@@ -28,6 +28,15 @@ type Policy struct {
 	IsInJournal bool
 }
 
+// PolicyKey identifies a Policy without keeping its cluster state in memory.
+type PolicyKey struct {
+	grantsSerial uint64
+	revocations  *clusterstate.Rows
+}
+
+// GetKey returns equal values only for policies that give everyone the same Rights.
+func (p Policy) GetKey() PolicyKey { return PolicyKey{p.Grants.serial, p.Revocations} }
+
 // PolicyCache keeps the decoded grants of one cluster state. It is safe for concurrent use.
 type PolicyCache struct {
 	latest atomic.Pointer[decodedGrants]

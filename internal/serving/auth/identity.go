@@ -113,29 +113,6 @@ func GetConnectionIdentity(state *tls.ConnectionState) Identity {
 	return identity
 }
 
-type identityKey struct{}
-
-// WithIdentity returns a context for a call that does not arrive over gRPC.
-func WithIdentity(ctx context.Context, identity Identity) context.Context {
-	return context.WithValue(ctx, identityKey{}, identity)
-}
-
-// GetIdentity returns the identity that WithIdentity set, or else that of the gRPC caller.
-func GetIdentity(ctx context.Context) Identity {
-	if identity, ok := ctx.Value(identityKey{}).(Identity); ok {
-		return identity
-	}
-	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
-			return GetConnectionIdentity(&info.State)
-		}
-	}
-	return Identity{}
-}
-
-// GetClient is GetIdentity(ctx).GetClient().
-func GetClient(ctx context.Context) identity.Client { return GetIdentity(ctx).GetClient() }
-
 // GetServer returns the identity of the server of a client stream with ctx, or zero without TLS.
 func GetServer(ctx context.Context) identity.Client {
 	if server, ok := peer.FromContext(ctx); ok {

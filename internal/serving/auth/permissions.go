@@ -161,19 +161,8 @@ func (p *Permissions) GetDeniedCount() int64 { return p.deniedCount.Load() }
 
 // Access checks the requests of one caller against the policy in force at each check. The zero value allows everything.
 type Access struct {
-	caller *callerRights
-}
-
-// callerRights is safe for concurrent use, so that goroutines can share an Access.
-type callerRights struct {
 	permissions *Permissions
-	client      identity.Client
-	latest      atomic.Pointer[policyRights]
-}
-
-type policyRights struct {
-	policy access.Policy
-	rights access.Rights
+	caller      *Caller
 }
 
 // GetAccess returns the access of the caller in ctx. It may be kept for the life of a stream.
@@ -181,7 +170,7 @@ func (p *Permissions) GetAccess(ctx context.Context) Access {
 	if p == nil {
 		return Access{}
 	}
-	return Access{&callerRights{permissions: p, client: GetClient(ctx)}}
+	return Access{p, getCaller(ctx)}
 }
 
 // GetClient returns the caller's identity, which is zero without TLS.
@@ -189,7 +178,7 @@ func (a Access) GetClient() identity.Client {
 	if a.caller == nil {
 		return identity.Client{}
 	}
-	return a.caller.client
+	return a.caller.identity.GetClient()
 }
 
 // GetRights returns the caller's rights under the policy in force, or nil without TLS. They have changed
@@ -198,12 +187,12 @@ func (a Access) GetRights() *access.Rights {
 	if a.caller == nil {
 		return nil
 	}
-	return a.caller.getRights(a.caller.permissions.GetPolicy())
+	return a.caller.getRights(a.permissions.GetPolicy())
 }
 
 // CanRead is CheckRead for a question that is no call, and records no denial.
 func (a Access) CanRead(keys kv.Range) bool {
-	return a.caller == nil || a.caller.getRights(a.caller.permissions.GetPolicy()).CheckRead(keys) == nil
+	return a.caller == nil || a.caller.getRights(a.permissions.GetPolicy()).CheckRead(keys) == nil
 }
 
 // CheckRead is access.Rights.CheckRead. It also denies a voter that has lost its slot since its stream began.
@@ -211,12 +200,12 @@ func (a Access) CheckRead(keys kv.Range) error {
 	if a.caller == nil {
 		return nil
 	}
-	policy := a.caller.permissions.GetPolicy()
+	policy := a.permissions.GetPolicy()
 	err := a.caller.getRights(policy).CheckRead(keys)
 	if err == nil {
-		err = a.caller.permissions.checkMembership(policy, a.caller.client)
+		err = a.permissions.checkMembership(policy, a.GetClient())
 	}
-	a.caller.permissions.RecordDenial(a.caller.client, err)
+	a.permissions.RecordDenial(a.GetClient(), err)
 	return err
 }
 
@@ -230,7 +219,7 @@ func (a Access) CheckFleetWait() error {
 		return nil
 	}
 	err := rights.CheckAnyWrite()
-	a.caller.permissions.RecordDenial(a.caller.client, err)
+	a.permissions.RecordDenial(a.GetClient(), err)
 	return err
 }
 
@@ -241,7 +230,7 @@ func (a Access) CheckTransaction(transaction *txn.Transaction) error {
 
 // OwnsLease reports whether access.Rights.CheckLeaseOwner allows the caller. It records no denial.
 func (a Access) OwnsLease(owner identity.Client) bool {
-	return a.caller == nil || a.caller.getRights(a.caller.permissions.GetPolicy()).CheckLeaseOwner(owner) == nil
+	return a.caller == nil || a.caller.getRights(a.permissions.GetPolicy()).CheckLeaseOwner(owner) == nil
 }
 
 // CheckLeasedKeys returns an error unless the caller may write each of the records of a lease.
@@ -265,21 +254,12 @@ func (a Access) checkForwarded(check func(*access.Rights) error) error {
 	if a.caller == nil {
 		return nil
 	}
-	permissions := a.caller.permissions
+	permissions := a.permissions
 	policy := permissions.GetPolicy()
-	err := cmp.Or(permissions.CheckCertificate(a.caller.client), check(a.caller.getRights(policy)))
+	err := cmp.Or(permissions.CheckCertificate(a.GetClient()), check(a.caller.getRights(policy)))
 	if err == nil && policy.IsInJournal {
-		err = check(new(policy.GetForwardingRights(permissions.options.Credentials.GetClient(), a.caller.client)))
+		err = check(new(policy.GetForwardingRights(permissions.options.Credentials.GetClient(), a.GetClient())))
 	}
-	permissions.RecordDenial(a.caller.client, err)
+	permissions.RecordDenial(a.GetClient(), err)
 	return err
-}
-
-func (c *callerRights) getRights(policy access.Policy) *access.Rights {
-	latest := c.latest.Load()
-	if latest == nil || latest.policy != policy {
-		latest = &policyRights{policy, policy.GetRights(c.client)}
-		c.latest.Store(latest)
-	}
-	return &latest.rights
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 )
 
 const (
@@ -25,6 +26,8 @@ type meteredCall struct {
 	account *admission.TransitAccount
 	isUnary bool
 	isGRPC  bool
+	// caller is that of a gRPC call's connection.
+	caller *auth.Caller
 	// requestSize receives the size of a unary gRPC request, as it is sent, once prefix is complete.
 	requestSize chan int
 	// gRPC's reading goroutine fills the first prefixSize bytes of prefix.
@@ -82,6 +85,9 @@ func measureHeaders(headers map[string][]string) (size int) {
 
 // bindContext returns the context for the call's handler.
 func (c *meteredCall) bindContext(ctx context.Context) context.Context {
+	if c.caller != nil {
+		ctx = auth.WithCaller(ctx, c.caller)
+	}
 	return context.WithValue(admission.WithCall(ctx, c.admitted), callKey{}, c)
 }
 

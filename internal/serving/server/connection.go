@@ -50,12 +50,14 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		return nil, nil, err
 	}
 	client := identifyClient(&secure.State, socket.RemoteAddr().String())
+	identity := auth.GetConnectionIdentity(&secure.State)
 	return &meteredConnection{
 		Conn:       secured,
 		socket:     socket,
 		limiter:    m.limiter,
 		client:     client,
-		role:       auth.GetConnectionIdentity(&secure.State).Role,
+		role:       identity.Role,
+		caller:     auth.NewCaller(identity),
 		account:    m.limiter.controller.Transit.OpenAccount(client, func() { socket.Close() }),
 		reader:     reader,
 		unreadSize: len(http2.ClientPreface),
@@ -75,7 +77,8 @@ type meteredConnection struct {
 	client  admission.Client
 	account *admission.TransitAccount
 	// role is that of the certificate of the other end, if it has one.
-	role auth.Role
+	role   auth.Role
+	caller *auth.Caller
 	// isPeer is true once the connection has carried a call between nodes.
 	isPeer atomic.Bool
 	// cancelAbort exempts the socket from Limiter.AbortHandshakes.
@@ -247,7 +250,7 @@ func (c *meteredConnection) Close() error {
 
 // addCall must be called by the tap handle.
 func (c *meteredConnection) addCall(call *meteredCall) {
-	call.isGRPC = true
+	call.isGRPC, call.caller = true, c.caller
 	if call.isUnary {
 		call.requestSize = make(chan int, 1)
 	}
