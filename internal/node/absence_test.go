@@ -117,6 +117,7 @@ func (c *restartableCluster) replaceSlot(index int) {
 }
 
 func TestVoterThatMissedTwoReplacementsFormsAQuorumWithThem(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 5)
 	require.NoError(t, c.stops[4]())
 	for _, index := range []int{2, 3} {
@@ -131,6 +132,7 @@ func TestVoterThatMissedTwoReplacementsFormsAQuorumWithThem(t *testing.T) {
 }
 
 func TestOneUnknownVoterIsRejectedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	require.NoError(t, errors.Join(c.stops[0](), c.stops[1](), c.stops[2]()))
 	c.startVoter(0) // It knows of no writer.
@@ -148,6 +150,7 @@ func TestOneUnknownVoterIsRejectedWithoutAQuorum(t *testing.T) {
 }
 
 func TestReplacedVoterWithARevokedCertificateStops(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	require.NoError(t, c.stops[2]())
 	replaced := c.voters[2]
@@ -164,6 +167,7 @@ func TestReplacedVoterWithARevokedCertificateStops(t *testing.T) {
 }
 
 func TestRevokedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	settings := c.newStaleReplicaSettings()
 	replica, stopReplica := c.startOpenedNode(node.OpenReplica(settings, c.environment))
@@ -177,6 +181,7 @@ func TestRevokedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
 }
 
 func TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	fleet := peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[2].Listen)))
 	testnode.WaitUntil(t, "the bound is set", func() bool {
@@ -216,6 +221,7 @@ func TestFencedNodeIsCopiedOnlyByAReplicaInItsRecoveryFile(t *testing.T) {
 }
 
 func TestDivergedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	restartVoters := func(whileStopped func(*config.Voter)) {
 		require.NoError(t, errors.Join(c.stops[0](), c.stops[1](), c.stops[2]()))
@@ -243,6 +249,7 @@ func TestDivergedReplicaServesNoStaleReadAfterARestart(t *testing.T) {
 }
 
 func TestFencedReplicaIsNotCopiedWithAVoterKey(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	settings := c.newStaleReplicaSettings()
 	replica := c.runNode(node.OpenReplica(settings, c.environment))

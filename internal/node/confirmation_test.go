@@ -16,6 +16,7 @@ import (
 )
 
 func TestWriteWithoutANewCursorIsNotConfirmedBesideAStoppedNode(t *testing.T) {
+	t.Parallel()
 	c, partition := startRestartableCluster(t, 3), &outboundPartition{}
 	c.environment.Dialer = partition
 	c.environment.WrapPacketConn = func(socket net.PacketConn) net.PacketConn { return partitionedSocket{socket, partition} }

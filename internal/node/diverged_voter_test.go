@@ -16,6 +16,7 @@ import (
 )
 
 func TestDivergedVoterServesNoStaleReadAfterARestart(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	c.environment.ResumeDirectory = ""
 	stopVoters := func() { require.NoError(t, errors.Join(c.stops[0](), c.stops[1](), c.stops[2]())) }

@@ -11,6 +11,7 @@ import (
 )
 
 func TestVoterWithAFailedDiskIsNotReportedAsAdmitted(t *testing.T) {
+	t.Parallel()
 	c, disk := startRestartableCluster(t, 3), faultfs.NewOS(1)
 	require.NoError(t, c.stops[2]())
 	c.environment.FS = disk

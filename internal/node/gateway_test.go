@@ -24,6 +24,7 @@ import (
 )
 
 func TestEtcdGatewayIsServedOnTheGRPCAddress(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleClient, "billing").NewClientConfig(nodeRoles...)
 	// The key is billing/a.
@@ -76,6 +77,7 @@ func TestEtcdGatewayIsServedOnTheGRPCAddress(t *testing.T) {
 }
 
 func TestGoClientReconnectsAtTheMaximumConnectionAge(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	settings := &config.Replica{
 		Common: c.newSettings(auth.RoleReplica, "second", testnode.ReserveAddress(t)),

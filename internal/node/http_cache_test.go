@@ -12,6 +12,7 @@ import (
 
 // K365: a proxy may cache a response that has no Cache-Control, and a 404 too.
 func TestNoHTTPResponseMayBeCached(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "ops").NewClientConfig(auth.RoleReplica)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}

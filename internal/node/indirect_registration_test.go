@@ -18,6 +18,7 @@ import (
 )
 
 func TestExpiredRelayRegistersAgainWithoutAPathToTheWriter(t *testing.T) {
+	t.Parallel()
 	c, partition := startRestartableCluster(t, 3), &outboundPartition{}
 	c.environment.Dialer = partition
 	c.environment.WrapPacketConn = func(socket net.PacketConn) net.PacketConn { return partitionedSocket{socket, partition} }
@@ -48,6 +49,7 @@ func TestExpiredRelayRegistersAgainWithoutAPathToTheWriter(t *testing.T) {
 }
 
 func TestVoterForwardsOnlyTheCallersOwnRegistration(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	clusterID, err := hex.DecodeString(c.replicaNode.GetService().GetHeader().ClusterID)
 	require.NoError(t, err)

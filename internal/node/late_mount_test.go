@@ -19,6 +19,7 @@ import (
 )
 
 func TestNodeWritesNoFileToADirectoryThatReplacesItsOwn(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	settings := &config.Replica{Common: c.newSettings(auth.RoleReplica, "second", testnode.ReserveAddress(t)), Region: "south", Join: c.replica.Join}
 	replica, err := node.OpenReplica(settings, c.environment)

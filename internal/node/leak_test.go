@@ -24,6 +24,7 @@ import (
 )
 
 func TestRefusedWriteReachesNoJoiner(t *testing.T) {
+	t.Parallel()
 	const secret = "hunter2-correct-horse-battery-staple-0123456789-abcdefghijklmnopqrstuvwxyz"
 	c, ctx := startTestCluster(t), testnode.NewContext(t)
 	writer := c.connectClient("billing", c.voters[0].Listen)
@@ -48,6 +49,7 @@ func TestRefusedWriteReachesNoJoiner(t *testing.T) {
 }
 
 func TestSizesNeedReadAccessToEveryKey(t *testing.T) {
+	t.Parallel()
 	c, ctx := startTestCluster(t), testnode.NewContext(t)
 	for name, maySeeSizes := range map[string]bool{"billing": true, "other": false} {
 		credentials := c.issueCredentials(auth.RoleClient, name)

@@ -53,6 +53,7 @@ func (c *testCluster) startRemoteReplica() (*client.Client, *writerPath) {
 }
 
 func TestStatusWarnsWhileUDPIsBlocked(t *testing.T) {
+	t.Parallel()
 	remote, path := startTestCluster(t).startRemoteReplica()
 	for _, expected := range [][]string{{"the path to " + path.address + " uses TCP, because UDP does not pass"}, nil} {
 		path.dropsDatagrams.Store(expected != nil)

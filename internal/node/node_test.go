@@ -110,6 +110,7 @@ func (c *testCluster) connectClient(name, address string) *client.Client {
 }
 
 func TestOpenNamesAMistakeInTheSettings(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	newReplica := func(change func(*config.Replica)) error {
 		settings := &config.Replica{Common: c.newSettings(auth.RoleReplica, "second", "127.0.0.1:0"), Region: "south", Join: c.replica.Join}

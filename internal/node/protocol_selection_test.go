@@ -12,6 +12,7 @@ import (
 )
 
 func TestProxyThatOffersBothProtocolsGetsHTTP2OnTheGRPCAddress(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleClient, "proxy").NewClientConfig(auth.RoleReplica)
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}

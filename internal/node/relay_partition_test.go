@@ -58,6 +58,7 @@ func (s partitionedSocket) WriteTo(datagram []byte, target net.Addr) (int, error
 }
 
 func TestRelayThatReceivesTheJournalStaysLiveWithoutAPathToTheWriter(t *testing.T) {
+	t.Parallel()
 	const evictionReason = "confirmations no longer wait for this node"
 	c, partition := startRestartableCluster(t, 3), &outboundPartition{}
 	c.environment.Dialer = partition

@@ -34,6 +34,7 @@ func (c *testCluster) listReplicaOwners(fleet peerpb.FleetClient) (owners []stri
 }
 
 func TestReplicaWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	fleet := peerpb.NewFleetClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[0].Listen))
 	for _, name := range []string{"fleet", "south"} {
@@ -45,6 +46,7 @@ func TestReplicaWhoseCertificateIsRenamedKeepsOneEntry(t *testing.T) {
 }
 
 func TestEntryOfARevokedNameIsRemovedWhileItsProcessRuns(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	connection := c.connectWith(c.issueFiles(auth.RoleAdministrator, "remover"), c.voters[0].Listen)
 	fleet, fleetAdmin := peerpb.NewFleetClient(connection), peerpb.NewFleetAdminClient(new(admin.Attempts).TrackCalls(connection))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart(t *testing.T) {
+	t.Parallel()
 	c := startRestartableCluster(t, 3)
 	require.NoError(t, c.stops[2]())
 	replaced := c.voters[2]

@@ -86,6 +86,7 @@ func checkRevocationDuringReplacement(t *testing.T) error {
 }
 
 func TestRevocationIsRefusedIfAConcurrentReplacementNeedsTheVoter(t *testing.T) {
+	t.Parallel()
 	// A probe timeout or an election also fails the revocation, so the check must hold in every trial.
 	const trialCount = 5
 	var err error

@@ -74,6 +74,7 @@ func (c *testCluster) putValue(key, value string) (cursor uint64) {
 }
 
 func TestOpenStreamsCarryNoWriteAfterTheRevocation(t *testing.T) {
+	t.Parallel()
 	const key, secret = "billing/secret", "after the revocation"
 	c, ctx := startTestCluster(t), testnode.NewContext(t)
 	leaked := c.issueFiles(auth.RoleReplica, "leaked")
@@ -113,6 +114,7 @@ func TestOpenStreamsCarryNoWriteAfterTheRevocation(t *testing.T) {
 }
 
 func TestKeyOfANeededVoterIsNotRevokedInAClientCertificate(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	newClientCertificate := func(voter config.TLS) []byte {
 		pair, err := tls.LoadX509KeyPair(voter.CertificateFile, voter.KeyFile)
@@ -131,6 +133,7 @@ func TestKeyOfANeededVoterIsNotRevokedInAClientCertificate(t *testing.T) {
 }
 
 func TestEachOfSeveralQuickPermissionChangesIsCounted(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: newNetwork(c.issueFiles(auth.RoleClient, "scraper")).TLS}, Timeout: testnode.Timeout}
 	getChangeCount := func() (count int) {
@@ -158,6 +161,7 @@ func TestEachOfSeveralQuickPermissionChangesIsCounted(t *testing.T) {
 
 // The revocation of a voter's certificate is always conditional, as that of a client is while a voter does not answer.
 func TestConcurrentRevocationsThatLeaveAQuorumAreAllSaved(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	network := newNetwork(c.issueFiles(auth.RoleAdministrator, "ops"))
 	var requests []*peerpb.RevokeCertificatesRequest

@@ -42,6 +42,7 @@ func callMethod(ctx context.Context, connection *grpc.ClientConn, method string)
 }
 
 func TestEachRoleIsRefusedTheNodeServicesOfOtherRoles(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	deniedServices := map[auth.Role][]grpc.ServiceDesc{
 		auth.RoleReplica:       {peerpb.Consensus_ServiceDesc, peerpb.Admin_ServiceDesc, peerpb.FleetAdmin_ServiceDesc},
@@ -75,6 +76,7 @@ func TestEachRoleIsRefusedTheNodeServicesOfOtherRoles(t *testing.T) {
 }
 
 func TestOnlyClientsThatMayWriteCanWaitForTheFleet(t *testing.T) {
+	t.Parallel()
 	c, ctx := startTestCluster(t), testnode.NewContext(t)
 	confirmation, err := c.connectClient("billing", c.replica.Listen).WaitFleet(ctx, 1, c.replica.Region)
 	require.NoError(t, err)
@@ -84,6 +86,7 @@ func TestOnlyClientsThatMayWriteCanWaitForTheFleet(t *testing.T) {
 }
 
 func TestForwardedWriteNeedsTheGrantsOfClientAndReplica(t *testing.T) {
+	t.Parallel()
 	c, ctx := startTestCluster(t), testnode.NewContext(t)
 	throughReplica, throughVoter := c.connectClient("billing", c.replica.Listen), c.connectClient("billing", c.voters[1].Listen)
 
@@ -101,6 +104,7 @@ func TestForwardedWriteNeedsTheGrantsOfClientAndReplica(t *testing.T) {
 }
 
 func TestTransactionWithoutKeysNeedsAWriteGrant(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	for name, expected := range map[string]api.Outcome{"billing": api.Outcome_OUTCOME_SAVED, "stranger": api.Outcome_OUTCOME_REFUSED} {
 		connection := c.connectWith(c.issueFiles(auth.RoleClient, name), c.replica.Listen)
@@ -112,6 +116,7 @@ func TestTransactionWithoutKeysNeedsAWriteGrant(t *testing.T) {
 }
 
 func TestHTTPPathsNeedTheirRoles(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	const noCertificate auth.Role = ""
 	allowedPaths := map[auth.Role][]string{
@@ -139,6 +144,7 @@ func TestHTTPPathsNeedTheirRoles(t *testing.T) {
 }
 
 func TestRefusedCertificateLeavesAnHTTPWriteWithAnIDUnknown(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleClient, "other").NewClientConfig(auth.RoleReplica)
 	tlsConfig.GetClientCertificate = nil
@@ -155,6 +161,7 @@ func TestRefusedCertificateLeavesAnHTTPWriteWithAnIDUnknown(t *testing.T) {
 }
 
 func TestGRPCAddressServesNoProfile(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "ops").NewClientConfig(auth.RoleReplica)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}
@@ -165,6 +172,7 @@ func TestGRPCAddressServesNoProfile(t *testing.T) {
 }
 
 func TestGRPCAddressServesOnlyTheHTTPPathsOfEtcd(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "ops").NewClientConfig(auth.RoleReplica)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}
@@ -184,6 +192,7 @@ func TestGRPCAddressServesOnlyTheHTTPPathsOfEtcd(t *testing.T) {
 }
 
 func TestReplicaKeyCannotNameAnotherClient(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	ctx := auth.WithIdentity(testnode.NewContext(t), auth.Identity{Role: auth.RoleClient, Name: "billing"}) // No such certificate exists.
 	var result forward.Result

@@ -25,6 +25,7 @@ import (
 )
 
 func TestReplicaBuffersOnlyItsWindowOfAnUnreadStream(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	network := transport.Network{Dialer: &net.Dialer{}, TLS: c.issueCredentials(auth.RoleClient, "billing").NewClientConfig(nodeRoles...)}
 	connection, err := network.Connect(c.replica.Listen, grpc.WithStaticStreamWindowSize(64<<10))
@@ -51,6 +52,7 @@ func TestReplicaBuffersOnlyItsWindowOfAnUnreadStream(t *testing.T) {
 }
 
 func TestClientsCannotLockOutNodes(t *testing.T) {
+	t.Parallel()
 	c, ctx := startLimitedCluster(t, 1), testnode.NewContext(t)
 	network := transport.Network{Dialer: &net.Dialer{}, TLS: c.issueCredentials(auth.RoleClient, "billing").NewClientConfig(nodeRoles...)}
 	connect := func(address string) *grpc.ClientConn {
@@ -81,6 +83,7 @@ func TestClientsCannotLockOutNodes(t *testing.T) {
 }
 
 func TestSocketsWithoutAHandshakeHoldNoSlot(t *testing.T) {
+	t.Parallel()
 	const maxConnections = 2
 	c := startLimitedCluster(t, maxConnections)
 	voter, tlsConfig := c.voters[2], c.issueCredentials(auth.RoleClient, "billing").NewClientConfig(nodeRoles...)

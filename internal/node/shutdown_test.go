@@ -34,6 +34,7 @@ func startNode(t *testing.T, n *node.Node) (stopNode func() error) {
 }
 
 func TestUnfinishedHandshakeDoesNotDelayAShutdown(t *testing.T) {
+	t.Parallel()
 	settings := &config.Replica{Common: config.Common{DataDirectory: t.TempDir(), Listen: testnode.ReserveAddress(t)}, Region: "south", Join: []string{testnode.ReserveAddress(t)}}
 	opened, err := node.OpenReplica(settings, node.Environment{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)

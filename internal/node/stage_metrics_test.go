@@ -15,6 +15,7 @@ import (
 
 // The replica's start barrier passes through every stage.
 func TestMetricsHoldTheStagesOfAWrite(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	tlsConfig := c.issueCredentials(auth.RoleAdministrator, "operator").NewClientConfig(nodeRoles...)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, Timeout: testnode.Timeout}

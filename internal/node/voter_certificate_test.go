@@ -39,11 +39,13 @@ func (c *testCluster) sendReport(files config.TLS, report *peerpb.VoterReport) e
 }
 
 func TestReportCountsOnlyUnderTheNameOfItsCertificate(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	require.ErrorContains(t, c.sendReport(c.voters[1].TLS, newForeignReport(c.voters[2].Name)), `does not count for voter "voter-3"`)
 }
 
 func TestReplacementsOfAnotherClusterAdmitNoVoterCertificate(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	require.ErrorContains(t, c.sendReport(c.voters[1].TLS, newForeignReport(c.voters[1].Name)), "EOF")
 	former := api.NewTidemarkClient(c.connectWith(c.issueFiles(auth.RoleVoter, "former"), c.voters[0].Listen))
@@ -55,6 +57,7 @@ func TestReplacementsOfAnotherClusterAdmitNoVoterCertificate(t *testing.T) {
 }
 
 func TestVoterWithARevokedKeyIsMissingWhileItRuns(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	testnode.WaitUntil(t, "the key is revoked", func() bool { return c.revokeCertificate(c.readCertificate(c.voters[2].TLS)) == nil })
 	voter := peerpb.NewAdminClient(c.connectWith(c.issueFiles(auth.RoleAdministrator, "ops"), c.voters[0].Listen))
