@@ -13,26 +13,24 @@ OVERLOAD_TESTS := WithinAMemoryCap|TestIdleConnectionsLeaveAVoterItsDescriptors
 GENERATED_FILES = $(shell find api internal -name '*.pb*.go')
 
 .NOTPARALLEL:
-.PHONY: build build-race build-tests test test-parallel test-quiet test-processes test-overload test-race lint generate check-generated
+.PHONY: build build-race build-tests test test-parallel test-quiet test-processes test-race lint generate check-generated
 
 build:
 	go build -o bin/ ./cmd/...
 
 # The numbers are the cores that each group needs to run beside the others.
 test:
-	@scripts/run-side-by-side test-parallel:4 test-quiet:4 test-processes:12 test-overload:6
+	@scripts/run-side-by-side test-parallel:14 test-processes:12 test-quiet:6
 
 test-parallel:
 	@go test -timeout 30m $(PARALLEL_PACKAGES)
 
 test-quiet:
 	go test -p 1 $(filter-out ./test,$(QUIET_PACKAGES))
+	go test -timeout 60m ./test -run '$(OVERLOAD_TESTS)'
 
 test-processes:
 	go test -timeout 60m ./test -skip '$(OVERLOAD_TESTS)'
-
-test-overload:
-	go test -timeout 60m ./test -run '$(OVERLOAD_TESTS)'
 
 # With many clusters in one process under the race detector, nodes miss the protocol's timeouts.
 test-race: build-race

@@ -39,7 +39,7 @@ func checkWatchIsStaleUntilCurrent(t *testing.T, node *testnode.Instance, expect
 
 func TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce(t *testing.T) {
 	t.Parallel()
-	options := testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}}
+	options := testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Second}}}
 	options.Service.ReadArchive = func(_ context.Context, query archive.Query) (archive.Page, error) {
 		return archive.Page{Next: archive.NewPositionAfter(query.Start.Cursor)}, nil
 	}
