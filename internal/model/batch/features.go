@@ -23,6 +23,8 @@ type Features struct {
 	HasHistorySpanNames bool
 	// HasGrantRows: grants change one at a time, and can be templates.
 	HasGrantRows bool
+	// HasMirrorLeases: every node's confirmations wait for the mirrors of the lessors, so a node may grant leases.
+	HasMirrorLeases bool
 }
 
 // GetFeatures returns what every node of the cluster understands.
@@ -39,5 +41,6 @@ func (c Cluster) GetFeatures() Features {
 		HasHistorySpanNames: isVersion4,
 		HasChangeTimeBound:  isVersion4,
 		HasGrantRows:        isVersion4,
+		HasMirrorLeases:     isVersion4,
 	}
 }

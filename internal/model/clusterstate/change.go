@@ -30,6 +30,8 @@ const (
 	Grants
 	GrantTemplates
 	Audit
+	// Lessors holds the processes that may have granted a lease to a mirror. It needs format version 4.
+	Lessors
 
 	tableCount
 )
@@ -37,8 +39,8 @@ const (
 // MemberTables lists the tables whose rows describe the nodes of the fleet.
 var MemberTables = [...]Table{Roster, ExpiredMembers}
 
-// HoldsMembers reports whether t is one of MemberTables.
-func (t Table) HoldsMembers() bool { return slices.Contains(MemberTables[:], t) }
+// HoldsMembers reports whether nodes maintain the rows of t, which is one of MemberTables or Lessors.
+func (t Table) HoldsMembers() bool { return t == Lessors || slices.Contains(MemberTables[:], t) }
 
 // Change sets one row, or removes it if Value is empty.
 type Change struct {

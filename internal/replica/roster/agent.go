@@ -69,6 +69,7 @@ type Options struct {
 // runs the confirmations of its clients. It is safe for concurrent use.
 type Agent struct {
 	*Member
+	Lessor  *Lessor
 	options Options
 
 	stateChanged syncutil.Wakeup
@@ -77,6 +78,8 @@ type Agent struct {
 	registered   syncutil.Signal
 	// removalNeeded wakes runFormerRemovals.
 	removalNeeded syncutil.Wakeup
+	// lessorChanged wakes keepLessorRows.
+	lessorChanged syncutil.Wakeup
 
 	// requestsMutex is apart from mutex because Store.Apply takes it.
 	requestsMutex sync.Mutex
@@ -113,6 +116,8 @@ func NewAgent(options Options) *Agent {
 		waits:  waitSet{added: syncutil.NewWakeup(), groups: map[*slot]*waitGroup{}},
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
+	a.lessorChanged = syncutil.NewWakeup()
+	a.Lessor = NewLessor(a.Member, a.lessorChanged.Notify)
 	a.mergeTimer = time.AfterFunc(time.Hour, func() { a.updateAggregator(func(time.Duration) {}) })
 	a.mergeTimer.Stop()
 	options.Store.SetStateObserver(a.observeStateChanges)

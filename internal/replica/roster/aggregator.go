@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -28,12 +30,16 @@ type Aggregator struct {
 	memberID  uint64
 	encodedID []byte
 	own       batch.Position
+	// ownLessor is nil unless the node is a lessor.
+	ownLessor *peerpb.LessorPosition
 	children  []childReport
 	// requestIndex is the latest batch that has requested reports, and answeredIndex the latest that the whole subtree has answered.
 	requestIndex, answeredIndex uint64
-	recipients                  []recipient
-	hasNews                     bool
-	deadline                    time.Duration
+	// confirmationIndex is requestIndex without the writer's heartbeats, which ask nothing of mirrors.
+	confirmationIndex uint64
+	recipients        []recipient
+	hasNews           bool
+	deadline          time.Duration
 }
 
 type childReport struct {
@@ -59,6 +65,9 @@ func (a *Aggregator) ObserveRequest(location Location, index uint64, now time.Du
 	a.recipients = slices.DeleteFunc(a.recipients, func(r recipient) bool { return r.location == location || now >= r.expiryTime })
 	a.recipients = append(a.recipients, recipient{location: location, requestIndex: index, expiryTime: now + recipientTimeout})
 	a.requestIndex = index
+	if location != AllVoters {
+		a.confirmationIndex = index
+	}
 	a.markNews(now)
 }
 
@@ -68,6 +77,17 @@ func (a *Aggregator) SetPosition(position batch.Position, now time.Duration) {
 		a.markNews(now)
 	}
 	a.own = position
+}
+
+// SetLessorPosition records the position of the node's mirrors, or nil, and takes ownership of it.
+func (a *Aggregator) SetLessorPosition(position *peerpb.LessorPosition, now time.Duration) {
+	if position != nil {
+		position.MemberId = a.memberID
+		if sumLessorProgress(position, a.confirmationIndex) != sumLessorProgress(a.ownLessor, a.confirmationIndex) {
+			a.markNews(now)
+		}
+	}
+	a.ownLessor = position
 }
 
 // ObserveChild replaces a child's report. It drops one that has come around a cycle, as the tree can have while it changes.
@@ -107,7 +127,11 @@ func (a *Aggregator) TakeReport(now time.Duration) *peerpb.FleetReport {
 	a.hasNews, a.answeredIndex = false, answeredIndex
 	report := &peerpb.FleetReport{SenderId: a.memberID, RequestIndex: answeredIndex}
 	addPosition(report, &peerpb.ConfirmedPosition{Index: a.own.Index, Cursor: a.own.Cursor, MemberIds: a.encodedID})
+	if a.ownLessor != nil {
+		report.LessorPositions = append(report.LessorPositions, a.ownLessor)
+	}
 	for _, child := range a.children {
+		report.LessorPositions = append(report.LessorPositions, child.LessorPositions...)
 		for _, position := range child.Positions {
 			addPosition(report, position)
 		}
@@ -129,7 +153,13 @@ func addPosition(report *peerpb.FleetReport, added *peerpb.ConfirmedPosition) {
 func (a *Aggregator) TakeRecipients(report *peerpb.FleetReport, now time.Duration) (locations []Location) {
 	for i := range a.recipients {
 		r := &a.recipients[i]
-		if progress := sumProgress(report, r.requestIndex); now < r.expiryTime && progress != r.sentProgress {
+		progress := sumProgress(report, r.requestIndex)
+		if r.location != AllVoters {
+			for _, position := range report.LessorPositions {
+				progress += sumLessorProgress(position, r.requestIndex)
+			}
+		}
+		if now < r.expiryTime && progress != r.sentProgress {
 			r.sentProgress, locations = progress, append(locations, r.location)
 		}
 	}
@@ -140,6 +170,17 @@ func (a *Aggregator) TakeRecipients(report *peerpb.FleetReport, now time.Duratio
 func sumProgress(report *peerpb.FleetReport, requestIndex uint64) (sum uint64) {
 	for _, position := range report.Positions {
 		sum += uint64(len(position.MemberIds)) * min(position.Index, requestIndex)
+	}
+	return sum
+}
+
+// sumLessorProgress is sumProgress for the mirrors of one lessor. position may be nil.
+func sumLessorProgress(position *peerpb.LessorPosition, requestIndex uint64) uint64 {
+	sum := min(position.GetIndex(), requestIndex)
+	for _, lagging := range position.GetLagging() {
+		if lagging.Index < requestIndex {
+			sum += xxh3.HashSeed(lagging.Prefix, lagging.Index)
+		}
 	}
 	return sum
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // Target is what a confirmation waits for.
@@ -14,6 +16,8 @@ type Target struct {
 	Regions []string
 	// AcceptsExpired is for a caller that sees Result.ExpiredCount. For any other, an expired member is a failure.
 	AcceptsExpired bool
+	// Keys, unless it is nil, selects the mirrors that count: those that hold one of the keys. Every member counts in any case.
+	Keys *kv.RangeSet
 }
 
 type memberStatus uint8
@@ -38,6 +42,8 @@ type Confirmation struct {
 	expired *expiredTable
 	// settledCount is the number of leading members that are not selected or not unconfirmed.
 	settledCount int
+	// lessors are the rows at the start too, without the leading ones whose mirrors have confirmed. A later lessor has passed the target.
+	lessors []*slot
 }
 
 // NewConfirmation starts a confirmation at the head of table, which must have reached target.
@@ -45,7 +51,7 @@ func NewConfirmation(target Target, table *PositionTable, now time.Duration) *Co
 	if table.head.Index < target.Index || table.head.Cursor < target.Cursor {
 		panic(fmt.Sprintf("head %v is before the target %+v of a confirmation", table.head.Position, target))
 	}
-	return &Confirmation{target: target, startTime: now, members: table.members, expired: table.getExpired()}
+	return &Confirmation{target: target, startTime: now, members: table.members, expired: table.getExpired(), lessors: table.lessors.slots}
 }
 
 // selectsMember is true for a placeholder without a region, whose nodes may be in any.
@@ -61,7 +67,10 @@ func (c *Confirmation) IsComplete(now time.Duration) bool {
 			return false
 		}
 	}
-	return true
+	for len(c.lessors) > 0 && !c.waitsForLessor(c.lessors[0], now) {
+		c.lessors = c.lessors[1:]
+	}
+	return len(c.lessors) == 0
 }
 
 func (c *Confirmation) getStatus(m member, now time.Duration) memberStatus {
@@ -81,8 +90,13 @@ func (c *Confirmation) hasConfirmed(reported *record) bool {
 	return reported.index >= max(c.target.Index, 1) && reported.cursor >= c.target.Cursor
 }
 
-// getBlocker returns the member that the last IsComplete has stopped at, if that returned false.
-func (c *Confirmation) getBlocker() *slot { return c.members[c.settledCount].slot }
+// getBlocker returns the member or lessor that the last IsComplete has stopped at, if that returned false.
+func (c *Confirmation) getBlocker() *slot {
+	if c.settledCount == len(c.members) {
+		return c.lessors[0]
+	}
+	return c.members[c.settledCount].slot
+}
 
 // GetResult returns the status of every selected member. settings are the current ones.
 func (c *Confirmation) GetResult(settings Settings, now time.Duration) Result {
@@ -98,6 +112,7 @@ func (c *Confirmation) GetResult(settings Settings, now time.Duration) Result {
 		}
 		result.addMember(m.Entry, status)
 	}
+	c.addUnconfirmedLessors(&result, now)
 	for _, expired := range c.expired.selectResults(c.target.Regions) {
 		lacksBound = lacksBound || len(expired.Unconfirmed) > 0
 		result.addResult(expired)

@@ -34,6 +34,7 @@ type PositionTable struct {
 	// records is keyed by owner, then by process ID.
 	records map[string]map[uint64]*record
 	expired *expiredTable
+	lessors lessorTable
 
 	earlyReports    []earlyReport
 	earlyReportSize int
@@ -58,6 +59,9 @@ type slot struct {
 // record holds what one process has reported.
 type record struct {
 	index, cursor uint64
+	// lagging is that of a lessor's report. updateCount counts the reports that may have changed it or index.
+	lagging     []*peerpb.LaggingPrefix
+	updateCount uint64
 	// servesStale is that field of an earlier release's entry. Such a member advances only when a confirmation makes it sync.
 	servesStale bool
 	// These date the last advance. A report is no evidence, since a parent repeats that of a child which is paused.
@@ -73,8 +77,14 @@ type member struct {
 
 type earlyReport struct {
 	owner    string
-	position *peerpb.ConfirmedPosition
+	position reportedPosition
 	deadline time.Duration
+}
+
+// reportedPosition is a *peerpb.ConfirmedPosition or a *peerpb.LessorPosition.
+type reportedPosition interface {
+	GetIndex() uint64
+	SizeVT() int
 }
 
 // MayMergeReports reports whether a parent may merge the reports of a child into its own, given their owners.
@@ -91,11 +101,12 @@ func (t *PositionTable) ObserveHead(head *store.Head, now time.Duration) {
 	if previous == nil || previous.State.GetRows(clusterstate.Roster) != head.State.GetRows(clusterstate.Roster) {
 		t.updateSlots(previous, now)
 	}
+	t.lessors.observeState(head.State, t.heartbeatCount, now)
 	t.earlyReports = slices.DeleteFunc(t.earlyReports, func(early earlyReport) bool {
 		if now < early.deadline {
 			t.recordPosition(early.owner, early.position, now)
 		}
-		isDone := now >= early.deadline || early.position.Index <= head.Index
+		isDone := now >= early.deadline || early.position.GetIndex() <= head.Index
 		if isDone {
 			t.earlyReportSize -= early.position.SizeVT()
 		}
@@ -176,17 +187,33 @@ func getDeparture(entry Entry, previous, state *clusterstate.State) memberStatus
 // ObserveReport records the positions of the members that owner has registered. ObserveHead must precede it.
 func (t *PositionTable) ObserveReport(report *peerpb.FleetReport, owner string, now time.Duration) {
 	for _, position := range report.Positions {
-		t.recordPosition(owner, position, now)
-		size := position.SizeVT()
-		if position.Index > t.head.Index && t.earlyReportSize+size <= maxEarlyReportSize {
-			t.earlyReports = append(t.earlyReports, earlyReport{owner, position, now + earlyReportTimeout})
-			t.earlyReportSize += size
-		}
+		t.observePosition(owner, position, now)
+	}
+	for _, position := range report.LessorPositions {
+		t.observePosition(owner, position, now)
 	}
 }
 
-// recordPosition credits no member with a batch that this node does not have, which may not exist yet.
-func (t *PositionTable) recordPosition(owner string, position *peerpb.ConfirmedPosition, now time.Duration) {
+func (t *PositionTable) observePosition(owner string, position reportedPosition, now time.Duration) {
+	t.recordPosition(owner, position, now)
+	size := position.SizeVT()
+	if position.GetIndex() > t.head.Index && t.earlyReportSize+size <= maxEarlyReportSize {
+		t.earlyReports = append(t.earlyReports, earlyReport{owner, position, now + earlyReportTimeout})
+		t.earlyReportSize += size
+	}
+}
+
+// recordPosition credits no process with a batch that this node does not have, which may not exist yet.
+func (t *PositionTable) recordPosition(owner string, position reportedPosition, now time.Duration) {
+	switch position := position.(type) {
+	case *peerpb.ConfirmedPosition:
+		t.recordMembers(owner, position, now)
+	case *peerpb.LessorPosition:
+		t.lessors.recordPosition(owner, position, t.head.Position)
+	}
+}
+
+func (t *PositionTable) recordMembers(owner string, position *peerpb.ConfirmedPosition, now time.Duration) {
 	index, cursor := min(position.Index, t.head.Index), min(position.Cursor, t.head.Cursor)
 	records := t.records[owner]
 	for ids := position.MemberIds; len(ids) >= memberIDSize; ids = ids[memberIDSize:] {
@@ -194,6 +221,7 @@ func (t *PositionTable) recordPosition(owner string, position *peerpb.ConfirmedP
 		case reported == nil:
 		case index > reported.index:
 			reported.index, reported.cursor = index, cursor
+			reported.updateCount++
 			t.markActive(reported, now)
 		case reported.servesStale:
 			t.markActive(reported, now)

@@ -31,6 +31,7 @@ func (a *Agent) KeepRegistered(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { a.runFormerRemovals(ctx) })
+	tasks.Go(func() { a.keepLessorRows(ctx) })
 	for ctx.Err() == nil {
 		changed, head := a.options.Store.GetChangeChannel(), a.options.Store.GetHead()
 		bound := a.rows.resolveRows(head).GetShortestBound()
@@ -139,6 +140,7 @@ func (a *Agent) Deregister(ctx context.Context) {
 	removals.Go(func() error { return a.removeOwnEntry(ctx) })
 	removals.Go(func() error { return a.removeFormerEntries(ctx, false) })
 	removals.Go(func() error { return a.revertUnresolvedRegistration(ctx) })
+	removals.Go(func() error { return a.submitLessorUpdate(ctx) })
 	if err := removals.Wait(); err != nil {
 		a.options.Logger.Warn("unless its removal was saved, the node stays in the roster until it starts again or expires", "error", err)
 	}

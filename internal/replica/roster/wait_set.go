@@ -20,8 +20,9 @@ type waitSet struct {
 
 type waitGroup struct {
 	waits map[*wait]struct{}
-	// index is the position of the member at the group's last review.
-	index uint64
+	// record and its updateCount are those of the member at the group's last review.
+	updateCount uint64
+	record      *record
 }
 
 type wait struct {
@@ -44,7 +45,7 @@ func (s *waitSet) addWait(confirmation *Confirmation) *wait {
 func (s *waitSet) addToGroup(w *wait) {
 	w.blocker = w.getBlocker()
 	if s.groups[w.blocker] == nil {
-		s.groups[w.blocker] = &waitGroup{waits: map[*wait]struct{}{}, index: w.blocker.record.index}
+		s.groups[w.blocker] = &waitGroup{waits: map[*wait]struct{}{}, updateCount: w.blocker.record.updateCount, record: w.blocker.record}
 	}
 	s.groups[w.blocker].waits[w] = struct{}{}
 }
@@ -65,7 +66,7 @@ func (s *waitSet) removeWait(w *wait) {
 func (s *waitSet) reviewChanged(now time.Duration) {
 	var changed []*slot
 	for blocker, group := range s.groups {
-		if blocker.record.index != group.index || blocker.departure != statusUnconfirmed {
+		if blocker.record != group.record || blocker.record.updateCount != group.updateCount || blocker.departure != statusUnconfirmed {
 			changed = append(changed, blocker)
 		}
 	}
@@ -80,7 +81,7 @@ func (s *waitSet) reviewAll(now time.Duration) {
 func (s *waitSet) reviewGroups(blockers []*slot, now time.Duration) {
 	for _, blocker := range blockers {
 		group := s.groups[blocker]
-		group.index = blocker.record.index
+		group.record, group.updateCount = blocker.record, blocker.record.updateCount
 		for w := range group.waits {
 			switch {
 			case w.IsComplete(now):

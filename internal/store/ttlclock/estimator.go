@@ -140,6 +140,15 @@ func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.TTLTimes
 // EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now.
 // It ends a key once the lower bound has reached its deadline, or an upper bound within maxEarlyExpiry of that.
 func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.TTLTimestamp {
+	bounds := e.GetInterval(now, head)
+	if bounds.Uncertainty < maxEarlyExpiry {
+		return lease.TTLTimestamp{Time: bounds.Time + bounds.Uncertainty, IsLowerBound: bounds.IsLowerBound}
+	}
+	return bounds
+}
+
+// GetInterval is EstimateBounds with both bounds as they are. Uncertainty is negative if they cross, as rounding allows.
+func (e *Estimator) GetInterval(now time.Duration, head *store.Head) lease.TTLTimestamp {
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
 	uptime, _ := e.bestArrival.Load().projectUptime(now, head, downtime)
 	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
@@ -147,9 +156,6 @@ func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.TT
 		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}
 	}
 	upper := sample.projectClock(now, head, downtime)
-	if upper.Time-lower < maxEarlyExpiry {
-		return upper
-	}
 	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}
 }
 

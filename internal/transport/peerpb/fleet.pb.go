@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RosterEntry is the value of a row of the roster, or of the table of expired members. The key is the member's roster.Location.
+// RosterEntry is the value of a row of the roster, or of the table of expired members or of lessors. In the first two, the key is the member's roster.Location.
 type RosterEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and odd for each start of a process. An eviction clears the lowest bit, so that a process of
@@ -296,10 +296,12 @@ type FleetReport struct {
 	// The sender and all its children have answered the report requests up to this batch.
 	RequestIndex uint64 `protobuf:"varint,2,opt,name=request_index,json=requestIndex,proto3" json:"request_index,omitempty"`
 	// The recipient is the sender's parent, and merges this report into its own.
-	IsForParent   bool                 `protobuf:"varint,3,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"`
-	Positions     []*ConfirmedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForParent bool                 `protobuf:"varint,3,opt,name=is_for_parent,json=isForParent,proto3" json:"is_for_parent,omitempty"`
+	Positions   []*ConfirmedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	// One for each of those nodes that is a lessor.
+	LessorPositions []*LessorPosition `protobuf:"bytes,5,rep,name=lessor_positions,json=lessorPositions,proto3" json:"lessor_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FleetReport) Reset() {
@@ -360,6 +362,144 @@ func (x *FleetReport) GetPositions() []*ConfirmedPosition {
 	return nil
 }
 
+func (x *FleetReport) GetLessorPositions() []*LessorPosition {
+	if x != nil {
+		return x.LessorPositions
+	}
+	return nil
+}
+
+// LessorPosition says that no mirror with a lease from one process ever again answers a read of a
+// key from before a batch, apart from the keys that have a lagging prefix.
+type LessorPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Lagging       []*LaggingPrefix       `protobuf:"bytes,4,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LessorPosition) Reset() {
+	*x = LessorPosition{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LessorPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LessorPosition) ProtoMessage() {}
+
+func (x *LessorPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LessorPosition.ProtoReflect.Descriptor instead.
+func (*LessorPosition) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LessorPosition) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *LessorPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LessorPosition) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *LessorPosition) GetLagging() []*LaggingPrefix {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+// LaggingPrefix gives the earlier batch for which a LessorPosition holds for the keys with prefix.
+type LaggingPrefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaggingPrefix) Reset() {
+	*x = LaggingPrefix{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingPrefix) ProtoMessage() {}
+
+func (x *LaggingPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingPrefix.ProtoReflect.Descriptor instead.
+func (*LaggingPrefix) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LaggingPrefix) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *LaggingPrefix) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LaggingPrefix) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 // ConfirmedPosition names members that never again answer a read from before a batch.
 type ConfirmedPosition struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +513,7 @@ type ConfirmedPosition struct {
 
 func (x *ConfirmedPosition) Reset() {
 	*x = ConfirmedPosition{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +525,7 @@ func (x *ConfirmedPosition) String() string {
 func (*ConfirmedPosition) ProtoMessage() {}
 
 func (x *ConfirmedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +538,7 @@ func (x *ConfirmedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedPosition.ProtoReflect.Descriptor instead.
 func (*ConfirmedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmedPosition) GetIndex() uint64 {
@@ -430,7 +570,7 @@ type SendReportsResponse struct {
 
 func (x *SendReportsResponse) Reset() {
 	*x = SendReportsResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +582,7 @@ func (x *SendReportsResponse) String() string {
 func (*SendReportsResponse) ProtoMessage() {}
 
 func (x *SendReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +595,7 @@ func (x *SendReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendReportsResponse.ProtoReflect.Descriptor instead.
 func (*SendReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 type ListMembersRequest struct {
@@ -468,7 +608,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +620,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +633,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListMembersRequest) GetMemberIds() []uint64 {
@@ -518,7 +658,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +670,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +683,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListMembersResponse) GetIndex() uint64 {
@@ -590,7 +730,7 @@ type FleetMember struct {
 
 func (x *FleetMember) Reset() {
 	*x = FleetMember{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +742,7 @@ func (x *FleetMember) String() string {
 func (*FleetMember) ProtoMessage() {}
 
 func (x *FleetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +755,7 @@ func (x *FleetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetMember.ProtoReflect.Descriptor instead.
 func (*FleetMember) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FleetMember) GetEntry() *RosterEntry {
@@ -668,7 +808,7 @@ type RemoveMembersRequest struct {
 
 func (x *RemoveMembersRequest) Reset() {
 	*x = RemoveMembersRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +820,7 @@ func (x *RemoveMembersRequest) String() string {
 func (*RemoveMembersRequest) ProtoMessage() {}
 
 func (x *RemoveMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +833,7 @@ func (x *RemoveMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMembersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveMembersRequest) GetNames() []string {
@@ -735,7 +875,7 @@ type RemoveMembersResponse struct {
 
 func (x *RemoveMembersResponse) Reset() {
 	*x = RemoveMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +887,7 @@ func (x *RemoveMembersResponse) String() string {
 func (*RemoveMembersResponse) ProtoMessage() {}
 
 func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +900,7 @@ func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMembersResponse) GetRemovedNames() []string {
@@ -788,7 +928,7 @@ type SetMaxStalenessRequest struct {
 
 func (x *SetMaxStalenessRequest) Reset() {
 	*x = SetMaxStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +940,7 @@ func (x *SetMaxStalenessRequest) String() string {
 func (*SetMaxStalenessRequest) ProtoMessage() {}
 
 func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +953,7 @@ func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
@@ -842,7 +982,7 @@ type SetPrefixStalenessRequest struct {
 
 func (x *SetPrefixStalenessRequest) Reset() {
 	*x = SetPrefixStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +994,7 @@ func (x *SetPrefixStalenessRequest) String() string {
 func (*SetPrefixStalenessRequest) ProtoMessage() {}
 
 func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1007,7 @@ func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefixStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetPrefixStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetPrefixStalenessRequest) GetPrefix() []byte {
@@ -901,7 +1041,7 @@ type SetMaxStalenessResponse struct {
 
 func (x *SetMaxStalenessResponse) Reset() {
 	*x = SetMaxStalenessResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1053,7 @@ func (x *SetMaxStalenessResponse) String() string {
 func (*SetMaxStalenessResponse) ProtoMessage() {}
 
 func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1066,7 @@ func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaxStalenessResponse) GetPendingNames() []string {
@@ -947,7 +1087,7 @@ type SetMemberTimeoutRequest struct {
 
 func (x *SetMemberTimeoutRequest) Reset() {
 	*x = SetMemberTimeoutRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1099,7 @@ func (x *SetMemberTimeoutRequest) String() string {
 func (*SetMemberTimeoutRequest) ProtoMessage() {}
 
 func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1112,7 @@ func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
@@ -997,7 +1137,7 @@ type SetMemberTimeoutResponse struct {
 
 func (x *SetMemberTimeoutResponse) Reset() {
 	*x = SetMemberTimeoutResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1149,7 @@ func (x *SetMemberTimeoutResponse) String() string {
 func (*SetMemberTimeoutResponse) ProtoMessage() {}
 
 func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1162,7 @@ func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutResponse.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 type AllowRejoinRequest struct {
@@ -1035,7 +1175,7 @@ type AllowRejoinRequest struct {
 
 func (x *AllowRejoinRequest) Reset() {
 	*x = AllowRejoinRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1187,7 @@ func (x *AllowRejoinRequest) String() string {
 func (*AllowRejoinRequest) ProtoMessage() {}
 
 func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1200,7 @@ func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinRequest.ProtoReflect.Descriptor instead.
 func (*AllowRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AllowRejoinRequest) GetClusterId() string {
@@ -1078,7 +1218,7 @@ type AllowRejoinResponse struct {
 
 func (x *AllowRejoinResponse) Reset() {
 	*x = AllowRejoinResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1230,7 @@ func (x *AllowRejoinResponse) String() string {
 func (*AllowRejoinResponse) ProtoMessage() {}
 
 func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1243,7 @@ func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinResponse.ProtoReflect.Descriptor instead.
 func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 type ForwardRegistrationRequest struct {
@@ -1116,7 +1256,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1268,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1281,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1166,7 +1306,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1318,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1331,7 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
@@ -1223,12 +1363,22 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\"[\n" +
 	"\fPrefixBounds\x125\n" +
 	"\x06bounds\x18\x01 \x03(\v2\x1d.tidemark.peer.v1.PrefixBoundR\x06bounds\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xb6\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x02\n" +
 	"\vFleetReport\x12\x1b\n" +
 	"\tsender_id\x18\x01 \x01(\x06R\bsenderId\x12#\n" +
 	"\rrequest_index\x18\x02 \x01(\x04R\frequestIndex\x12\"\n" +
 	"\ris_for_parent\x18\x03 \x01(\bR\visForParent\x12A\n" +
-	"\tpositions\x18\x04 \x03(\v2#.tidemark.peer.v1.ConfirmedPositionR\tpositions\"`\n" +
+	"\tpositions\x18\x04 \x03(\v2#.tidemark.peer.v1.ConfirmedPositionR\tpositions\x12K\n" +
+	"\x10lessor_positions\x18\x05 \x03(\v2 .tidemark.peer.v1.LessorPositionR\x0flessorPositions\"\x96\x01\n" +
+	"\x0eLessorPosition\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x129\n" +
+	"\alagging\x18\x04 \x03(\v2\x1f.tidemark.peer.v1.LaggingPrefixR\alagging\"U\n" +
+	"\rLaggingPrefix\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"`\n" +
 	"\x11ConfirmedPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
@@ -1305,64 +1455,68 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
 	(*PrefixBounds)(nil),                // 2: tidemark.peer.v1.PrefixBounds
 	(*FleetReport)(nil),                 // 3: tidemark.peer.v1.FleetReport
-	(*ConfirmedPosition)(nil),           // 4: tidemark.peer.v1.ConfirmedPosition
-	(*SendReportsResponse)(nil),         // 5: tidemark.peer.v1.SendReportsResponse
-	(*ListMembersRequest)(nil),          // 6: tidemark.peer.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),         // 7: tidemark.peer.v1.ListMembersResponse
-	(*FleetMember)(nil),                 // 8: tidemark.peer.v1.FleetMember
-	(*RemoveMembersRequest)(nil),        // 9: tidemark.peer.v1.RemoveMembersRequest
-	(*RemoveMembersResponse)(nil),       // 10: tidemark.peer.v1.RemoveMembersResponse
-	(*SetMaxStalenessRequest)(nil),      // 11: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetPrefixStalenessRequest)(nil),   // 12: tidemark.peer.v1.SetPrefixStalenessRequest
-	(*SetMaxStalenessResponse)(nil),     // 13: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),     // 14: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil),    // 15: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),          // 16: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),         // 17: tidemark.peer.v1.AllowRejoinResponse
-	(*ForwardRegistrationRequest)(nil),  // 18: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 19: tidemark.peer.v1.ForwardRegistrationResponse
-	(*CommandHeader)(nil),               // 20: tidemark.peer.v1.CommandHeader
-	(*StateUpdate)(nil),                 // 21: tidemark.peer.v1.StateUpdate
+	(*LessorPosition)(nil),              // 4: tidemark.peer.v1.LessorPosition
+	(*LaggingPrefix)(nil),               // 5: tidemark.peer.v1.LaggingPrefix
+	(*ConfirmedPosition)(nil),           // 6: tidemark.peer.v1.ConfirmedPosition
+	(*SendReportsResponse)(nil),         // 7: tidemark.peer.v1.SendReportsResponse
+	(*ListMembersRequest)(nil),          // 8: tidemark.peer.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 9: tidemark.peer.v1.ListMembersResponse
+	(*FleetMember)(nil),                 // 10: tidemark.peer.v1.FleetMember
+	(*RemoveMembersRequest)(nil),        // 11: tidemark.peer.v1.RemoveMembersRequest
+	(*RemoveMembersResponse)(nil),       // 12: tidemark.peer.v1.RemoveMembersResponse
+	(*SetMaxStalenessRequest)(nil),      // 13: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetPrefixStalenessRequest)(nil),   // 14: tidemark.peer.v1.SetPrefixStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 15: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 16: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 17: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 18: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 19: tidemark.peer.v1.AllowRejoinResponse
+	(*ForwardRegistrationRequest)(nil),  // 20: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 21: tidemark.peer.v1.ForwardRegistrationResponse
+	(*CommandHeader)(nil),               // 22: tidemark.peer.v1.CommandHeader
+	(*StateUpdate)(nil),                 // 23: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
 	1,  // 1: tidemark.peer.v1.PrefixBounds.bounds:type_name -> tidemark.peer.v1.PrefixBound
-	4,  // 2: tidemark.peer.v1.FleetReport.positions:type_name -> tidemark.peer.v1.ConfirmedPosition
-	8,  // 3: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
-	8,  // 4: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
-	0,  // 5: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	20, // 6: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	20, // 7: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	20, // 8: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	20, // 9: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	21, // 10: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
-	3,  // 11: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	6,  // 12: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	18, // 13: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	9,  // 14: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	11, // 15: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	12, // 16: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	14, // 17: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	16, // 18: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	5,  // 19: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	7,  // 20: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	19, // 21: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	10, // 22: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	13, // 23: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	13, // 24: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	15, // 25: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	17, // 26: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: tidemark.peer.v1.FleetReport.positions:type_name -> tidemark.peer.v1.ConfirmedPosition
+	4,  // 3: tidemark.peer.v1.FleetReport.lessor_positions:type_name -> tidemark.peer.v1.LessorPosition
+	5,  // 4: tidemark.peer.v1.LessorPosition.lagging:type_name -> tidemark.peer.v1.LaggingPrefix
+	10, // 5: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
+	10, // 6: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
+	0,  // 7: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
+	22, // 8: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	22, // 9: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	22, // 10: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	22, // 11: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	23, // 12: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 13: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	8,  // 14: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	20, // 15: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	11, // 16: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	13, // 17: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	14, // 18: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	16, // 19: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	18, // 20: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	7,  // 21: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	9,  // 22: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	21, // 23: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	12, // 24: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	15, // 25: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	15, // 26: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	17, // 27: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	19, // 28: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1378,7 +1532,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,6 +19,12 @@ func AuthorizeUpdate(cluster batch.Cluster, sender identity.Client, update *peer
 	}
 	owner := peerpb.FormatOwner(sender)
 	for _, change := range peerpb.DecodeStateRows(update.Changes) {
+		if change.Table == clusterstate.Lessors {
+			if !mayChangeLessor(cluster, owner, change) {
+				return fmt.Errorf("%w: %v may only add and remove lessors of its own name, in format version 4", access.ErrDenied, sender)
+			}
+			continue
+		}
 		// An expired member keeps its location, or the next member to expire there would replace its row.
 		for _, table := range clusterstate.MemberTables {
 			if !IsWritableBy(peerpb.DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)), owner) {
@@ -34,6 +40,11 @@ func AuthorizeUpdate(cluster batch.Cluster, sender identity.Client, update *peer
 		}
 	}
 	return nil
+}
+
+func mayChangeLessor(cluster batch.Cluster, owner string, change clusterstate.Change) bool {
+	current, next := peerpb.DecodeRosterEntry(cluster.State.GetRows(change.Table).GetValue(change.Key)), peerpb.DecodeRosterEntry(change.Value)
+	return cluster.GetFeatures().HasMirrorLeases && IsWritableBy(current, owner) && (next == nil || next.Owner == owner && next.MemberId%2 == 1)
 }
 
 // IsWritableBy reports whether a replica whose peerpb.FormatOwner is owner may replace or remove entry, which may be nil.
