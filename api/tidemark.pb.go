@@ -4223,8 +4223,9 @@ type MirrorRecord struct {
 	// Only outside a snapshot, and with accept_deltas: the value as a delta against the key's previous value, staged or
 	// committed. If the result does not have value_checksum, the mirror starts a new stream.
 	Delta []byte `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
-	// With delta, the CRC-32 of the value.
+	// With delta, the CRC-32 and the size of the value.
 	ValueChecksum uint32 `protobuf:"fixed32,7,opt,name=value_checksum,json=valueChecksum,proto3" json:"value_checksum,omitempty"`
+	ValueSize     uint32 `protobuf:"varint,12,opt,name=value_size,json=valueSize,proto3" json:"value_size,omitempty"`
 	// As in Record, but lease is 0 for a key without one.
 	CreateVersion uint64 `protobuf:"varint,8,opt,name=create_version,json=createVersion,proto3" json:"create_version,omitempty"`
 	PutCount      uint64 `protobuf:"varint,9,opt,name=put_count,json=putCount,proto3" json:"put_count,omitempty"`
@@ -4310,6 +4311,13 @@ func (x *MirrorRecord) GetDelta() []byte {
 func (x *MirrorRecord) GetValueChecksum() uint32 {
 	if x != nil {
 		return x.ValueChecksum
+	}
+	return 0
+}
+
+func (x *MirrorRecord) GetValueSize() uint32 {
+	if x != nil {
+		return x.ValueSize
 	}
 	return 0
 }
@@ -4880,7 +4888,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
 	"lineage_id\x18\x02 \x01(\tR\tlineageId\x12\x1b\n" +
-	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xe0\x02\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xff\x02\n" +
 	"\fMirrorRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4888,7 +4896,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\x05 \x01(\bR\tunchanged\x12\x14\n" +
 	"\x05delta\x18\x06 \x01(\fR\x05delta\x12%\n" +
-	"\x0evalue_checksum\x18\a \x01(\aR\rvalueChecksum\x12%\n" +
+	"\x0evalue_checksum\x18\a \x01(\aR\rvalueChecksum\x12\x1d\n" +
+	"\n" +
+	"value_size\x18\f \x01(\rR\tvalueSize\x12%\n" +
 	"\x0ecreate_version\x18\b \x01(\x04R\rcreateVersion\x12\x1b\n" +
 	"\tput_count\x18\t \x01(\x04R\bputCount\x12\x14\n" +
 	"\x05lease\x18\n" +

@@ -3557,6 +3557,11 @@ func (m *MirrorRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValueSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSize))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.TtlDeadlineMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TtlDeadlineMs))
 		i--
@@ -5226,6 +5231,9 @@ func (m *MirrorRecord) SizeVT() (n int) {
 	}
 	if m.TtlDeadlineMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TtlDeadlineMs))
+	}
+	if m.ValueSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14679,6 +14687,25 @@ func (m *MirrorRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TtlDeadlineMs = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueSize", wireType)
+			}
+			m.ValueSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
