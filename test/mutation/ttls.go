@@ -77,7 +77,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: end a key by an upper bound that is far from the lower one",
-		[]edit{{estimatorFile, "upper.Time-lower < maxEarlyExpiry", "true"}},
+		[]edit{{estimatorFile, "bounds.Uncertainty < maxEarlyExpiry", "true"}},
 		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",
 	},
 	{
