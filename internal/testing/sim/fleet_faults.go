@@ -104,7 +104,7 @@ func (p *process) submitRemoval(request *peerpb.RemoveMembersRequest) {
 	positions, now := p.getPositions(), p.GetElapsed()
 	liveness := roster.NewConfirmation(roster.Target{Index: p.store.GetHead().Index}, positions, now)
 	plan, err := positions.PlanRemoval(roster.Removal{RemoveMembersRequest: request, Liveness: liveness}, now, p.sim.random)
-	if err == nil && len(plan.Update.Expected) > 0 {
+	if err == nil && len(plan.RemovedNames)+len(plan.PendingNames) > 0 {
 		p.submitUpdates(plan.Update)
 	}
 }
