@@ -76,7 +76,7 @@ func measureBatches(name string, values [][]byte, authorCount int, compressValue
 			startedAt := time.Now()
 			packed := uncached.Pack()
 			packedAt := time.Now()
-			if _, err := batch.Unpack(packed); err != nil {
+			if _, err := batch.Unpack(packed, nil); err != nil {
 				log.Fatal(err)
 			}
 			packDuration, unpackDuration = packDuration+packedAt.Sub(startedAt), unpackDuration+time.Since(packedAt)

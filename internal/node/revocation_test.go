@@ -103,7 +103,7 @@ func TestOpenStreamsCarryNoWriteAfterTheRevocation(t *testing.T) {
 	for _, receiveGroup := range subscriptions {
 		for group, err := receiveGroup(); err == nil; group, err = receiveGroup() {
 			for _, data := range group.Batches {
-				received, err := batch.Unpack(data)
+				received, err := batch.Unpack(data, nil)
 				require.NoError(t, err)
 				require.Less(t, received.GetPosition().Cursor, cursor)
 			}

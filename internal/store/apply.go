@@ -49,6 +49,7 @@ func (a *applier) Apply(b batch.Batch) error {
 	if err := a.verifyBatch(b); err != nil {
 		return err
 	}
+	a.deltaCache.addBatch(b)
 	a.applyBatch(b, a.buffers.bufferBatch(b))
 	a.changed.Broadcast()
 	a.getBatchSignal(b.GetIndex()).Broadcast()

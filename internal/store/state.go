@@ -27,6 +27,7 @@ type state struct {
 	readPin      readPin
 	archivePin   archivePin
 	valueCache   valueCache
+	deltaCache   deltaCache
 	// closed is set under the mutex of every role that writes.
 	closed atomic.Bool
 
@@ -70,6 +71,7 @@ func (s *state) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 		retainedEnd:   s.retainedRequests.GetEnd(),
 	})
 	clear(s.pins)
+	s.deltaCache.removeBatches()
 	s.lacksRequests = false
 	s.publishHead(snapshot.ClusterID)
 }

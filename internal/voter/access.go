@@ -118,6 +118,6 @@ func (v *Voter) newAppendDecoder(ctx context.Context) func(*peerpb.VoterAppend) 
 		if v.options.Permissions.CheckConsensusPeer(sender) != nil {
 			return nil, errDropped
 		}
-		return decodeAppend(message)
+		return decodeAppend(message, v.readBase)
 	}
 }

@@ -89,8 +89,8 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 	}, nil
 }
 
-func decodeAppend(m *peerpb.VoterAppend) (consensus.Message, error) {
-	b, err := batch.UnpackForRelay(m.Batch)
+func decodeAppend(m *peerpb.VoterAppend, readBase batch.BaseReader) (consensus.Message, error) {
+	b, err := batch.UnpackForRelay(m.Batch, readBase)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ type Builder struct {
 	unixNanoseconds int64
 	// entries and stateChanges are reused for every batch; Seal copies them.
 	entries, stateChanges []byte
+	// deltas has the open batch's, with offsets in entries.
+	deltas []replacement
 	// hashInput is a buffer that Seal reuses.
 	hashInput []byte
 }
@@ -35,7 +37,9 @@ type Change struct {
 	kv.Record
 	// CompressedValue, if not nil, is stored in place of Value.
 	CompressedValue []byte
-	Previous        kv.Metadata
+	// Delta, if not zero, is sent in place of the value. It needs FormatVersion4.
+	Delta    Delta
+	Previous kv.Metadata
 }
 
 // NewBuilder returns a builder whose first batch follows previous, in the latest format and without cluster state.
@@ -124,6 +128,9 @@ func (b *Builder) AppendEntry(entry Entry, changes []Change) {
 	for i := range changes {
 		change := &changes[i]
 		buffer = appendMutation(buffer, change)
+		if change.Exists() && change.Delta.BaseVersion != 0 && b.cluster.FormatVersion >= FormatVersion4 {
+			b.deltas = append(b.deltas, replacement{len(buffer) - len(change.getStoredValue()), change.Delta.encodeStored()})
+		}
 		b.digest += kv.HashRecord(change.Key, change.Metadata) - kv.HashRecord(change.Key, change.Previous)
 	}
 	binary.LittleEndian.PutUint32(buffer[sizeFieldOffset:], uint32(len(buffer)-sizeFieldOffset-4))
@@ -176,10 +183,14 @@ func appendMutation(buffer []byte, change *Change) []byte {
 	buffer = AppendPutCount(buffer, change.PutCount, change.Lease)
 	buffer = binary.LittleEndian.AppendUint64(buffer, change.ValueHash)
 	buffer = binary.AppendUvarint(buffer, uint64(len(change.Value)))
-	if change.CompressedValue != nil {
-		return wire.AppendSized(buffer, change.CompressedValue)
+	return wire.AppendSized(buffer, change.getStoredValue())
+}
+
+func (c *Change) getStoredValue() []byte {
+	if c.CompressedValue != nil {
+		return c.CompressedValue
 	}
-	return wire.AppendSized(buffer, change.Value)
+	return c.Value
 }
 
 // Seal returns the open batch, with membership if that is not nil, and opens the next one.
@@ -211,6 +222,11 @@ func (b *Builder) Seal(membership *Membership) Batch {
 	}
 	checksum := computeChecksum(data)
 	copy(data, checksum[:])
+
+	for i := range b.deltas {
+		b.deltas[i].valueOffset += len(data) - len(b.entries)
+	}
+	sealed.packed.hasDeltas, sealed.packed.deltas, b.deltas = len(b.deltas) > 0, b.deltas, nil
 
 	b.cluster.recordChangeTime(sealed)
 	b.previous, b.entries, b.stateChanges = sealed.GetPosition(), b.entries[:0], b.stateChanges[:0]

@@ -10,21 +10,45 @@ import (
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
-// A packed batch is a batch in transit. It is either the batch itself, or its first HeaderSize bytes,
+// A packed batch is a batch in transit. It is either the batch or its delta batch itself, or its first HeaderSize bytes,
 // with the packed size and with packedVersion, followed by all of it as a compressed message.
 const packedVersion = 1<<31 | 1
 
-// packedForm is shared by the copies of a Batch, so that one compression serves all streams.
+// packedForm is shared by the copies of a Batch, so that one encoding serves all streams.
 type packedForm struct {
+	hasDeltas bool
+	// deltas is the input of Pack on the writer.
+	deltas            []replacement
+	withDeltas, whole lazyBytes
+}
+
+type lazyBytes struct {
 	once sync.Once
 	data []byte
 }
 
-// Pack returns b for Unpack. Only the first call compresses. The caller must not modify the result.
-func (b Batch) Pack() []byte {
-	b.packed.once.Do(func() { b.packed.data = b.compress() })
-	return b.packed.data
+func (l *lazyBytes) getBytes(compute func() []byte) []byte {
+	l.once.Do(func() { l.data = compute() })
+	return l.data
 }
+
+// HasDeltas reports whether the result of Pack needs bases.
+func (b Batch) HasDeltas() bool { return b.packed.hasDeltas }
+
+// Pack returns the smallest form of b for Unpack. Only the first call encodes. The caller must not modify the result.
+func (b Batch) Pack() []byte {
+	if !b.HasDeltas() {
+		return b.PackWhole()
+	}
+	return b.packed.withDeltas.getBytes(func() []byte {
+		deltas := b.packed.deltas
+		b.packed.deltas = nil
+		return Batch{data: b.replaceValues(FormatVersion4|deltaBatchFlag, deltas, 0)}.compress()
+	})
+}
+
+// PackWhole is Pack for a receiver that lacks bases.
+func (b Batch) PackWhole() []byte { return b.packed.whole.getBytes(b.compress) }
 
 func (b Batch) compress() []byte {
 	// Version 1 names no authors, and different clients' values must not be compressed together.
@@ -51,27 +75,52 @@ func isCompressed(data []byte) bool {
 	return len(data) >= HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == packedVersion
 }
 
-// Unpack is Parse for the result of Pack or of GetBytes. The result does not refer to data, so the caller may reuse that.
-func Unpack(data []byte) (Batch, error) {
+// Unpack is Parse for the result of Pack, PackWhole or GetBytes. It decodes each delta with readBase, and then
+// returns ErrBaseMissing or a batch of whole values. The result does not refer to data, so the caller may reuse that.
+func Unpack(data []byte, readBase BaseReader) (Batch, error) {
+	input := data
 	if !isCompressed(data) {
-		return Parse(bytes.Clone(data))
+		input = bytes.Clone(data)
 	}
-	data, err := compression.DecompressMessage(nil, data[HeaderSize:], MaxSize)
-	if err != nil {
-		return Batch{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	b, err := decodePacked(input, readBase)
+	if err == nil && b.HasDeltas() {
+		b.retainPacked(bytes.Clone(data))
 	}
-	return Parse(data)
+	return b, err
 }
 
-// UnpackForRelay is Unpack for a node that sends the batch on. The result retains data, which its Pack returns.
-func UnpackForRelay(data []byte) (Batch, error) {
-	decode := Parse
-	if isCompressed(data) {
-		decode = Unpack
-	}
-	b, err := decode(data)
+// UnpackForRelay is Unpack for a node that sends every batch on. The result retains data, which its Pack returns.
+func UnpackForRelay(data []byte, readBase BaseReader) (Batch, error) {
+	b, err := decodePacked(data, readBase)
 	if err == nil {
-		b.packed.once.Do(func() { b.packed.data = data })
+		b.retainPacked(data)
+	}
+	return b, err
+}
+
+func (b Batch) retainPacked(data []byte) {
+	form := &b.packed.whole
+	if b.HasDeltas() {
+		form = &b.packed.withDeltas
+	}
+	form.getBytes(func() []byte { return data })
+}
+
+func decodePacked(data []byte, readBase BaseReader) (_ Batch, err error) {
+	if isCompressed(data) {
+		if data, err = compression.DecompressMessage(nil, data[HeaderSize:], MaxSize); err != nil {
+			return Batch{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	}
+	if !isDeltaBatch(data) {
+		return Parse(data)
+	}
+	if data, err = expandDeltas(data, readBase); err != nil {
+		return Batch{}, err
+	}
+	b, err := Parse(data)
+	if err == nil {
+		b.packed.hasDeltas = true
 	}
 	return b, err
 }

@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,11 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
-const applyRetryInterval = 100 * time.Millisecond
+const (
+	applyRetryInterval = 100 * time.Millisecond
+	// wholeBatchCount is the number of batches that a feed takes without deltas after it lacked a base: 1 s at the peak load.
+	wholeBatchCount = 1000
+)
 
 // MismatchError reports a batch that contradicts the store. Either of them may be the wrong one.
 type MismatchError struct {
@@ -48,6 +53,8 @@ type Feed struct {
 	applyLock *semaphore.Weighted
 	// pushedIndex is the newest batch that a push subscription has delivered. It is written under applyLock.
 	pushedIndex atomic.Uint64
+	// firstDeltaIndex is the head from which the feed accepts deltas again.
+	firstDeltaIndex atomic.Uint64
 	// pushingCount is the number of push subscriptions that are delivering a message.
 	pushingCount              atomic.Int32
 	appliedBytes, remoteBytes atomic.Uint64
@@ -69,6 +76,11 @@ func (f *Feed) GetAppliedBytes() uint64 { return f.appliedBytes.Load() }
 
 // GetRemoteBytes returns the size on the wire of all batches that have arrived from other regions.
 func (f *Feed) GetRemoteBytes() uint64 { return f.remoteBytes.Load() }
+
+func (f *Feed) acceptsDeltas() bool {
+	head := f.Store.GetHead()
+	return head.IsComplete() && head.Index >= f.firstDeltaIndex.Load()
+}
 
 // deliverBatch applies the batch at index unless the store has it. It retries while the
 // disk fails: another upstream would not help, and flow control holds back this one.
@@ -93,7 +105,11 @@ func (f *Feed) applyBatch(ctx context.Context, index uint64, data []byte, isPush
 		return false, nil // A duplicate is not even decoded.
 	}
 	defer f.Stages.RecordSince(stage.Apply, time.Now())
-	received, err := batch.Unpack(data)
+	received, err := batch.Unpack(data, f.Store.AppendVersion)
+	if errors.Is(err, batch.ErrBaseMissing) {
+		f.firstDeltaIndex.Store(index + wholeBatchCount)
+		return false, fmt.Errorf("batch %d: %w", index, err)
+	}
 	if err != nil {
 		return false, fmt.Errorf("batch %d is invalid: %w", index, err)
 	}

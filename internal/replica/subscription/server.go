@@ -34,7 +34,7 @@ func (s *Server) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Repli
 	}
 	for next := request.AfterIndex + 1; ; {
 		applied := s.Reader.GetBatchChannel(next)
-		group, err := s.ReadGroup(next)
+		group, err := s.ReadGroup(next, request.AcceptsDeltas)
 		if err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 			}
 		}
 	}()
-	var isPulling bool
+	var isPulling, acceptsDeltas bool
 	// sentIndex never decreases, so repeated pulls cost at most one copy of the journal.
 	var sentIndex, announcedIndex uint64
 	// announcementDue is nil unless announcedIndex has yet to be sent.
@@ -77,7 +77,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 		}
 		switch headIndex := s.Reader.GetHead().Index; {
 		case isPulling && headIndex > sentIndex:
-			group, err := s.ReadGroup(sentIndex + 1)
+			group, err := s.ReadGroup(sentIndex+1, acceptsDeltas)
 			if err != nil {
 				return err
 			}
@@ -97,7 +97,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 			return nil
 		case <-applied:
 		case request := <-requests:
-			isPulling, sentIndex = request.IsPulling, max(sentIndex, request.AfterIndex)
+			isPulling, acceptsDeltas, sentIndex = request.IsPulling, request.AcceptsDeltas, max(sentIndex, request.AfterIndex)
 		case <-announcementDue:
 			announcementDue = nil
 			if err := stream.Send(&peerpb.BatchGroup{AfterIndex: announcedIndex}); err != nil {
@@ -116,16 +116,30 @@ var closedChannel = func() chan struct{} {
 
 // ReadGroup returns the batches from index first on, up to the head or about maxGroupSize.
 // The error has the code OutOfRange if first is trimmed.
-func (s *Server) ReadGroup(first uint64) (*peerpb.BatchGroup, error) {
+func (s *Server) ReadGroup(first uint64, acceptsDeltas bool) (*peerpb.BatchGroup, error) {
+	group := &peerpb.BatchGroup{AfterIndex: first - 1}
+	findDeltas := func() []byte {
+		if !acceptsDeltas {
+			return nil
+		}
+		return s.Reader.GetPackedDeltas(first + uint64(len(group.Batches)))
+	}
+	for size, data := 0, findDeltas(); size < maxGroupSize && data != nil; size, data = size+len(data), findDeltas() {
+		group.Batches = append(group.Batches, data)
+	}
+	if len(group.Batches) > 0 {
+		return group, nil
+	}
 	batches, err := s.Reader.ReadBatches(first-1, maxGroupSize)
 	if errors.Is(err, store.ErrTrimmed) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	}
-	group := &peerpb.BatchGroup{AfterIndex: first - 1}
 	for _, saved := range batches {
-		data := saved.GetBytes()
-		if s.IsCompressing {
-			data = saved.Pack()
+		data := findDeltas()
+		if data == nil && s.IsCompressing {
+			data = saved.PackWhole()
+		} else if data == nil {
+			data = saved.GetBytes()
 		}
 		group.Batches = append(group.Batches, data)
 	}

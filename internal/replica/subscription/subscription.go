@@ -2,11 +2,13 @@ package subscription
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -40,13 +42,28 @@ func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup 
 	f.group.Go(func() {
 		defer cancel()
 		err := f.Pool.UseTargetWithProgress(source, &f.Progress, func(connection *grpc.ClientConn) error {
-			return receive(ctx, peerpb.NewReplicationClient(connection))
+			return receiveAcrossEncodings(ctx, peerpb.NewReplicationClient(connection), receive)
 		})
 		if ctx.Err() == nil {
 			onFailure(err)
 		}
 	})
 	return s
+}
+
+// errEncodingChanged ends a stream whose subscriber has begun or ceased to accept deltas.
+var errEncodingChanged = errors.New("the subscriber needs another encoding")
+
+// receiveAcrossEncodings opens a new stream whenever receive returns errEncodingChanged.
+func receiveAcrossEncodings(ctx context.Context, client peerpb.ReplicationClient, receive func(context.Context, peerpb.ReplicationClient) error) error {
+	for {
+		streamCtx, cancel := context.WithCancel(ctx)
+		err := receive(streamCtx, client)
+		cancel()
+		if !errors.Is(err, errEncodingChanged) {
+			return err
+		}
+	}
 }
 
 // Cancel does not wait for the stream to end.
@@ -56,8 +73,8 @@ func (s *Subscription) Cancel() { s.cancel() }
 func (s *Subscription) GetReceivedIndex() uint64 { return s.receivedIndex.Load() }
 
 func (s *Subscription) receivePushes(ctx context.Context, client peerpb.ReplicationClient) error {
-	afterIndex := s.feed.Store.GetHead().Index
-	stream, err := client.Subscribe(ctx, &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1})
+	afterIndex, acceptsDeltas := s.feed.Store.GetHead().Index, s.feed.acceptsDeltas()
+	stream, err := client.Subscribe(ctx, &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1, AcceptsDeltas: acceptsDeltas})
 	if err != nil {
 		return err
 	}
@@ -70,6 +87,9 @@ func (s *Subscription) receivePushes(ctx context.Context, client peerpb.Replicat
 		s.feed.pushingCount.Add(1)
 		err := s.deliverBatches(ctx, afterIndex, group.Batches, true)
 		s.feed.pushingCount.Add(-1)
+		if acceptsDeltas && errors.Is(err, batch.ErrBaseMissing) || err == nil && !acceptsDeltas && s.feed.acceptsDeltas() {
+			return errEncodingChanged
+		}
 		if err != nil {
 			return err
 		}
@@ -91,13 +111,17 @@ func (s *Subscription) receiveAnnouncements(ctx context.Context, client peerpb.R
 		if err != nil {
 			return err
 		}
-		if err := s.deliverBatches(ctx, group.AfterIndex, group.Batches, false); err != nil {
+		err = s.deliverBatches(ctx, group.AfterIndex, group.Batches, false)
+		if errors.Is(err, batch.ErrBaseMissing) {
+			return errEncodingChanged
+		}
+		if err != nil {
 			return err
 		}
 		pushedIndex := s.feed.pushedIndex.Load()
 		hasCaughtUp := pushedIndex > request.AfterIndex && pushedIndex >= group.AfterIndex
 		if request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(ctx, group.AfterIndex) {
-			request = &peerpb.PullRequest{IsPulling: !request.IsPulling, AfterIndex: s.feed.Store.GetHead().Index}
+			request = &peerpb.PullRequest{IsPulling: !request.IsPulling, AfterIndex: s.feed.Store.GetHead().Index, AcceptsDeltas: s.feed.acceptsDeltas()}
 			_ = stream.Send(request) // Recv returns the cause of a failure.
 		}
 	}

@@ -45,7 +45,7 @@ func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
 // readTail returns what a stream would send at once. isComplete is false if it reaches a batch that is trimmed.
 func (p *process) readTail(afterIndex uint64) (encodedBatches [][]byte, isComplete bool) {
 	for next := afterIndex + 1; next <= p.store.GetHead().Index; {
-		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadGroup(next)
+		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadGroup(next, false)
 		if status.Code(err) == codes.OutOfRange {
 			return encodedBatches, false
 		}

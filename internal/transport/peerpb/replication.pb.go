@@ -755,7 +755,9 @@ type SubscribeRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	AfterIndex uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// Always 1, which release 0.2.0 requires. A greater count identifies release 0.1.0.
-	StripeCount   uint32 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	StripeCount uint32 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	// The subscriber has every value, so a batch may arrive with deltas.
+	AcceptsDeltas bool `protobuf:"varint,4,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,11 +806,20 @@ func (x *SubscribeRequest) GetStripeCount() uint32 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetAcceptsDeltas() bool {
+	if x != nil {
+		return x.AcceptsDeltas
+	}
+	return false
+}
+
 type PullRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True asks for every batch after after_index, until the next request. False asks for announcements.
-	IsPulling     bool   `protobuf:"varint,1,opt,name=is_pulling,json=isPulling,proto3" json:"is_pulling,omitempty"`
-	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	IsPulling  bool   `protobuf:"varint,1,opt,name=is_pulling,json=isPulling,proto3" json:"is_pulling,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// As in SubscribeRequest.
+	AcceptsDeltas bool `protobuf:"varint,3,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,9 +868,16 @@ func (x *PullRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
+func (x *PullRequest) GetAcceptsDeltas() bool {
+	if x != nil {
+		return x.AcceptsDeltas
+	}
+	return false
+}
+
 type BatchGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In index order, as the writer encoded them.
+	// In index order, for batch.Unpack.
 	Batches [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Set by SubscribeBackup: the index before the first batch or, without batches, the announced head.
 	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
@@ -1506,16 +1524,18 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\vrelay_limit\x18\x02 \x01(\rR\n" +
 	"relayLimit\x12'\n" +
 	"\x0funusable_relays\x18\x03 \x03(\tR\x0eunusableRelays\x12\x1b\n" +
-	"\tis_backup\x18\x04 \x01(\bR\bisBackup\"\\\n" +
+	"\tis_backup\x18\x04 \x01(\bR\bisBackup\"\x83\x01\n" +
 	"\x10SubscribeRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12!\n" +
-	"\fstripe_count\x18\x03 \x01(\rR\vstripeCountJ\x04\b\x02\x10\x03\"M\n" +
+	"\fstripe_count\x18\x03 \x01(\rR\vstripeCount\x12%\n" +
+	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltasJ\x04\b\x02\x10\x03\"t\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
 	"is_pulling\x18\x01 \x01(\bR\tisPulling\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\"G\n" +
+	"afterIndex\x12%\n" +
+	"\x0eaccepts_deltas\x18\x03 \x01(\bR\racceptsDeltas\"G\n" +
 	"\n" +
 	"BatchGroup\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1f\n" +

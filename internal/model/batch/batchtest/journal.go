@@ -4,6 +4,7 @@ package batchtest
 import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
@@ -14,6 +15,8 @@ var ClusterID = batch.ClusterID{0x7e, 0x57}
 type Write struct {
 	Key   string
 	Value []byte
+	// Base, if it exists, makes the value travel as a delta.
+	Base kv.Record
 }
 
 // Journal builds batches that follow batch.Genesis, and is the model of the state after them.
@@ -55,6 +58,9 @@ func (j *Journal) AppendTransaction(entry batch.Entry, writes ...Write) uint64 {
 		if write.Value != nil {
 			change.Value, change.Metadata = write.Value, change.Previous.ApplyPut(version, write.Value)
 			j.Records[write.Key] = change.Record
+			if write.Base.Exists() {
+				change.Delta = EncodeDelta(write.Base, write.Value)
+			}
 			if len(j.dictionaries) > 0 && j.GetCluster().FormatVersion > batch.FormatVersion1 {
 				change.CompressedValue = compression.CompressValue(write.Value)
 			} else if len(j.dictionaries) > 0 {
@@ -86,4 +92,13 @@ func (j *Journal) BuildBatch(writes ...Write) batch.Batch {
 		j.AppendTransaction(batch.Entry{}, write)
 	}
 	return j.Seal(nil)
+}
+
+// EncodeDelta returns value as a delta from base, which must resemble it.
+func EncodeDelta(base kv.Record, value []byte) batch.Delta {
+	data, isEncoded := delta.AppendEncoded(nil, base.Value, value, len(value)/2)
+	if !isEncoded {
+		panic("the value does not resemble its base")
+	}
+	return batch.Delta{BaseVersion: base.Version, Data: data}
 }

@@ -1,0 +1,143 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+)
+
+// A delta batch exists only in transit. It is a batch with deltaBatchFlag in its version, which Parse
+// refuses, so no file can hold one. Some of its stored values are deltaTag, the base's version as a
+// variable-length integer, and a delta. Its hash is that of the batch that it stands for.
+const (
+	deltaBatchFlag = 1 << 30
+	// deltaTag exceeds compression.MaxDictionaryCount, so no compressed value starts with it.
+	deltaTag = 0xff
+)
+
+// replacement is another stored form for the value at Mutation.ValueOffset.
+type replacement struct {
+	valueOffset int
+	data        []byte
+}
+
+func (d Delta) encodeStored() []byte {
+	stored := append(make([]byte, 0, maxDeltaOverhead+len(d.Data)), deltaTag)
+	return append(binary.AppendUvarint(stored, d.BaseVersion), d.Data...)
+}
+
+// replaceValues returns the encoding of b with version and with replacements, which are in the order of their offsets.
+func (b Batch) replaceValues(version uint32, replacements []replacement, capacity int) []byte {
+	output, copiedEnd := make([]byte, 0, capacity), 0
+	for entry := range b.GetEntries() {
+		start := entry.mutations.GetOffset()
+		output, copiedEnd = append(output, b.data[copiedEnd:start]...), start
+		outputStart, growth := len(output), 0
+		for mutation := range entry.GetMutations() {
+			if len(replacements) == 0 || replacements[0].valueOffset != mutation.ValueOffset {
+				continue
+			}
+			storedSize := len(mutation.Value.Data)
+			output = append(output, b.data[copiedEnd:mutation.ValueOffset-protowire.SizeVarint(uint64(storedSize))]...)
+			output, copiedEnd = wire.AppendSized(output, replacements[0].data), mutation.ValueOffset+storedSize
+			replacements, growth = replacements[1:], (len(output)-outputStart)-(copiedEnd-start)
+		}
+		binary.LittleEndian.PutUint32(output[outputStart-4:], b.readUint32(start-4)+uint32(growth))
+	}
+	output = append(output, b.data[copiedEnd:]...)
+	binary.LittleEndian.PutUint32(output[sizeOffset:], uint32(len(output)))
+	binary.LittleEndian.PutUint32(output[versionOffset:], version)
+	checksum := computeChecksum(output)
+	copy(output, checksum[:])
+	return output
+}
+
+func isDeltaBatch(data []byte) bool {
+	return len(data) >= version4HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == FormatVersion4|deltaBatchFlag
+}
+
+// expansionBuffers is the memory for decoding one delta.
+type expansionBuffers struct{ base, value []byte }
+
+var expansionBufferList = syncutil.NewFreeList(func() *expansionBuffers { return new(expansionBuffers) })
+
+// expandDeltas returns the encoding of the batch that the delta batch data stands for.
+func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
+	b := Batch{data: data}
+	mutations, err := b.listDeltaMutations()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	replacements := make([]replacement, len(mutations))
+	var size atomic.Int64
+	size.Store(int64(len(data)))
+	err = syncutil.RunInParallel(len(mutations), DeltasPerWorker, func(i int) error {
+		stored, err := expandValue(&mutations[i], readBase)
+		if err != nil {
+			return err
+		}
+		if size.Add(int64(len(stored)-len(mutations[i].Value.Data))) > MaxSize {
+			return fmt.Errorf("%w: its deltas decode to more than %d bytes", ErrCorrupt, MaxSize)
+		}
+		replacements[i] = replacement{mutations[i].ValueOffset, stored}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b.replaceValues(FormatVersion4, replacements, int(size.Load())+binary.MaxVarintLen32*len(mutations)), nil
+}
+
+// DeltasPerWorker is the number of deltas that pay for waking another goroutine.
+const DeltasPerWorker = 8
+
+// listDeltaMutations also establishes what replaceValues relies on.
+func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
+	if actual := computeChecksum(b.data); actual != Hash(b.data) {
+		return nil, fmt.Errorf("checksum is %v, expected %v", actual, Hash(b.data))
+	}
+	if b.getEntriesOffset() > len(b.data) {
+		return nil, wire.ErrMalformed
+	}
+	entries := wire.NewDecoder(b.data, b.getEntriesOffset())
+	for entries.HasRemaining() {
+		entry := b.readEntry(&entries)
+		for entry.mutations.HasRemaining() {
+			mutation := readMutation(&entry.mutations, entry.Cursor)
+			if stored := mutation.Value; stored.IsCompressed() && len(stored.Data) > 0 && stored.Data[0] == deltaTag {
+				mutations = append(mutations, mutation)
+			}
+		}
+		if err := entry.mutations.GetError(); err != nil {
+			return nil, err
+		}
+	}
+	return mutations, entries.GetError()
+}
+
+// expandValue returns the Data of a compression.StoredValue for a mutation that holds a delta.
+func expandValue(mutation *Mutation, readBase BaseReader) ([]byte, error) {
+	baseVersion, versionSize := binary.Uvarint(mutation.Value.Data[1:])
+	if versionSize <= 0 {
+		return nil, fmt.Errorf("%w: a delta names no base", ErrCorrupt)
+	}
+	buffers := expansionBufferList.Get()
+	defer expansionBufferList.Put(buffers)
+	encoded := Delta{BaseVersion: baseVersion, Data: mutation.Value.Data[1+versionSize:]}
+	value, err := encoded.AppendDecoded(buffers.value[:0], &buffers.base, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
+	if err != nil {
+		return nil, err
+	}
+	buffers.value = value
+	if compressed := compression.CompressValue(value); compressed != nil {
+		return compressed, nil
+	}
+	return bytes.Clone(value), nil
+}
