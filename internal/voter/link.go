@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -61,8 +63,13 @@ type link struct {
 	// reports holds only the latest report, which supersedes all earlier ones.
 	reports      chan *consensus.Report
 	latestReport atomic.Pointer[consensus.Report]
-	appends      chan queuedAppend
-	queuedSize   atomic.Int64
+	// reportConn is nil unless the stream of reports is open, and its peer takes datagrams.
+	reportConn     atomic.Pointer[datagram.Conn]
+	reportSchedule reportSchedule
+	// repeatTimer queues latestReport if that was a datagram without a successor.
+	repeatTimer *time.Timer
+	appends     chan queuedAppend
+	queuedSize  atomic.Int64
 	// recipientNames has the keys of recipientTimes, for readers without the Voter's lock.
 	recipientNames sync.Map
 	// permissions is nil without TLS.
@@ -85,13 +92,14 @@ func (s *linkSet) sendEnvelope(envelope consensus.Envelope) {
 	if l == nil {
 		l = s.openLink(target)
 	}
-	l.recipientTimes[envelope.To] = s.options.Clock.GetElapsed()
-	l.recipientNames.LoadOrStore(envelope.To, nil)
+	now := s.options.Clock.GetElapsed()
+	if _, isKnown := l.recipientTimes[envelope.To]; !isKnown {
+		l.recipientNames.Store(envelope.To, nil)
+	}
+	l.recipientTimes[envelope.To] = now
 	switch message := envelope.Message.(type) {
 	case *consensus.Report:
-		l.latestReport.Store(message)
-		tryReceive(l.reports)
-		trySend(l.reports, message)
+		l.sendReport(envelope, now)
 	case *consensus.Append:
 		if l.queuedSize.Load() < maxQueuedSize && trySend(l.appends, queuedAppend{message, envelope.To}) {
 			l.queuedSize.Add(int64(message.Batch.GetSize()))
@@ -109,6 +117,7 @@ func (s *linkSet) openLink(target transport.Target) *link {
 		recipientTimes: map[string]time.Duration{},
 		permissions:    s.options.Permissions,
 	}
+	l.repeatTimer = time.AfterFunc(math.MaxInt64, func() { trySend(l.reports, l.latestReport.Load()) })
 	s.links[target] = l
 	s.senders.Go(func() { l.repeatReports(ctx) })
 	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassControl, l.sendReports) })
@@ -209,9 +218,14 @@ func (l *link) sendReports(ctx context.Context, client peerpb.ConsensusClient) e
 		return err
 	}
 	ctx, server := l.watchStream(ctx, stream), auth.GetServer(stream.Context())
+	conns := make(chan *datagram.Conn, 1)
+	go func() { conns <- transport.WaitForMessageConn(stream) }()
+	defer l.reportConn.Store(nil)
 	var firstDisk batch.DiskID
 	for {
 		select {
+		case conn := <-conns:
+			l.reportConn.Store(conn)
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), errRevokedAndRetired) && l.permissions.CheckCertificate(server) == nil {
 				return retiredDiskError{firstDisk}

@@ -36,7 +36,14 @@ type consensusServer struct {
 }
 
 func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) error {
-	return receiveMessages(s.voter, stream, s.voter.newReportDecoder(stream.Context()))
+	v, ctx := s.voter, stream.Context()
+	senderName, err := v.identifySender(ctx)
+	if err != nil {
+		return err
+	}
+	source := &reportSource{senderName: senderName, decode: v.newReportDecoder(ctx)}
+	transport.AcceptMessages(stream, func(encoded []byte) { v.reportInbox.addReport(source, encoded) })
+	return receiveMessages(v, stream, v.newReportDecoder(ctx))
 }
 
 func (s consensusServer) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
@@ -46,10 +53,9 @@ func (s consensusServer) SendBatches(stream peerpb.Consensus_SendBatchesServer) 
 
 // receiveMessages decodes outside the voter's lock, which includes the checksum of each batch.
 func receiveMessages[T any](v *Voter, stream grpc.ClientStreamingServer[T, peerpb.StreamEnd], decode func(*T) (consensus.Message, error)) error {
-	cluster, sender := getMetadata(stream.Context(), clusterMetadataKey), getMetadata(stream.Context(), senderMetadataKey)
-	sender = cmp.Or(auth.GetClient(stream.Context()).Name, sender)
-	if expected := v.options.Config.Cluster; cluster != expected {
-		return status.Errorf(codes.FailedPrecondition, "voter %s belongs to cluster %q, not %q", v.options.Config.Name, expected, cluster)
+	sender, err := v.identifySender(stream.Context())
+	if err != nil {
+		return err
 	}
 	if !v.runCycle(func(*Core) { v.inboundCounts[sender]++ }) {
 		return ErrNotRunning
@@ -80,6 +86,14 @@ func receiveMessages[T any](v *Voter, stream grpc.ClientStreamingServer[T, peerp
 			return ErrNotRunning
 		}
 	}
+}
+
+// identifySender returns the name of the voter that has opened the stream of ctx, or an error if it belongs to another cluster.
+func (v *Voter) identifySender(ctx context.Context) (name string, err error) {
+	if cluster, expected := getMetadata(ctx, clusterMetadataKey), v.options.Config.Cluster; cluster != expected {
+		return "", status.Errorf(codes.FailedPrecondition, "voter %s belongs to cluster %q, not %q", v.options.Config.Name, expected, cluster)
+	}
+	return cmp.Or(auth.GetClient(ctx).Name, getMetadata(ctx, senderMetadataKey)), nil
 }
 
 func getMetadata(ctx context.Context, key string) string {

@@ -91,6 +91,8 @@ type Voter struct {
 	// refusalSecret is never nil. issuedSecret is the one that the latest sequencer got, or nil.
 	refusalSecret, issuedSecret atomic.Pointer[sequencer.RefusalSecret]
 
+	reportInbox reportInbox
+
 	// Each of these holds at most one request of the core.
 	diskTasks       chan *consensus.DiskTask
 	applyTasks      chan []batch.Batch
@@ -122,6 +124,7 @@ func New(options Options) (*Voter, error) {
 		stopped:         make(chan struct{}),
 
 		storeSyncRequests: syncutil.NewWakeup(),
+		reportInbox:       reportInbox{hasReports: syncutil.NewWakeup()},
 	}
 	v.refusalSecret.Store(v.loadRefusalSecret())
 	if options.ResumeFile != nil {
@@ -193,7 +196,7 @@ func (v *Voter) Run(ctx context.Context) error {
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runStoreSync, v.runSecretSync, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runReportInbox, v.runStoreSync, v.runSecretSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

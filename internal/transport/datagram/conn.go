@@ -50,6 +50,9 @@ type Conn struct {
 	// stripeDialTime is the earliest time to dial stripes.
 	stripeDialTime time.Duration
 	isClosed       bool
+	// handleMessage is nil until SetMessageHandler.
+	handleMessage func(message []byte)
+	messageBuffer []byte
 	// err is why the session has ended, or nil.
 	err error
 }
@@ -217,8 +220,8 @@ func (c *Conn) wakeWaiters() {
 // LocalAddr returns that of the TCP connection.
 func (c *Conn) LocalAddr() net.Addr { return c.stream.LocalAddr() }
 
-// RemoteAddr returns that of the TCP connection.
-func (c *Conn) RemoteAddr() net.Addr { return c.stream.RemoteAddr() }
+// RemoteAddr returns that of the TCP connection, in a form that GetConn recognizes.
+func (c *Conn) RemoteAddr() net.Addr { return remoteAddress{c.stream.RemoteAddr(), c} }
 
 // SetDeadline implements net.Conn.
 func (c *Conn) SetDeadline(deadline time.Time) error {

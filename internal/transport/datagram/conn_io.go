@@ -103,6 +103,9 @@ func (c *Conn) receiveDatagrams(datagrams []receivedDatagram) {
 		if verdict == session.AcceptedWithSource && !c.isDialer() {
 			c.target = datagram.source
 		}
+		if verdict == session.AcceptedMessage && c.handleMessage != nil && !c.isClosed {
+			c.handleMessage(c.session.GetMessage())
+		}
 	}
 	c.flushSession()
 }

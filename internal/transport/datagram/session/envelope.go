@@ -56,6 +56,8 @@ type authenticator struct {
 	// Each direction has its own key, so a datagram cannot be reflected.
 	outbound, inbound cipher.AEAD
 	lastNumber        uint64
+	// plaintext is the message of the last datagram that was opened.
+	plaintext []byte
 	// acceptedNumbers holds the highest accepted number of each remainder modulo its length.
 	acceptedNumbers [replayWindowLength]uint64
 }
@@ -89,8 +91,13 @@ func (a *authenticator) appendPrefix(buffer []byte) ([]byte, uint64) {
 
 // appendTag completes the datagram that starts at buffer[start].
 func (a *authenticator) appendTag(buffer []byte, start int) []byte {
+	return a.appendCiphertext(buffer, start, nil)
+}
+
+// appendCiphertext is appendTag for a datagram that ends with an encrypted message.
+func (a *authenticator) appendCiphertext(buffer []byte, start int, message []byte) []byte {
 	a.lastNumber++
-	return a.outbound.Seal(buffer, buffer[start+nonceOffset:start+prefixSize], nil, buffer[start:])
+	return a.outbound.Seal(buffer, buffer[start+nonceOffset:start+prefixSize], message, buffer[start:])
 }
 
 // openDatagram returns the number and the packet of datagram. The number is 0 if datagram is damaged, forged or replayed.
@@ -99,13 +106,17 @@ func (a *authenticator) openDatagram(datagram []byte) (number uint64, body []byt
 		return 0, nil
 	}
 	number = binary.LittleEndian.Uint64(datagram[idSize:])
-	accepted, tagOffset := &a.acceptedNumbers[number%replayWindowLength], len(datagram)-tagSize
+	accepted, sealedOffset := &a.acceptedNumbers[number%replayWindowLength], len(datagram)-tagSize
 	if number <= *accepted {
 		return 0, nil
 	}
-	if _, err := a.inbound.Open(nil, datagram[nonceOffset:prefixSize], datagram[tagOffset:], datagram[:tagOffset]); err != nil {
+	if len(datagram) > envelopeSize && packetKind(datagram[prefixSize]) == kindMessage {
+		sealedOffset = messageHeaderSize
+	}
+	plaintext, err := a.inbound.Open(a.plaintext[:0], datagram[nonceOffset:prefixSize], datagram[sealedOffset:], datagram[:sealedOffset])
+	if err != nil {
 		return 0, nil
 	}
-	*accepted = number
-	return number, datagram[prefixSize:tagOffset]
+	*accepted, a.plaintext = number, plaintext
+	return number, datagram[prefixSize:sealedOffset]
 }

@@ -32,6 +32,8 @@ const (
 	kindAck
 	kindProbe
 	kindEnd
+	// kindMessage is no packet; see message.go.
+	kindMessage
 )
 
 const (

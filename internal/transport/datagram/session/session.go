@@ -154,6 +154,8 @@ const (
 	Accepted
 	// AcceptedWithSource adds that datagrams do not reach the peer, so its source address is worth trying. An address that works is never replaced.
 	AcceptedWithSource
+	// AcceptedMessage means that GetMessage returns a message of the peer, and that nothing else has changed.
+	AcceptedMessage
 )
 
 // ReceiveDatagram handles a datagram from any source. Only the peer can cause an error, which ends the session.
@@ -164,6 +166,9 @@ func (s *Session) ReceiveDatagram(datagram []byte, now time.Duration) (Verdict, 
 	number, body := s.authenticator.openDatagram(datagram)
 	if number == 0 {
 		return Rejected, nil
+	}
+	if len(body) > 0 && packetKind(body[0]) == kindMessage {
+		return AcceptedMessage, nil
 	}
 	p, err := parsePacket(body)
 	verdict := Accepted
