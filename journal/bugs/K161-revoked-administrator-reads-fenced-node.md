@@ -42,3 +42,6 @@ The tester's case and its control pass. The script was changed to accept status 
 administrator, listed in the file, gets a backup.
 
 A voter's key opened a snapshot of a fenced replica before the second fix, and is refused after it.
+
+## Remainder
+A second model reader agrees that three or five voters cannot close it: the thief and the voters that missed the revocation send exactly what a recovering quorum sends. The fault model states it.

@@ -105,3 +105,7 @@ With real processes the key now stays deleted. The tester's other runs with real
 | Kills of first copies, overwrites and voters | Both sides equal | Both sides equal |
 | 15 resolved conflicts with a purged history | No false stop | No false stop |
 | A purged history after a client's write, or after a run of the previous release | Stops, as under Cost | The same |
+
+## Closed by removal
+The migration [locks its prefix](../etcd-migration.md#redesign-one-writer-for-the-prefix), so no client can change a key there. The merging and the tests above are removed.
+Their successors are `cli/migration.TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished` and `TestRunAfterFinishLocksAndUndoesNothing`, each with a mutation.

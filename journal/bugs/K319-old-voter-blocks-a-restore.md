@@ -15,3 +15,5 @@ An exact rule needs the backup's cluster ID in the election, which the restored 
 **Remainder.** A voter that holds another restore of the same backup has neither that ID nor any other mark: it is exactly what a late voter sees when the others have started without it (K97). The fault model says so.
 
 **Test.** `consensus.TestOldVoterDoesNotBlockARestoredCluster` fails under its mutation. `TestLateVoterWithAGreaterStartCursorJoinsTheRestoredCluster` asserts the remainder.
+
+A second model reader checked the remainder; see [the second reading](../second-reading.md).

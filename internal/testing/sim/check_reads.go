@@ -93,7 +93,11 @@ func (p *process) checkLiveness() {
 	if index := p.store.GetHead().Index; index < s.journal.getLast().Index {
 		lag = s.now - s.journal.publishTimes[index+1]
 	}
-	if !p.hasRevertedClock && max(silence, lag) > staleNoticeLimit && p.liveness.GetState().Live {
+	limit := staleNoticeLimit
+	if p.hasRevertedClock {
+		limit += s.reverts.lostClockTime
+	}
+	if max(silence, lag) > limit && p.liveness.GetState().Live {
 		s.reportViolation("I9: %s is live %v after it last applied a batch, and is %v behind", p.name, silence, lag)
 	}
 }

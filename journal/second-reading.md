@@ -1,0 +1,68 @@
+# A second reading of the redesigns' tests and remainders
+
+The redesigns of format version 4 changed tests and simulator checks, and called some remainders unfixable. A model that wrote none of that code read each change against release 0.3.0 (cfa861c).
+
+## Failing seeds that were blamed on the simulator
+A replay that passes proves little, because a correction of the fault injector changes the seed's schedule. So each seed was also run with the three corrections taken out. All seven then failed as reported.
+
+| Seeds | Failure | Verdict |
+|---|---|---|
+| 70368744178760, 70368744179327, 105553116268536 | I15: a batch stops the lease clock for too long | The check. It kept one record for each epoch and index, and a reverted writer seals two batches there |
+| 105553116268149 | I5: a witness's incarnation resumes | The check. A revert restores that incarnation, which I16 allows |
+| 105553116267954, 70368744179325 | No progress | The injector. The traces show a `replace-voter` of a healthy voter and then a damaged or lost disk, so two of four slots had no data |
+| 70368744179358 | A healthy majority saves nothing | The injector, but not as reported: the cluster had recovered. Two of four voters had flipped bits, so the "majority" that was spared lasting faults had two members |
+
+The third row is a limit that the fault model did not state: `replace-voter` uses up a lost disk, of which four voters tolerate one. It does now.
+The runbook for a lost majority still counted five voters, and was corrected too.
+
+`TestVoterChangeSeeds` passes for the 1,200 seeds from 1,000, of which nine had not ended. That correction also added a fault, so these are not the same schedules.
+By reading, it is sound: the simulated operator now needs a writer with the latest membership record, instead of the latest batch, and the change must still complete.
+
+## Changed checks of the simulator
+| Check | Verdict |
+|---|---|
+| I1 and I5 count by name against the record | Holds. After a joint record, I1 accepts a majority of the new voters alone. That is weaker than the protocol, but such a batch can be saved together with the final record |
+| I5 allows two batches at one index, and P2 a failed sync that is saved | Holds. Only the reverted voter is exempt, and no client may have been told a refusal |
+| I15 allows the time that a clock has lost | Holds, as the fault model says |
+| I9 exempted a process with a reverted clock for good | Too weak. It now allows only the time that the clock has lost |
+
+## Changed tests
+| Test | Verdict |
+|---|---|
+| `TestSampleFromBeforeAnUncountedOutageIsUnusable`, `TestSampleFromBeforeALongAbsenceIsUnusable` | Holds. Only the examples of a usable sample are shorter, so more reads are refused and none is wrong |
+| `TestRollingUpgradeLosesNothingAndFailsNoCall` | Stricter: it adds TLS and TTLs |
+| `TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice` | Holds. The original cluster still shows that it knows the ID, by a refusal instead of a repeat |
+| `TestRepeatAfterLostResponseUndoesNoWithdrawal`, `TestDelayedRequestUndoesNoWithdrawal` | Holds. A repeat returns its first outcome, and the grants must still be unchanged |
+| `TestRefusedEntryIsTheSameForEveryKeyAndValue` | Holds with `TestFingerprintOfARefusalDependsOnTheSecret` |
+| `TestRestoredSourceIsDetected`, `TestCopyEndsAtThePeersGapAndContinuesAfterARestart` | Holds. The checks of the data are unchanged |
+| `TestStaleNodeFailsARenewalUnlessTheLastOneWasAsSlow` | Weaker, as its author says: a client loses one attempt when the disks first become slow. That is the price of K349 |
+| The restore tests of `test/dev_test.go` and `test/rejoin_test.go` | Holds. They still require refused reads, and the embedded replica still stops |
+| The takeover timeout of `migrate-etcd` | It had no successor. `TestTakeoverAndAbortTimeOutIfTheEarlierRunWritesDuringEveryAttempt` is one |
+| The writer beside a diverged voter | It had no test, and the fix was incomplete ([K471](bugs/K471-diverged-voter-halts-a-healthy-writer.md)) |
+
+## Deleted tests that no other entry names
+| Deleted | Successor |
+|---|---|
+| `TestExcludedVoterThatAColdStartAdmitsCountsInTheNextOne` (K225) | `TestColdStartNeedsForceWhileAnAdmissionHasNoProof` |
+| `TestColdStartContinuesWhenAnOldDiskReturnsDuringAnUnsavedAdmission` (K34) | `TestColdStartWaitsWhenAnOldDiskReturnsDuringAnUnsavedAdmission` |
+| `TestEtcdWatcherOfAPausedNodeGetsANotice` (K17) | `TestEtcdWatcherOfAPausedNodeMissesNothingButGetsNoNotice` |
+| `TestFailedSyncRefusesAtOnceButOnlyInItsEpoch` | `TestFailedSyncRefusesOnlyTheWritesOfItsEpoch` |
+| `TestUpgradeSeedsTheGrantsAndEndsWritesOfOldReplicas` | `TestConversionSeedsTheGrants` |
+| `TestAuthorAndTimeAreRecordedFromTheUpgradeOn`, `TestWriterRefusesPushesThatAreMalformedOrPrecedeTheUpgrade`, `TestStaleBackupOfFormatVersion1ReachesStandardOutput` | `TestAuthorAndTimeAreRecorded`, `TestWriterRefusesMalformedPushes`, `TestStaleBackupReachesStandardOutput` |
+| `TestOnlyAMemberThatServesStaleKeepsItsEntryWhenItStops` | `TestStoppedMemberLeavesEitherTable` |
+| `TestUpgradeKnowsANodeAtTheAddressOfAForgottenOne`, `TestUpgradeKnowsAVoterProcessWithoutASlot` | None: the upgrade from format version 1 is removed |
+| `TestKeyThatIsEqualAgainIsFollowedAgain`, `TestOverwriteContinuesAfterAWriteInTidemark` | None: no client writes under a migrated prefix |
+| `rpc/transfer_meter_test.go` | None: the parser of HTTP/2 frames is removed |
+
+## Remainders
+| Remainder | Verdict |
+|---|---|
+| K4 with three or five voters | Holds: two quorums can share only the reverted voter |
+| K490, a call that is open at the snapshot | Holds without the generation counter. A restored node equals a paused one, and a write without an ID is evaluated again whatever the node answers. With the counter it does not hold, since the node can tag each call with its generation |
+| K161 with three or five voters | Holds: the thief's reports are those of a voter that is needed for the recovery |
+| K319, a voter of another restore | Holds for the same backup. For another backup a digest in the reports would tell them apart, so that part is a choice |
+| K355, the bound of changes in format version 3 | Did not hold, and has been fixed: an infinite bound is always true |
+| K309, the events of a watch's first revision | Holds. clientv3 3.7 resumes at the revision in the creation's header. Only a progress notification that the program did not request would move it, and etcd sends none |
+| K34 | Holds for three and five voters. For four and six it is unproved that no rule could shorten the wait, but the wait loses nothing |
+| K17, K20, K119, K225, K310 | Each has had a second reader. This reading found no gap in their entries |
+| The cold start under [joint consensus](joint-consensus.md#cold-starts) | Holds. It rests on one unsaved record at a time, and on a minority of losses in each set of voters, which the fault model now says |
