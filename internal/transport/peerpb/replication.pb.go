@@ -1201,9 +1201,11 @@ type ReadValuesRequest struct {
 	// One for each key.
 	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// A client's read is waiting, so the node answers even if it is busy.
-	IsUrgent      bool `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The node may send values without checking their hashes. The caller always checks them.
+	SkipsVerification bool `protobuf:"varint,4,opt,name=skips_verification,json=skipsVerification,proto3" json:"skips_verification,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadValuesRequest) Reset() {
@@ -1253,6 +1255,13 @@ func (x *ReadValuesRequest) GetVersions() []uint64 {
 func (x *ReadValuesRequest) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *ReadValuesRequest) GetSkipsVerification() bool {
+	if x != nil {
+		return x.SkipsVerification
 	}
 	return false
 }
@@ -1555,11 +1564,12 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x15RenewSnapshotResponse\"?\n" +
 	"\rSnapshotChunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"`\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8f\x01\n" +
 	"\x11ReadValuesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1b\n" +
-	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\"\xb1\x01\n" +
+	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x12-\n" +
+	"\x12skips_verification\x18\x04 \x01(\bR\x11skipsVerification\"\xb1\x01\n" +
 	"\x12ReadValuesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12E\n" +
 	"\x0emissing_ranges\x18\x02 \x03(\v2\x1e.tidemark.peer.v1.VersionRangeR\rmissingRanges\x12\x1d\n" +

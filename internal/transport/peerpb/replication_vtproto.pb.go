@@ -1113,6 +1113,16 @@ func (m *ReadValuesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsVerification {
+		i--
+		if m.SkipsVerification {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsUrgent {
 		i--
 		if m.IsUrgent {
@@ -1752,6 +1762,9 @@ func (m *ReadValuesRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsUrgent {
+		n += 2
+	}
+	if m.SkipsVerification {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4470,6 +4483,26 @@ func (m *ReadValuesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsVerification", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsVerification = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
