@@ -36,8 +36,8 @@ func (s *Selector) reconcileBackup() {
 			return
 		}
 		// Moves can leave many replicas with one backup parent. A relay's children have no other, so the rest make room.
-		isCrowded := backup.GetBackupChildCount() > maxBackupChildren-MaxChildren && len(s.primary.Path) > 1
-		if !isCrowded && s.isIndependent(backup.NodeStatus) && s.local.Now-max(backup.liveAt, s.health.staleAt) <= staleLinkTimeout {
+		isNearCapacity := backup.GetBackupChildCount() > maxBackupChildren-MaxChildren && len(s.primary.Path) > 1
+		if !isNearCapacity && s.isIndependent(backup.NodeStatus) && s.local.Now-max(backup.liveAt, s.health.staleAt) <= staleLinkTimeout {
 			s.setMode(backup, ModeAnnounce)
 			return
 		}

@@ -55,11 +55,11 @@ func (s *Selector) isRelay() bool {
 func (s *Selector) reconcileRelay() {
 	s.setLinks(roleVoter, s.voters)
 	voters, partner := s.listLinks(roleVoter), s.findPartner()
-	var seniorVoter *peerpb.Peer
-	if partner != nil && s.isSenior(partner) {
-		seniorVoter = partner.Path[0]
+	var earlierRelayVoter *peerpb.Peer
+	if partner != nil && s.wasPromotedEarlier(partner) {
+		earlierRelayVoter = partner.Path[0]
 	}
-	if s.setPrimary(s.selectVoter(voters, s.primary, seniorVoter)); s.primary != s.relay.arbiter {
+	if s.setPrimary(s.selectVoter(voters, s.primary, earlierRelayVoter)); s.primary != s.relay.arbiter {
 		s.relay.arbiter = nil
 	}
 	if s.primary == nil {
@@ -115,7 +115,7 @@ func (s *Selector) selectRedundantFeeds(voters []*link, partner *link) {
 	previousSecond, previousStandby := r.secondFeed, r.standbyFeed
 	r.secondFeed, r.standbyFeed = nil, nil
 	// A backlog crosses regions only once.
-	if !s.health.hasCaughtUp || partner != nil && s.isSenior(partner) {
+	if !s.health.hasCaughtUp || partner != nil && s.wasPromotedEarlier(partner) {
 		return
 	}
 	var second *peerpb.Peer
@@ -167,7 +167,7 @@ func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.P
 func (s *Selector) getVoterPenalty(voter *link, isIncumbent bool) int {
 	isStale := !voter.IsLive() && (!isIncumbent || s.local.Now-voter.liveAt > staleLinkTimeout)
 	needsSnapshot := !s.isInstalling && NeedsSnapshot(s.local.AppliedIndex, voter.NodeStatus)
-	return encodeDrawbacks(
+	return encodePenalties(
 		!hasBatches(voter.NodeStatus),
 		!canFeed(voter.NodeStatus) || s.local.Now-voter.reportedAt > maxReportAge,
 		isStale,
@@ -208,8 +208,8 @@ func (s *Selector) findPartner() *link {
 	return nil
 }
 
-// isSenior reports whether the other relay was promoted before this one. Both reach the same result.
-func (s *Selector) isSenior(relay *link) bool {
+// wasPromotedEarlier reports whether the other relay was promoted before this one. Both reach the same result.
+func (s *Selector) wasPromotedEarlier(relay *link) bool {
 	return cmp.Or(cmp.Compare(relay.RelaySinceIndex, s.relay.sinceIndex), cmp.Compare(relay.peer.Address, s.self.Address)) < 0
 }
 
@@ -218,7 +218,7 @@ func (s *Selector) isSenior(relay *link) bool {
 func (s *Selector) isExcessRelay() bool {
 	betterCount := 0
 	for _, relay := range s.listLinks(roleOtherRelay) {
-		if IsRelay(relay.NodeStatus) && relay.IsLive() && (s.isSenior(relay) || !s.local.HasInboundLink) {
+		if IsRelay(relay.NodeStatus) && relay.IsLive() && (s.wasPromotedEarlier(relay) || !s.local.HasInboundLink) {
 			betterCount++
 		}
 	}

@@ -94,7 +94,7 @@ func (s *search) getNextStep(now time.Duration) (probes []*peerpb.Peer, parent *
 		return nil, nil
 	}
 	slices.SortStableFunc(s.candidates, s.compareCandidates)
-	// Descend until there is a candidate without a drawback, or nothing left to probe.
+	// Descend until there is a candidate without a penalty, or nothing left to probe.
 	for len(s.frontier) == 0 && len(s.unexpanded) > 0 && (len(s.candidates) == 0 || s.getPenalty(s.candidates[0]) > 0) {
 		last := len(s.unexpanded) - 1
 		s.extendFrontier(s.unexpanded[last].Children)
@@ -131,9 +131,9 @@ func (s *search) isEligible(status *peerpb.NodeStatus) bool {
 	return !needsSnapshot || !status.IsExporting
 }
 
-// getPenalty is 0 for a parent without a drawback.
+// getPenalty is 0 for a parent that meets every preference.
 func (s *search) getPenalty(status *peerpb.NodeStatus) int {
-	return encodeDrawbacks(!status.IsLive(), s.appliedIndex > 0 && NeedsSnapshot(s.appliedIndex, status), s.prefersLeaf && len(status.Children) > 0)
+	return encodePenalties(!status.IsLive(), s.appliedIndex > 0 && NeedsSnapshot(s.appliedIndex, status), s.prefersLeaf && len(status.Children) > 0)
 }
 
 func (s *search) compareCandidates(a, b *peerpb.NodeStatus) int {
@@ -145,9 +145,9 @@ func (s *search) compareCandidates(a, b *peerpb.NodeStatus) int {
 	)
 }
 
-// encodeDrawbacks returns a penalty in which each drawback outweighs all later ones.
-func encodeDrawbacks(drawbacks ...bool) (penalty int) {
-	for _, isPresent := range drawbacks {
+// encodePenalties returns a number in which each of penalties outweighs all later ones.
+func encodePenalties(penalties ...bool) (penalty int) {
+	for _, isPresent := range penalties {
 		if penalty *= 2; isPresent {
 			penalty++
 		}
