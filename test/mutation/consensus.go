@@ -184,7 +184,7 @@ var consensusMutations = []mutation{
 	{"reservation: wait despite force-quorum", []edit{{coldStartFile, "!isForced && len(", "len("}}, reservationEndTest},
 	{
 		"reservation: let an outdated process extend it",
-		[]edit{{identityFile, "s.getClaim(report) == claimAdmittedIncarnation", "report.Admitted && !report.Failed"}},
+		[]edit{{identityFile, "s.getPrecedence(report) == precedenceAdmittedIncarnation", "report.Admitted && !report.Failed"}},
 		"voter/consensus.TestOutdatedProcessExtendsNoReservation",
 	},
 	{

@@ -11,36 +11,36 @@ import (
 // ErrRetired reports a voter whose data directory has lost its slot.
 var ErrRetired = errors.New("this voter was replaced or removed")
 
-// claim is the strength of a process's title to its name. Several can run with one
+// precedence orders the processes that run with one
 // name: a replaced machine that has booted again, a clone, or a replacement that was started early.
-type claim uint8
+type precedence uint8
 
 const (
-	claimRetired claim = iota
-	claimFailed
-	claimOtherDisk
-	claimAdmittedDisk
-	claimAdmittedIncarnation
-	// claimAdmittedLater is an admission in a part of the journal that this voter has not seen saved.
-	claimAdmittedLater
+	precedenceRetired precedence = iota
+	precedenceFailed
+	precedenceOtherDisk
+	precedenceAdmittedDisk
+	precedenceAdmittedIncarnation
+	// precedenceAdmittedLater is an admission in a part of the journal that this voter has not seen saved.
+	precedenceAdmittedLater
 )
 
-func (s *peerSet) getClaim(report *Report) claim {
+func (s *peerSet) getPrecedence(report *Report) precedence {
 	voter, _ := findVoter(s.getVoters(), report.Name)
 	switch {
 	case s.log.getLatestRecord().IsRetired(report.Disk), report.Disk != voter.Disk && s.predatesRetiredDisks(report):
-		return claimRetired
+		return precedenceRetired
 	case report.Failed:
-		return claimFailed
+		return precedenceFailed
 	case report.Incarnation == voter.Incarnation && report.Admitted:
-		return claimAdmittedIncarnation
+		return precedenceAdmittedIncarnation
 	case report.Admitted && report.Watermark.Index > s.log.watermark.Index,
 		report.Intact && report.Disk != voter.Disk && comparePositions(report.Last, s.log.getLast()) > 0:
-		return claimAdmittedLater
+		return precedenceAdmittedLater
 	case report.Disk == voter.Disk:
-		return claimAdmittedDisk
+		return precedenceAdmittedDisk
 	default:
-		return claimOtherDisk
+		return precedenceOtherDisk
 	}
 }
 
@@ -58,7 +58,7 @@ func (s *peerSet) isDuplicate(p *peer, report *Report) bool {
 	if report.Incarnation == p.report.Incarnation || !s.isPresent(p) {
 		return false
 	}
-	return cmp.Or(cmp.Compare(s.getClaim(report), s.getClaim(&p.report)), comparePositions(report.Last, p.report.Last)) <= 0
+	return cmp.Or(cmp.Compare(s.getPrecedence(report), s.getPrecedence(&p.report)), comparePositions(report.Last, p.report.Last)) <= 0
 }
 
 // updateReservation takes a disk that has failed to work only once it has stored a later
@@ -67,7 +67,7 @@ func (s *peerSet) updateReservation(p *peer, report *Report) {
 	if report.Failed {
 		p.recoveryIndex = report.Last.Index + 1
 	}
-	if s.getClaim(report) == claimAdmittedIncarnation && report.Ack >= p.recoveryIndex {
+	if s.getPrecedence(report) == precedenceAdmittedIncarnation && report.Ack >= p.recoveryIndex {
 		p.workingTime, p.isReleased, p.recoveryIndex = *s.now, report.Stopping, 0
 	}
 }
@@ -113,10 +113,10 @@ func (s *peerSet) isIntact(p *peer) bool { return p.report.Intact && s.holdsSlot
 
 // isAvailable reports whether p is running on a disk that it may use.
 func (s *peerSet) isAvailable(p *peer) bool {
-	return s.isPresent(p) && s.getClaim(&p.report) > claimFailed
+	return s.isPresent(p) && s.getPrecedence(&p.report) > precedenceFailed
 }
 
 // isWitness reports whether p cannot write to its disk, but knows what its log holds.
 func (s *peerSet) isWitness(p *peer) bool {
-	return s.isPresent(p) && s.getClaim(&p.report) == claimFailed && p.report.Disk != 0
+	return s.isPresent(p) && s.getPrecedence(&p.report) == precedenceFailed && p.report.Disk != 0
 }

@@ -104,7 +104,7 @@ func (s *peerSet) listMissingVoters() []string {
 // findRetiredVoter returns the name of a member that runs on a disk which the latest record retires, or "".
 func (s *peerSet) findRetiredVoter() string {
 	for _, p := range s.all {
-		if s.isPresent(p) && s.getClaim(&p.report) == claimRetired && s.isVoting(p) {
+		if s.isPresent(p) && s.getPrecedence(&p.report) == precedenceRetired && s.isVoting(p) {
 			return p.name
 		}
 	}
@@ -118,7 +118,7 @@ func (s *peerSet) getVoterState(voter batch.Voter) VoterState {
 		return StateRejected
 	case !s.isPresent(p):
 		return StateMissing
-	case s.getClaim(&p.report) == claimRetired:
+	case s.getPrecedence(&p.report) == precedenceRetired:
 		return StateRetired
 	case p.report.Failed:
 		return StateFailed
