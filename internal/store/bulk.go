@@ -24,6 +24,9 @@ type valueRead struct {
 
 // ReadBuffer is the memory of a bulk read, which later reads reuse. The zero value is ready to use.
 type ReadBuffer struct {
+	// SkipsVerification is for a peer that verifies the values itself. They may then be corrupt.
+	SkipsVerification bool
+
 	data    []byte
 	values  []compression.StoredValue
 	results [][]byte
@@ -80,7 +83,7 @@ func (r *valueReader) readStoredValues(buffer *ReadBuffer, refs []ValueRef) []co
 	allocateResults(&buffer.data, reads)
 	for len(order) > 0 {
 		length, size := measureRun(order)
-		r.readRun(order[:length], size)
+		r.readRun(order[:length], size, buffer.SkipsVerification)
 		order = order[length:]
 	}
 	return values
@@ -122,11 +125,12 @@ func measureRun(reads []*valueRead) (length int, size uint32) {
 
 // readRun leaves to the single-value path whatever it cannot read itself:
 // values that are still in memory, have moved, or are or were unreadable.
-func (r *valueReader) readRun(run []*valueRead, size uint32) {
+func (r *valueReader) readRun(run []*valueRead, size uint32, skipsVerification bool) {
 	first := &run[0].source
 	first.segment.VisitRange(first.Location.Offset, size, func(data []byte) {
 		for _, read := range run {
-			if value := r.extractValue(data, first, &read.source); value != nil {
+			value := extractValue(data, first, &read.source)
+			if skipsVerification && !read.source.IsUnreadable || r.isIntact(value, &read.source) {
 				read.space = append(read.space, value...)
 				*read.result = read.space
 			}
@@ -139,11 +143,12 @@ func (r *valueReader) readRun(run []*valueRead, size uint32) {
 	}
 }
 
-// extractValue returns the value of source from data, a run that begins with first, or nil if it is corrupt or was unreadable.
-func (r *valueReader) extractValue(data []byte, first, source *valueSource) []byte {
-	value := data[source.Location.Offset-first.Location.Offset:][:source.GetStoredSize()]
-	if source.IsUnreadable || r.verifyStored(value, &source.Revision) != nil {
-		return nil
-	}
-	return value
+// extractValue returns the value of source from data, a run that begins with first.
+func extractValue(data []byte, first, source *valueSource) []byte {
+	return data[source.Location.Offset-first.Location.Offset:][:source.GetStoredSize()]
+}
+
+// isIntact is false if value is corrupt, or if source was unreadable.
+func (r *valueReader) isIntact(value []byte, source *valueSource) bool {
+	return !source.IsUnreadable && r.verifyStored(value, &source.Revision) == nil
 }

@@ -41,6 +41,9 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !options.MayHoldLastCopy {
+		directory.AllowParallelRequests()
+	}
 	return recoverStore(options, directory, names)
 }
 
@@ -69,6 +72,9 @@ func newStore(shared *state) *Store {
 	}
 	return s
 }
+
+// GetWorkerCount returns Options.WorkerCount.
+func (s *Store) GetWorkerCount() int { return s.options.WorkerCount }
 
 // Close syncs the store and ends all changes to its directory. Reads keep working.
 func (s *Store) Close() error {

@@ -87,7 +87,7 @@ func (r *valueReader) verifyReads(reads []*valueRead, buffer *segment.Buffer) (f
 		first := &reads[0].source
 		data, err := first.segment.ReadFromDevice(first.Location.Offset, size, buffer)
 		for _, read := range reads[:length] {
-			isIntact := err == nil && r.extractValue(data, first, &read.source) != nil
+			isIntact := err == nil && r.isIntact(extractValue(data, first, &read.source), &read.source)
 			if !isIntact && !r.verifyOnDevice(read.key, &read.source, &valueBuffer) {
 				failedCount++
 			}

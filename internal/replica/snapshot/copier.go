@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,15 +26,9 @@ const (
 	copyWorkerCount = 8
 	probeInterval   = 100 * time.Millisecond
 	// passInterval separates passes, and is how soon an idle copier notices a missing value.
-	passInterval = 500 * time.Millisecond
-	// maxJournalWait lets a copy proceed, slowly, on a node whose subscription has stopped.
-	maxJournalWait = 100 * time.Millisecond
-	// maxSpaceWait does the same on a node whose compaction never catches up.
-	maxSpaceWait     = 5 * time.Second
+	passInterval     = 500 * time.Millisecond
 	progressInterval = 5 * time.Second
 )
-
-var errSourceLacks = errors.New("the source lacks some values")
 
 // Topology is what a Copier needs to know about its node's neighbors.
 type Topology interface {
@@ -72,6 +67,10 @@ type Copier struct {
 	options      CopierOptions
 	limiter      *rate.Limiter
 	fetchPermits *semaphore.Weighted
+	// storePermits bounds the responses that are being verified and written.
+	storePermits *semaphore.Weighted
+	// sourceIndex is the source's head in the response that was stored last.
+	sourceIndex atomic.Uint64
 	// started wakes Run; changed wakes the workers.
 	started, changed syncutil.Signal
 	// suspension is held for reading between Suspend and the call of its result.
@@ -90,7 +89,10 @@ func NewCopier(options CopierOptions) *Copier {
 	if options.RateLimit > 0 {
 		limit = rate.Limit(options.RateLimit)
 	}
-	return &Copier{options: options, limiter: rate.NewLimiter(limit, maxRequestSize+kv.MaxValueSize), fetchPermits: semaphore.NewWeighted(maxFetchCount)}
+	return &Copier{
+		options: options, limiter: rate.NewLimiter(limit, maxRequestSize+kv.MaxValueSize), fetchPermits: semaphore.NewWeighted(maxFetchCount),
+		storePermits: semaphore.NewWeighted(int64(options.Store.GetWorkerCount() + 1)), // One more may be waiting for the disk.
+	}
 }
 
 // Run copies values whenever the store lacks some, until ctx ends.
@@ -191,7 +193,6 @@ func (c *Copier) startProbes(ctx context.Context, group *sync.WaitGroup) {
 // runWorker copies partitions until all are done, nothing is missing any more,
 // another snapshot is installed, or ctx ends.
 func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
-	var buffers TransferBuffers
 	var references store.RefBuffer
 	for ctx.Err() == nil && c.options.Store.GetHead().MissingCount > 0 && !missing.IsOutdated() {
 		c.mutex.Lock()
@@ -206,7 +207,7 @@ func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 			syncutil.Wait(ctx, changed, busyBackoff)
 			continue
 		}
-		err := c.copyValues(ctx, &buffers, assignment, missing.GetRefsInto(&references, assignment.Partition.Start, assignment.Partition.End))
+		err := c.copyPartition(ctx, assignment, missing, &references)
 		outcome := classifyOutcome(err)
 		if outcome == OutcomeSourceFailed && ctx.Err() == nil {
 			c.options.Logger.Warn("a value copy failed and will resume", "source", assignment.Peer.Name, "error", rpc.DescribeError(err))
@@ -225,74 +226,6 @@ func classifyOutcome(err error) Outcome {
 		return OutcomeSourceBusy
 	}
 	return OutcomeSourceFailed
-}
-
-func (c *Copier) copyValues(ctx context.Context, buffers *TransferBuffers, assignment Assignment, remaining []store.ValueRef) error {
-	if len(remaining) == 0 {
-		return nil
-	}
-	absentCount := 0
-	err := c.useValueStream(ctx, buffers, assignment.Peer, transport.ClassBulk, stallTimeout, func(readValues readValuesFunc) error {
-		for len(remaining) > 0 {
-			c.mutex.Lock()
-			references := c.schedule.LimitRequest(assignment, remaining)
-			c.mutex.Unlock()
-			remaining = remaining[len(references):]
-			sentAt := c.options.Clock.GetElapsed()
-			response, err := readValues(buffers.BuildRequest(references))
-			if err != nil {
-				return err
-			}
-			size := response.GetValuesSize()
-			c.mutex.Lock()
-			c.schedule.ObserveResponse(assignment, response, c.options.Clock.GetElapsed()-sentAt)
-			c.copiedBytes += int64(size)
-			c.mutex.Unlock()
-			// The wait comes before the values are stored, or each worker would exceed the limit by a
-			// response.
-			if err := c.limiter.WaitN(ctx, min(size, c.limiter.Burst())); err != nil {
-				return err
-			}
-			c.waitForSpace(ctx)
-			absent, err := buffers.StoreValues(c.options.Store, references, response)
-			if err != nil {
-				return err
-			}
-			absentCount += len(absent)
-			c.waitForJournal(ctx, response.HeadIndex)
-		}
-		return nil
-	})
-	if err == nil && absentCount > 0 {
-		return errSourceLacks
-	}
-	return err
-}
-
-// waitForSpace keeps the copy from outrunning the removal of the values that it replaces.
-func (c *Copier) waitForSpace(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxSpaceWait)
-	defer cancel()
-	for c.options.Store.IsFreeingSpace() && ctx.Err() == nil {
-		clock.Sleep(ctx, busyBackoff)
-	}
-}
-
-// waitForJournal returns once the store has reached sourceIndex, or after maxJournalWait. If the values have overtaken that batch,
-// the copy is taking bandwidth that the subscription needs. The window cannot see that: the backlog is in the source's socket.
-func (c *Copier) waitForJournal(ctx context.Context, sourceIndex uint64) {
-	ctx, cancel := context.WithTimeout(ctx, maxJournalWait)
-	defer cancel()
-	for ctx.Err() == nil {
-		applied := c.options.Store.GetBatchChannel(sourceIndex)
-		if c.options.Store.GetHead().Index >= sourceIndex {
-			return
-		}
-		select {
-		case <-applied:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // updateState calls update under the mutex, and wakes the workers.

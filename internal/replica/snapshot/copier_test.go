@@ -13,32 +13,59 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 )
 
-// startLateJoiner starts the copy of a joiner that lacks its source's newest batch, and returns once the copy is blocked.
-func startLateJoiner(t *testing.T) (joiner *store.Store, lateBatch batch.Batch) {
+// startLateJoiner starts the copy of a joiner that lacks its source's newest batchCount batches, and returns once the copy is blocked.
+func startLateJoiner(t *testing.T, batchCount int) (joiner *store.Store, lateBatches []batch.Batch) {
 	f := newTransferFixture(t, faultfs.NewMemory(0))
 	f.putKeys(4, 1, 3*typicalRequestSize/4) // They form one partition, and each needs a request.
 	require.NoError(t, f.installIndex(func() {}))
-	lateBatch = f.journal.BuildBatch(batchtest.Write{Key: "late", Value: []byte("value")})
-	require.NoError(t, f.filled.Apply(lateBatch))
+	for range batchCount {
+		lateBatches = append(lateBatches, f.journal.BuildBatch(batchtest.Write{Key: "late", Value: []byte("value")}))
+		require.NoError(t, f.filled.Apply(lateBatches[len(lateBatches)-1]))
+	}
+	f.byteDelay.Store(1) // A response is stored before the next one has arrived.
 	go f.newCopier(0).Run(t.Context())
-	synctest.Wait()
-	return f.joiner, lateBatch
+	time.Sleep(responseTimeout)
+	return f.joiner, lateBatches
 }
 
-func TestCopyWaitsForABatchThatItsValuesHaveOvertaken(t *testing.T) {
+// responseTimeout exceeds the time in which the values of startLateJoiner can arrive.
+const responseTimeout = maxJournalSilence / 5
+
+func TestCopyWaitsForEveryBatchThatItsValuesHaveOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		joiner, lateBatch := startLateJoiner(t)
-		require.EqualValues(t, 3, joiner.GetHead().MissingCount)
-		require.NoError(t, joiner.Apply(lateBatch))
-		synctest.Wait()
+		joiner, lateBatches := startLateJoiner(t, 20)
+		missingCount := joiner.GetHead().MissingCount
+		require.GreaterOrEqual(t, missingCount, int64(2), "one further request may be in flight while a response is stored")
+		for _, late := range lateBatches {
+			time.Sleep(maxJournalSilence / 2)
+			require.Equal(t, missingCount, joiner.GetHead().MissingCount)
+			require.NoError(t, joiner.Apply(late))
+		}
+		time.Sleep(responseTimeout)
 		require.True(t, joiner.GetHead().IsComplete())
 	})
 }
 
 func TestCopyCompletesWithoutASubscription(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		joiner, _ := startLateJoiner(t)
-		time.Sleep(4 * maxJournalWait)
+		joiner, _ := startLateJoiner(t, 1)
+		time.Sleep(4 * maxJournalSilence)
 		require.True(t, joiner.GetHead().IsComplete())
+	})
+}
+
+func TestCopyRefusesACorruptValueAndItsSourceFindsIt(t *testing.T) {
+	runWithJoiner(t, 10, 1000, func(t *testing.T, f *transferFixture) {
+		for range 2 { // The newest log segment stays in memory.
+			_, err := f.filled.Sync()
+			require.NoError(t, err)
+			require.NoError(t, f.filled.Apply(f.journal.Seal(nil)))
+		}
+		require.NoError(t, f.sourceDisk.FlipBit("store/0000000001.log", 8*700)) // That is in the first value.
+		go f.newCopier(0).Run(t.Context())
+		time.Sleep(4 * maxJournalSilence)
+		require.EqualValues(t, 1, f.filled.GetStats().CorruptValueCount)
+		require.EqualValues(t, 1, f.joiner.GetHead().MissingCount)
+		require.Zero(t, f.joiner.GetStats().CorruptValueCount)
 	})
 }

@@ -25,7 +25,7 @@ const (
 	// fetchTimeout is how long a read waits for a silent peer before it asks the next.
 	fetchTimeout = 2 * time.Second
 	// maxStreamIdleTime is how long a stream holds one of its source's permits between two requests.
-	maxStreamIdleTime = 2 * maxJournalWait
+	maxStreamIdleTime = 2 * maxJournalSilence
 )
 
 // ErrValueUnavailable reports that no peer supplied a value. Either a later
@@ -47,12 +47,11 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 	peers := c.options.Topology.ListFetchSources()
 	for _, peer := range peers {
 		var absent []store.ValueRef
-		err := c.useValueStream(ctx, buffers, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
+		err := c.useValueStream(ctx, peer, transport.ClassJournal, fetchTimeout, func(readValues readValuesFunc) error {
 			for len(references) > 0 {
 				requested := references[:min(len(references), maxFetchLength)]
-				request := buffers.BuildRequest(requested)
-				request.IsUrgent = true
-				response, err := readValues(request)
+				buffers.BuildRequest(requested).IsUrgent = true
+				response, err := readValues(buffers)
 				if err != nil {
 					return err
 				}
@@ -91,28 +90,26 @@ func (c *Copier) FetchValues(ctx context.Context, references []store.ValueRef) e
 	return errors.Join(fmt.Errorf("%w at version %d", ErrValueUnavailable, references[0].Version), ctx.Err(), errors.Join(failures...))
 }
 
-// readValuesFunc sends one request and waits for its response, which is valid until the next call.
-type readValuesFunc func(*peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error)
+// readValuesFunc sends the request in buffers and waits for its response, which is valid until buffers is used again.
+type readValuesFunc func(buffers *TransferBuffers) (*peerpb.ReadValuesResponse, error)
 
 // useValueStream calls use with a ReadValues stream to peer. A request fails once no byte has arrived for timeout.
 // The stream is closed while use is slow, as under a rate limit or on a slow disk, so that the source can serve others (I11).
-func (c *Copier) useValueStream(
-	ctx context.Context, buffers *TransferBuffers, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error,
-) error {
+func (c *Copier) useValueStream(ctx context.Context, peer *peerpb.Peer, class transport.Class, timeout time.Duration, use func(readValuesFunc) error) error {
 	var useErr error
 	var progress transport.Progress
 	err := c.options.Pool.UseTargetWithProgress(newTarget(peer, class), &progress, func(connection *grpc.ClientConn) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var stream valueStream
-		useErr = use(func(request *peerpb.ReadValuesRequest) (*peerpb.ReadValuesResponse, error) {
+		useErr = use(func(buffers *TransferBuffers) (*peerpb.ReadValuesResponse, error) {
 			stopWatch := progress.WatchSilence(timeout, cancel)
 			defer stopWatch()
 			if err := stream.beginRequest(ctx, connection); err != nil {
 				return nil, err
 			}
 			defer stream.endRequest()
-			_ = stream.Send(request) // Recv returns the cause of a failure.
+			_ = stream.Send(&buffers.request) // Recv returns the cause of a failure.
 			response := buffers.resetResponse()
 			err := rpc.ReceiveInto(&buffers.received, stream, response)
 			c.options.Topology.CountBootstrapBytes(peer, response.GetValuesSize())

@@ -35,7 +35,8 @@ type partitionState int
 
 const (
 	partitionPending partitionState = iota
-	partitionActive
+	partitionRequesting
+	partitionStoring
 	partitionDone
 )
 

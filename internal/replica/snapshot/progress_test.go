@@ -28,6 +28,7 @@ import (
 type transferFixture struct {
 	t              *testing.T
 	filled, joiner *store.Store
+	sourceDisk     *faultfs.Memory
 	storeClock     clock.Manual
 	journal        *batchtest.Journal
 	source         singleSource
@@ -38,13 +39,13 @@ type transferFixture struct {
 }
 
 func newTransferFixture(t *testing.T, joinerDisk *faultfs.Memory) *transferFixture {
-	f := &transferFixture{t: t, journal: batchtest.NewJournal()}
+	f := &transferFixture{t: t, journal: batchtest.NewJournal(), sourceDisk: faultfs.NewMemory(0)}
 	openMemoryStore := func(disk *faultfs.Memory) *store.Store {
 		opened, err := store.Open(store.Options{FS: disk, Directory: "store", Clock: &f.storeClock})
 		require.NoError(t, err)
 		return opened
 	}
-	f.filled, f.joiner = openMemoryStore(faultfs.NewMemory(0)), openMemoryStore(joinerDisk)
+	f.filled, f.joiner = openMemoryStore(f.sourceDisk), openMemoryStore(joinerDisk)
 	f.source = singleSource{Server: NewServer(f.filled.Reader, func() []*peerpb.VersionRange { return nil }), peer: &peerpb.Peer{Address: "source"}}
 	f.startServer(f.source)
 	f.pool = transport.NewPool(transport.Network{Dialer: f})
@@ -127,8 +128,8 @@ func TestFetchLeavesASilentSource(t *testing.T) {
 		f.byteDelay.Store(int64(time.Second))
 		var hasFailed atomic.Bool
 		go func() {
-			_ = f.newCopier(0).useValueStream(t.Context(), new(TransferBuffers), f.source.peer, transport.ClassBulk, fetchTimeout, func(readValues readValuesFunc) error {
-				_, err := readValues(&peerpb.ReadValuesRequest{})
+			_ = f.newCopier(0).useValueStream(t.Context(), f.source.peer, transport.ClassBulk, fetchTimeout, func(readValues readValuesFunc) error {
+				_, err := readValues(new(TransferBuffers))
 				hasFailed.Store(err != nil)
 				return err
 			})

@@ -123,7 +123,7 @@ func (s *Schedule) AssignPartition(now time.Duration) (Assignment, bool) {
 			}
 			if partition.state == partitionPending && (isPreferred || len(partition.lackedBy) > 0) &&
 				source.mayHavePartition(partition) && (ignoresRanges || source.offersPartition(partition)) {
-				partition.state = partitionActive
+				partition.state = partitionRequesting
 				source.activeCount++
 				return Assignment{Partition: partition, Peer: source.peer, source: source}, true
 			}
@@ -154,9 +154,17 @@ func (s *Schedule) ObserveResponse(assignment Assignment, response *peerpb.ReadV
 	}
 }
 
+// ReleaseSource records that assignment sends no further request, although its values may not be stored yet.
+func (s *Schedule) ReleaseSource(assignment Assignment) {
+	if assignment.Partition.state == partitionRequesting {
+		assignment.Partition.state = partitionStoring
+		assignment.source.activeCount--
+	}
+}
+
 // FinishPartition ends an assignment.
 func (s *Schedule) FinishPartition(assignment Assignment, outcome Outcome, now time.Duration) {
-	assignment.source.activeCount--
+	s.ReleaseSource(assignment)
 	assignment.Partition.state = partitionPending
 	switch outcome {
 	case OutcomeCopied:

@@ -53,6 +53,7 @@ func (b *TransferBuffers) AnswerRequest(reader *store.Reader, request *peerpb.Re
 	for index, key := range request.Keys {
 		b.references = append(b.references, store.ValueRef{Key: key, Version: request.Versions[index]})
 	}
+	b.values.SkipsVerification = request.SkipsVerification
 	values := reader.ReadValuesInto(&b.values, b.references)
 	return &peerpb.ReadValuesResponse{Values: values, HeadIndex: reader.GetHead().Index}, nil
 }

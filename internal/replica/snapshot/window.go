@@ -3,7 +3,7 @@ package snapshot
 import "time"
 
 const (
-	// With minStreamCount streams, the source's read, the transfer and the joiner's write overlap.
+	// With minStreamCount streams, the source's read, the transfer and the joiner's receive overlap.
 	minStreamCount = 3
 	// A window grows by adding streams with requests of typicalRequestSize, and then by larger requests.
 	minRequestSize     = 128 << 10

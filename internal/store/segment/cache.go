@@ -78,18 +78,18 @@ func (s *Segment) addReadCost(cost int64) {
 func (d *Directory) WarmSegments(now time.Duration) bool {
 	segments := d.warmer.takeSegments(now)
 	if len(segments) == 1 {
-		d.loadSegment(segments[0], &d.readMutex)
+		d.loadSegment(segments[0], d.readPermits)
 		return true
 	}
 	var loads sync.WaitGroup
 	for _, s := range segments {
-		loads.Go(func() { d.loadSegment(s, new(sync.Mutex)) })
+		loads.Go(func() { d.loadSegment(s, make(permits, 1)) })
 	}
 	loads.Wait()
 	return len(segments) > 0
 }
 
-func (d *Directory) loadSegment(s *Segment, readMutex *sync.Mutex) {
+func (d *Directory) loadSegment(s *Segment, readPermits permits) {
 	file, err := d.fs.OpenFile(d.getPath(s.Name), 0)
 	if err != nil {
 		return // Compaction has removed it, or the next read will report the error.
@@ -98,7 +98,7 @@ func (d *Directory) loadSegment(s *Segment, readMutex *sync.Mutex) {
 	buffer := ioBuffers.Get()
 	defer ioBuffers.Put(buffer)
 	for offset := int64(0); err == nil; offset += readSize {
-		_, err = bulkReader{file, readMutex}.ReadAt(buffer[:readSize], offset)
+		_, err = bulkReader{file, readPermits}.ReadAt(buffer[:readSize], offset)
 	}
 	s.isWarm.Store(errors.Is(err, io.EOF))
 }

@@ -85,6 +85,7 @@ func OpenDirectory(fs vfs.FS, path string) (*Directory, []Name, error) {
 		return nil, nil, err
 	}
 	directory := &Directory{fs: fs, path: path, deviceQueue: new(deviceQueue)}
+	directory.setQueueDepth(1)
 	directory.SetBacklog(0)
 	var names []Name
 	for _, entry := range entries {

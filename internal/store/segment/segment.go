@@ -265,7 +265,7 @@ func (s *Segment) readRange(offset, size uint32, buffer *Buffer) ([]byte, error)
 	}
 	defer file.Close()
 	if mode == vfs.ModeDirect {
-		return buffer.readRange(bulkReader{file, &s.directory.readMutex}, int64(offset), int(size))
+		return buffer.readRange(bulkReader{file, s.directory.readPermits}, int64(offset), int(size))
 	}
 	return buffer.readRange(file, int64(offset), int(size))
 }

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"io"
-	"sync"
 	"sync/atomic"
 )
 
@@ -16,12 +15,28 @@ const (
 	readSize     = 1 << 20
 )
 
+// parallelQueueDepth replaces that limit on a device without a write-ahead log.
+const parallelQueueDepth = 4
+
 // deviceQueue is what the directories on one device share.
 type deviceQueue struct {
-	// writeMutex and readMutex are held during each bulk request.
-	writeMutex, readMutex sync.Mutex
-	writeSize             atomic.Int64
+	// A permit is held during each bulk request.
+	writePermits, readPermits permits
+	writeSize                 atomic.Int64
 }
+
+// permits is a counting semaphore.
+type permits chan struct{}
+
+func (p permits) acquirePermit() { p <- struct{}{} }
+func (p permits) releasePermit() { <-p }
+
+func (q *deviceQueue) setQueueDepth(depth int) {
+	q.writePermits, q.readPermits = make(permits, depth), make(permits, depth)
+}
+
+// AllowParallelRequests is for a directory whose device has no write-ahead log. It must precede any other use.
+func (d *Directory) AllowParallelRequests() { d.setQueueDepth(parallelQueueDepth) }
 
 // SetBacklog reports the number of segments that wait for their flush. On a busy device
 // the size of a write bounds the delay of a sync, but also the throughput. So it is
@@ -34,22 +49,22 @@ func (d *Directory) SetBacklog(segmentCount int) {
 func (d *Directory) writeBulk(file io.WriterAt, data []byte, offset int64) (err error) {
 	for len(data) > 0 && err == nil {
 		size := min(d.writeSize.Load(), int64(len(data)))
-		d.writeMutex.Lock()
+		d.writePermits.acquirePermit()
 		_, err = file.WriteAt(data[:size], offset)
-		d.writeMutex.Unlock()
+		d.writePermits.releasePermit()
 		data, offset = data[size:], offset+size
 	}
 	return err
 }
 
-// bulkReader reads a file while no other bulk read of its directory is in progress.
+// bulkReader reads a file while it holds one of readPermits.
 type bulkReader struct {
-	file      io.ReaderAt
-	readMutex *sync.Mutex
+	file        io.ReaderAt
+	readPermits permits
 }
 
 func (r bulkReader) ReadAt(data []byte, offset int64) (int, error) {
-	r.readMutex.Lock()
-	defer r.readMutex.Unlock()
+	r.readPermits.acquirePermit()
+	defer r.readPermits.releasePermit()
 	return r.file.ReadAt(data, offset)
 }
