@@ -14,7 +14,7 @@ const (
 	estimatedItemSize = 32
 	// journalBytesPerCheckpointByte bounds what checkpoints add to the write load.
 	journalBytesPerCheckpointByte = 4
-	// liveBytesPerObsoleteByte, with compaction's 20%, keeps the disk within 1.5 times the live data.
+	// liveBytesPerObsoleteByte, with minGarbagePercent, keeps a small disk within 1.5 times the live data.
 	liveBytesPerObsoleteByte = 8
 	// maxReplayIntervals, times Options.CheckpointInterval, keeps restarts quick at any data size.
 	maxReplayIntervals = 8

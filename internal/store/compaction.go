@@ -9,17 +9,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// Compaction starts when garbage exceeds the first share of the live data, and
-// selects enough segments to get it down to the second.
-const (
-	startGarbagePercent  = 20
-	targetGarbagePercent = 15
-	// steadyGarbagePercent adds the jitter, and the obsolete segments that wait for a checkpoint.
-	steadyGarbagePercent = 35
-	// Each node shifts both shares by up to maxGarbageJitterPermille either way, so that nodes compact at different times.
-	maxGarbageJitterPermille = 25
-)
-
 // trimmedSegment is a flushed segment that holds no retained batch.
 type trimmedSegment struct {
 	*segment.Segment
@@ -59,49 +48,6 @@ func (p *planner) listTrimmedSegments() []trimmedSegment {
 		}
 	})
 	return trimmed
-}
-
-// selectVictims returns the IDs of the segments to compact, if any: those with the
-// lowest share of live data, which free the most space for each byte copied.
-// Victims stay on disk until a checkpoint, so it selects no more than make one due.
-func (p *planner) selectVictims(trimmed []trimmedSegment) (victims []uint32) {
-	remainingBytes := p.getObsoleteLimit() - sumObsoleteBytes(trimmed)
-	trimmed = slices.DeleteFunc(trimmed, func(t trimmedSegment) bool { return t.liveBytes == 0 || t.hasUnreadable })
-	// Each compaction leaves one partial segment, which must not trigger the next.
-	garbageBytes := -p.options.SegmentSize
-	for _, candidate := range trimmed {
-		garbageBytes += candidate.getGarbageBytes()
-	}
-	liveBytes := p.GetHead().LiveBytes
-	garbageBytes += liveBytes * (p.drawJitter(2*maxGarbageJitterPermille, 0) - maxGarbageJitterPermille) / 1000
-	if garbageBytes <= liveBytes*startGarbagePercent/100 {
-		return nil
-	}
-	slices.SortStableFunc(trimmed, func(a, b trimmedSegment) int { return cmp.Compare(a.liveBytes*b.cost, b.liveBytes*a.cost) })
-	for _, victim := range trimmed {
-		victims = append(victims, victim.ID)
-		garbageBytes, remainingBytes = garbageBytes-victim.getGarbageBytes(), remainingBytes-victim.cost
-		if garbageBytes <= liveBytes*targetGarbagePercent/100 || remainingBytes <= 0 {
-			break
-		}
-	}
-	return victims
-}
-
-// measureExcessGarbage returns the bytes that tasks can free, beyond what they leave in steady operation.
-func (p *planner) measureExcessGarbage(trimmed []trimmedSegment) int64 {
-	excessBytes := -max(p.options.CheckpointInterval/2, p.GetHead().LiveBytes*steadyGarbagePercent/100)
-	for _, candidate := range trimmed {
-		if !candidate.hasUnreadable {
-			excessBytes += candidate.getGarbageBytes()
-		}
-	}
-	return excessBytes
-}
-
-// IsFreeingSpace reports whether a task is removing garbage that leaves no room for further missing values, as after a snapshot.
-func (m *maintainer) IsFreeingSpace() bool {
-	return m.planner.excessGarbageBytes.Load() > m.GetHead().MissingBytes
 }
 
 // compaction copies the referenced values of its victims to new segments. The

@@ -66,3 +66,32 @@ func TestDiskUseStaysBoundedAfterASnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestGarbageFollowsTheSpareSpace(t *testing.T) {
+	const keyCount, valueSize = 1000, 10_000
+	var f *fixture
+	var diskSize int64
+	f = newFixture(t, newModel(1), configureDiskUse, func(options *store.Options) {
+		options.GetSpareDiskSize = func() int64 { return diskSize - f.GetStats().DiskBytes }
+	})
+	journal, value := batchtest.NewJournal(), f.model.drawBytes(valueSize)
+	overwriteKeys := func(writeCount int) (compactedBytes, maxDiskBytes int64) {
+		compactedBytes = -f.GetStats().CompactedBytes
+		for range writeCount {
+			require.NoError(t, f.Apply(journal.BuildBatch(batchtest.Write{Key: fmt.Sprint(f.model.random.IntN(keyCount)), Value: value})))
+			f.maintainUntilIdle()
+			maxDiskBytes = max(maxDiskBytes, f.GetStats().DiskBytes)
+		}
+		return compactedBytes + f.GetStats().CompactedBytes, maxDiskBytes
+	}
+	diskSize = 100 * keyCount * valueSize
+	overwriteKeys(5 * keyCount)
+	largeDiskCopies, maxDiskBytes := overwriteKeys(2 * keyCount)
+	require.Less(t, maxDiskBytes, int64(keyCount*valueSize*23/10))
+
+	diskSize = keyCount * valueSize * 3 / 2
+	overwriteKeys(keyCount / 10)
+	smallDiskCopies, maxDiskBytes := overwriteKeys(2 * keyCount)
+	require.Less(t, maxDiskBytes, diskSize)
+	require.Less(t, 4*largeDiskCopies, smallDiskCopies)
+}

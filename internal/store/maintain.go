@@ -12,6 +12,7 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	cacheCheckInterval  = 5 * time.Second
 	errorRetryInterval  = time.Second
 	// stepsPerSegment is the task steps that each applied segment adds to a call of
 	// Maintain. Otherwise flushes would crowd out tasks when the disk is the
@@ -39,6 +40,7 @@ type maintainer struct {
 	task             task
 	// appliedSegmentCount is the journal's size, in segments, at the last call of Maintain.
 	appliedSegmentCount int64
+	cacheCheckAt        time.Duration
 }
 
 // Maintain trims the history, flushes full segments, warms some segments, and
@@ -59,6 +61,7 @@ func (m *maintainer) Maintain() (more bool, err error) {
 	if err := errors.Join(verifyErr, m.buffers.flushDueSegments()); err != nil {
 		return false, err
 	}
+	m.checkCacheSize()
 	hasWarmed := m.directory.WarmSegments(m.options.Clock.GetElapsed())
 	hasRun := true
 	for stepCount := m.takeStepCount(); stepCount > 0 && hasRun; stepCount-- {
@@ -67,6 +70,15 @@ func (m *maintainer) Maintain() (more bool, err error) {
 		}
 	}
 	return hasWarmed || hasRun, nil
+}
+
+// checkCacheSize tells the directory whether its files fit in the page cache.
+func (m *maintainer) checkCacheSize() {
+	now := m.options.Clock.GetElapsed()
+	if m.options.GetCacheSize != nil && now >= m.cacheCheckAt {
+		m.cacheCheckAt = now + cacheCheckInterval
+		m.directory.SetExceedsCache(m.GetStats().DiskBytes > m.options.GetCacheSize())
+	}
 }
 
 func (m *maintainer) trimHistory() {

@@ -25,6 +25,11 @@ type Options struct {
 	// NodeName seeds the jitter that keeps nodes from writing at the same moments.
 	NodeName string
 
+	// GetSpareDiskSize returns the free bytes that garbage may take to save writes. It can be negative. If it is nil, there are none.
+	GetSpareDiskSize func() int64
+	// GetCacheSize returns the bytes of files that the page cache can hold. If it is nil, there is no limit.
+	GetCacheSize func() int64
+
 	// MayHoldLastCopy is for voters. Open then verifies every value, and the store removes
 	// no file after a read error in recovery, until RetryRecovery succeeds or AbandonUnreadFiles is called.
 	MayHoldLastCopy bool

@@ -18,6 +18,7 @@ const secret = "hunter2-correct-horse"
 
 func useDefaultLimits(options *store.Options) {
 	options.Retention, options.SegmentSize, options.CheckpointInterval, options.PurgeInterval = store.Retention{}, 0, 0, 0
+	options.GetSpareDiskSize = func() int64 { return 1 << 40 }
 }
 
 // runIdle applies what is pending, and then only heartbeats for duration.

@@ -80,6 +80,9 @@ func (OS) SyncDirectory(path string) error {
 // Space describes a file system, in bytes.
 type Space struct{ TotalSize, AvailableSize int64 }
 
+// GetReservedSize returns the space that a node leaves free by default: a tenth of the file system, and at most 10 GiB.
+func (s Space) GetReservedSize() int64 { return min(s.TotalSize/10, 10<<30) }
+
 // GetSpace describes the file system that holds path.
 func GetSpace(path string) (Space, error) {
 	var status unix.Statfs_t

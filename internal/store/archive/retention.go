@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// By default the archive leaves a tenth of its file system free, or maxReservedSize if that is less.
-	reservedDivisor = 10
-	maxReservedSize = 10 << 30
 	// The archive is nearly full within this share of its size, which exceeds the file that expiry removes.
 	nearlyFullDivisor = minFilesRetained / 2
 	// A change refers to the record that it replaced only if that is in the newest eighth of
@@ -28,7 +25,7 @@ func (a *Archive) enforceRetention(head *store.Head) error {
 		return err
 	}
 	size := a.computeSize()
-	a.reservedSize = cmp.Or(a.options.MinFreeBytes, min(space.TotalSize/reservedDivisor, maxReservedSize))
+	a.reservedSize = cmp.Or(a.options.MinFreeBytes, space.GetReservedSize())
 	a.maxSize = min(a.options.MaxBytes, size+space.AvailableSize-a.reservedSize)
 	a.lacksSpace = a.options.MaxBytes > 0 && a.maxSize < a.options.MaxBytes && size >= a.maxSize-a.maxSize/nearlyFullDivisor
 	for len(a.files) > 0 && (size > a.maxSize || a.isExpired(a.files[0], head)) {

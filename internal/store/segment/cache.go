@@ -8,11 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
 // Files are written past the page cache, so a node that serves few reads spends
 // neither memory nor time on it. A segment is loaded into the page cache, in the
 // background, once its reads have cost about as much as loading it would.
+// If the files exceed the page cache, loads would only evict each other, so the kernel caches single pages instead.
 const (
 	// warmThreshold is that cost, in bytes of sequential reading.
 	warmThreshold = 8 << 20
@@ -35,18 +38,34 @@ const (
 type warmer struct {
 	coldReadCount atomic.Int64 // since windowStart
 	isHeavy       atomic.Bool
+	exceedsCache  atomic.Bool
 
 	mutex       sync.Mutex
 	windowStart time.Duration
 	queue       []*Segment // holds each segment at most once
 }
 
+// SetExceedsCache reports whether the directory's files are larger than the page cache.
+func (d *Directory) SetExceedsCache(exceedsCache bool) { d.warmer.exceedsCache.Store(exceedsCache) }
+
+// isWarm reports whether the whole segment is in the page cache, as far as the directory knows.
+func (s *Segment) isWarm() bool { return s.isLoaded.Load() && !s.directory.warmer.exceedsCache.Load() }
+
+// isRangeCached reports whether a read of a flushed segment's mapping would take no page fault that waits for the device.
+func (s *Segment) isRangeCached(offset, size int) bool {
+	if !s.directory.warmer.exceedsCache.Load() {
+		return s.isLoaded.Load()
+	}
+	mapping := *s.mapping.Load()
+	return offset+size <= len(mapping) && vfs.IsCached(mapping, offset, size)
+}
+
 // countSingleRead accounts for the read of one value.
 func (s *Segment) countSingleRead(isMapped bool) {
-	if s.isWarm.Load() {
+	w, cost := &s.directory.warmer, int64(singleReadCost)
+	if s.isLoaded.Load() || w.exceedsCache.Load() {
 		return
 	}
-	w, cost := &s.directory.warmer, int64(singleReadCost)
 	if isMapped {
 		w.coldReadCount.Add(1)
 	}
@@ -100,7 +119,7 @@ func (d *Directory) loadSegment(s *Segment, readPermits permits) {
 	for offset := int64(0); err == nil; offset += readSize {
 		_, err = bulkReader{file, readPermits}.ReadAt(buffer[:readSize], offset)
 	}
-	s.isWarm.Store(errors.Is(err, io.EOF))
+	s.isLoaded.Store(errors.Is(err, io.EOF))
 }
 
 func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
@@ -112,7 +131,13 @@ func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
 		w.windowStart = now
 	}
 	limit := 1
-	if w.isHeavy.Load() {
+	switch {
+	case w.exceedsCache.Load():
+		for _, s := range w.queue {
+			s.readCost.Store(0)
+		}
+		w.queue = nil // It would keep removed segments mapped.
+	case w.isHeavy.Load():
 		limit = heavyLoadCount
 	}
 	w.queue = slices.DeleteFunc(w.queue, func(s *Segment) bool {
@@ -131,16 +156,21 @@ type Range struct {
 	Offset, Size uint32
 }
 
-// PrefetchRanges loads the start of each range into the processor's cache, in
-// parallel. It skips segments that are not known to be in the page cache.
+// PrefetchRanges loads the start of each range into the processor's cache, in parallel. For a segment
+// that is not known to be in the page cache, it has the device read the ranges in parallel instead.
 func PrefetchRanges(ranges []Range) {
 	const lineSize, maxSize = 64, 1024
 	values := make([][]byte, 0, 64)
 	for _, r := range ranges {
-		if r.Segment != nil && r.Segment.isWarm.Load() {
-			if mapping := *r.Segment.mapping.Load(); int(r.Offset+r.Size) <= len(mapping) {
-				values = append(values, mapping[r.Offset:][:min(r.Size, maxSize)])
-			}
+		if r.Segment == nil || r.Segment.IsInMemory() {
+			continue
+		}
+		switch mapping := *r.Segment.mapping.Load(); {
+		case int(r.Offset)+int(r.Size) > len(mapping):
+		case r.Segment.isWarm():
+			values = append(values, mapping[r.Offset:][:min(r.Size, maxSize)])
+		default:
+			vfs.StartLoad(mapping, int(r.Offset), int(r.Size))
 		}
 	}
 	_ = catchPageFault(func() { // The read that follows reports it.

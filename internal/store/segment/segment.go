@@ -25,7 +25,7 @@ type Segment struct {
 	memory    atomic.Pointer[memoryImage] // nil after Evict
 	mapping   atomic.Pointer[[]byte]      // the whole file; nil before Flush
 	readCost  atomic.Int64
-	isWarm    atomic.Bool
+	isLoaded  atomic.Bool
 	contents  contents
 
 	flushMutex sync.Mutex
@@ -181,7 +181,7 @@ func (s *Segment) AppendRange(buffer []byte, offset, size uint32) ([]byte, error
 	if isInMemory {
 		return buffer, nil
 	}
-	if !s.isWarm.Load() {
+	if !s.isRangeCached(int(offset), int(size)) {
 		// The mapping still serves a file that compaction has removed, and reports other errors.
 		if result, err := s.appendFromFile(buffer, int64(offset), int(size)); err == nil {
 			return result, nil
@@ -256,7 +256,7 @@ func (s *Segment) readRange(offset, size uint32, buffer *Buffer) ([]byte, error)
 	// Reading a segment once, as a joiner or compaction does, is no reason to cache it.
 	s.addReadCost(singleReadCost + int64(size)/2)
 	mode := vfs.ModeDirect
-	if s.isWarm.Load() {
+	if s.isWarm() {
 		mode = 0
 	}
 	file, err := s.directory.fs.OpenFile(s.directory.getPath(s.Name), mode)

@@ -64,7 +64,7 @@ func TestSegmentIsWarmedOnlyIfReadOften(t *testing.T) {
 	require.False(t, directory.WarmSegments(time.Second))
 	readValue(first, heavyColdReadRate)
 	require.True(t, directory.WarmSegments(2*time.Second))
-	require.True(t, first.isWarm.Load())
+	require.True(t, first.isWarm())
 
 	readValue(second, warmThreshold/heavyReadCost)
 	require.True(t, directory.WarmSegments(2*time.Second), "under heavy cold reads, a few are enough")
@@ -74,6 +74,33 @@ func TestSegmentIsWarmedOnlyIfReadOften(t *testing.T) {
 	require.True(t, directory.warmer.isHeavy.Load(), "cold reads that the loading has slowed are still heavy")
 	directory.WarmSegments(4 * time.Second)
 	require.False(t, directory.warmer.isHeavy.Load())
+}
+
+func TestFilesThatExceedTheCacheAreCachedByPage(t *testing.T) {
+	directory, _, err := OpenDirectory(vfs.OS{}, t.TempDir())
+	require.NoError(t, err)
+	s, value := directory.NewSegment(Name{ID: 1, Kind: KindValues}), bytes.Repeat([]byte("value"), 1000)
+	var offset uint32
+	for range 100 {
+		offset = appendValue(s, "key", 2, value)
+	}
+	require.NoError(t, s.Flush())
+	s.Evict()
+	directory.SetExceedsCache(true)
+	PrefetchRanges([]Range{{s, offset, uint32(len(value))}})
+	require.Eventually(t, func() bool { return s.isRangeCached(int(offset), len(value)) }, time.Minute, time.Millisecond)
+	for range 2 * warmThreshold / singleReadCost {
+		actual, err := s.AppendRange(nil, 0, uint32(len(value)))
+		require.NoError(t, err)
+		require.Equal(t, value, actual)
+	}
+	require.False(t, directory.WarmSegments(time.Second))
+
+	directory.SetExceedsCache(false)
+	s.addReadCost(warmThreshold)
+	require.True(t, directory.WarmSegments(2*time.Second))
+	directory.SetExceedsCache(true)
+	require.False(t, s.isWarm(), "a loaded segment may have been evicted")
 }
 
 func TestOpenDirectoryRemovesOnlyUnfinishedFiles(t *testing.T) {
