@@ -90,7 +90,7 @@ func (a acceptingCredentials) ServerHandshake(stream net.Conn) (_ net.Conn, _ cr
 func secureConnection(connection net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error)) (net.Conn, credentials.AuthInfo, error) {
 	secured, info, err := handshake(connection)
 	if session, isSession := connection.(*datagram.Conn); isSession && err == nil {
-		err = authenticateSession(session, info)
+		secured, err = session.CorkWrites(secured), authenticateSession(session, info)
 	}
 	if err != nil {
 		connection.Close()

@@ -42,7 +42,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
 		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
-		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter,
+		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 	}
 }
 
@@ -71,7 +71,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		ClusterID: batch.ClusterID(m.ClusterId), ReplacementCount: m.ReplacementCount,
 		Epoch: m.Epoch, Role: consensus.Role(m.Role), Vote: batch.Incarnation(m.Vote),
 		SeeksWriter: m.SeeksWriter, ForcesQuorum: m.ForcesQuorum, Ack: m.Ack,
-		Writer: consensus.Contact{Name: m.WriterName, Address: m.WriterAddress}, RetiredVoter: m.RetiredVoter,
+		Writer: consensus.Contact{Name: m.WriterName, Address: m.WriterAddress}, RetiredVoter: m.RetiredVoter, HasLateAcks: m.HasLateAcks,
 		Progress: consensus.Progress{
 			Base: batch.ReadPosition(&positions), Watermark: batch.ReadPosition(&positions), Last: batch.ReadPosition(&positions),
 			Matched: m.Matched, Lag: time.Duration(m.LagNs), Durable: batch.ID{Epoch: m.DurableEpoch, Index: m.DurableIndex},

@@ -19,41 +19,64 @@ const (
 	maxReportGap = 10 * time.Millisecond
 	// maxStreamPause is the longest time without a report on the stream, which alone detects that UDP does not pass.
 	maxStreamPause = consensus.ReportInterval - maxReportGap
+	// redundantReportInterval separates the reports that reach a voter after its quorum's. When a voter of that
+	// quorum fails, it delays writes by at most that much more, and only for a round trip.
+	redundantReportInterval = 9 * time.Millisecond
+)
+
+// reportCarrier is how one report travels.
+type reportCarrier int
+
+const (
+	carrierStream reportCarrier = iota
+	carrierDatagram
+	// carrierNone leaves the report to its successor, or to the stream if it gets none.
+	carrierNone
 )
 
 // reportSchedule chooses the carrier of each report to one peer.
 type reportSchedule struct {
-	// previous is nil before the first report.
-	previous               *consensus.Report
-	reportTime, streamTime time.Duration
+	// previous is the report at reportTime, or nil. The latest one that was sent is from sendTime.
+	previous                         *consensus.Report
+	reportTime, sendTime, streamTime time.Duration
 }
 
-// selectDatagram records report, and returns whether it may be a datagram.
-func (s *reportSchedule) selectDatagram(report *consensus.Report, now time.Duration) bool {
-	isRoutine := s.previous != nil && report.DiffersOnlyInProgress(s.previous)
-	isDatagram := isRoutine && now < s.reportTime+maxReportGap && now < s.streamTime+maxStreamPause
+func (s *reportSchedule) selectCarrier(report *consensus.Report, isRedundant bool, now time.Duration) reportCarrier {
+	isRoutine := s.previous != nil && report.DiffersOnlyInProgress(s.previous) && now < s.reportTime+maxReportGap
 	s.previous, s.reportTime = report, now
-	if !isDatagram {
-		s.streamTime = now
+	switch {
+	case !isRoutine || now >= s.streamTime+maxStreamPause:
+		s.sendTime, s.streamTime = now, now
+		return carrierStream
+	case isRedundant && now < s.sendTime+redundantReportInterval:
+		return carrierNone
+	default:
+		s.sendTime = now
+		return carrierDatagram
 	}
-	return isDatagram
 }
 
-// sendReport sends the report of envelope as a datagram at once, or queues it for the stream.
+// sendReport sends the report of envelope as a datagram at once, queues it for the stream, or waits for its successor.
 func (l *link) sendReport(envelope consensus.Envelope, now time.Duration) {
 	report := envelope.Message.(*consensus.Report)
 	l.latestReport.Store(report)
-	conn := l.reportConn.Load()
-	if l.reportSchedule.selectDatagram(report, now) && conn != nil {
-		encoded, err := encodeReport(report).MarshalVT()
-		if err == nil && conn.SendMessage(encoded) {
-			l.repeatTimer.Reset(maxReportGap)
-			return
-		}
+	carrier := l.reportSchedule.selectCarrier(report, envelope.IsRedundant, now)
+	if carrier == carrierNone || carrier == carrierDatagram && l.sendDatagram(report) {
+		l.repeatTimer.Reset(maxReportGap)
+		return
 	}
 	l.repeatTimer.Stop()
 	tryReceive(l.reports)
 	trySend(l.reports, report)
+}
+
+func (l *link) sendDatagram(report *consensus.Report) (isSent bool) {
+	conn := l.reportConn.Load()
+	if conn == nil {
+		return false
+	}
+	encoded, err := encodeReport(report).MarshalVT()
+	return err == nil && conn.SendMessage(encoded)
 }
 
 // reportInbox holds the latest datagram of each report stream until the next cycle.

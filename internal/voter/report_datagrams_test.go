@@ -93,25 +93,29 @@ func TestPeerThatHasNotAskedForDatagramsGetsNone(t *testing.T) {
 	}
 }
 
-func TestStreamCarriesRareReportsChangesOfStateAndAShareOfTheOthers(t *testing.T) {
-	var schedule reportSchedule
-	now := time.Hour
-	countStreamed := func(interval time.Duration, changesEpoch bool) (count int) {
-		for index := range uint64(100) {
-			now += interval
-			report := &consensus.Report{Ack: index, Timestamp: now}
-			if changesEpoch {
-				report.Epoch = index + 1
-			}
-			if !schedule.selectDatagram(report, now) {
-				count++
-			}
+// countCarriers returns how many of 100 reports at interval take each carrier.
+func countCarriers(interval time.Duration, changesEpoch, isRedundant bool) map[reportCarrier]int {
+	schedule, counts := reportSchedule{}, map[reportCarrier]int{}
+	for index := range uint64(100) {
+		report := &consensus.Report{Ack: index, Timestamp: time.Duration(index) * interval}
+		if changesEpoch {
+			report.Epoch = index
 		}
-		return count
+		counts[schedule.selectCarrier(report, isRedundant, report.Timestamp)]++
 	}
-	require.Equal(t, 100, countStreamed(maxReportGap, false))
-	require.Equal(t, int(200*time.Millisecond/maxStreamPause), countStreamed(2*time.Millisecond, false))
-	require.Equal(t, 100, countStreamed(2*time.Millisecond, true))
+	return counts
+}
+
+func TestStreamCarriesRareReportsChangesOfStateAndAShareOfTheOthers(t *testing.T) {
+	for _, isRedundant := range []bool{false, true} {
+		require.Equal(t, map[reportCarrier]int{carrierStream: 100}, countCarriers(maxReportGap, false, isRedundant))
+		require.Equal(t, map[reportCarrier]int{carrierStream: 100}, countCarriers(2*time.Millisecond, true, isRedundant))
+	}
+	require.Equal(t, map[reportCarrier]int{carrierStream: 5, carrierDatagram: 95}, countCarriers(2*time.Millisecond, false, false))
+}
+
+func TestRedundantReportsAreSentEveryTenMilliseconds(t *testing.T) {
+	require.Equal(t, map[reportCarrier]int{carrierStream: 5, carrierDatagram: 15, carrierNone: 80}, countCarriers(2*time.Millisecond, false, true))
 }
 
 func TestInboxKeepsOnlyTheLatestReportThatItsStreamAccepts(t *testing.T) {

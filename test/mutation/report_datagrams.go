@@ -13,6 +13,6 @@ var reportDatagramMutations = []mutation{
 		[]edit{{"voter/report_datagrams.go", "report.source.decode(&decoded)", "decodeReport(&decoded)"}},
 		"voter.TestInboxKeepsOnlyTheLatestReportThatItsStreamAccepts"},
 	{"report datagrams: leave the stream silent under load",
-		[]edit{{"voter/report_datagrams.go", " && now < s.streamTime+maxStreamPause", ""}},
+		[]edit{{"voter/report_datagrams.go", " || now >= s.streamTime+maxStreamPause", ""}},
 		"voter.TestStreamCarriesRareReportsChangesOfStateAndAShareOfTheOthers"},
 }

@@ -50,6 +50,8 @@ type Conn struct {
 	// stripeDialTime is the earliest time to dial stripes.
 	stripeDialTime time.Duration
 	isClosed       bool
+	// isCorked delays the send of a Write until the end of a corkedConn's.
+	isCorked bool
 	// handleMessage is nil until SetMessageHandler.
 	handleMessage func(message []byte)
 	messageBuffer []byte
@@ -165,7 +167,9 @@ func (c *Conn) Write(data []byte) (size int, err error) {
 			return size, os.ErrDeadlineExceeded
 		case c.session.IsWritable():
 			size += c.session.WriteBytes(data[size:])
-			c.flushSession()
+			if !c.isCorked || !c.session.IsWritable() {
+				c.flushSession()
+			}
 		default:
 			c.writers.Wait()
 		}

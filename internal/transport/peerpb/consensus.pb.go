@@ -76,6 +76,7 @@ type VoterReport struct {
 	NeedsWriter           bool   `protobuf:"varint,46,opt,name=needs_writer,json=needsWriter,proto3" json:"needs_writer,omitempty"`
 	LacksRequests         bool   `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
 	CopiesHistory         bool   `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
+	HasLateAcks           bool   `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *VoterReport) GetCopiesHistory() bool {
 	return false
 }
 
+func (x *VoterReport) GetHasLateAcks() bool {
+	if x != nil {
+		return x.HasLateAcks
+	}
+	return false
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +555,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xbf\f\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xe3\f\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -601,7 +609,8 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\fchosen_voter\x18- \x01(\tR\vchosenVoter\x12!\n" +
 	"\fneeds_writer\x18. \x01(\bR\vneedsWriter\x12%\n" +
 	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
-	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\"T\n" +
+	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\x12\"\n" +
+	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +

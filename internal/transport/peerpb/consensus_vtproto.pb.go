@@ -49,6 +49,18 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLateAcks {
+		i--
+		if m.HasLateAcks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.CopiesHistory {
 		i--
 		if m.CopiesHistory {
@@ -721,6 +733,9 @@ func (m *VoterReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CopiesHistory {
+		n += 3
+	}
+	if m.HasLateAcks {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1905,6 +1920,26 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CopiesHistory = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLateAcks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLateAcks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

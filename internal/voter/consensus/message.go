@@ -17,6 +17,8 @@ type Envelope struct {
 	// Region is empty unless To is a member.
 	Region  string
 	Message Message
+	// IsRedundant is true for a report whose Ack the recipient does not need while other voters work. See Report.HasLateAcks.
+	IsRedundant bool
 }
 
 // Role is a voter's part in its current epoch.
@@ -69,6 +71,8 @@ type Report struct {
 	Handover Handover
 	// Writer is the sender's writer, if the recipient seeks one. The two may not know each other's addresses.
 	Writer Contact
+	// HasLateAcks is true if the recipient's acknowledgements reach the sender long after a quorum's.
+	HasLateAcks bool
 	// RetiredVoter, with SeeksWriter, names a voter that runs on a disk which the sender's log has retired.
 	RetiredVoter string
 

@@ -159,5 +159,7 @@ func (r *reporter) sendReport(p *peer, address string, isDuplicate bool) {
 	if writer := r.findPresentWriter(); writer != nil && p.report.SeeksWriter {
 		report.Writer = Contact{Name: writer.name, Address: writer.address}
 	}
+	report.HasLateAcks = p.report.Ack+lateAckMargin <= report.Watermark.Index
 	r.sendMessage(p.name, address, &report)
+	r.output.Messages[len(r.output.Messages)-1].IsRedundant = p.report.HasLateAcks
 }

@@ -2,6 +2,9 @@ package session
 
 import "time"
 
+// A repair that is due within maxRepairAdvance leaves with the data, which saves a wake-up on both nodes.
+const maxRepairAdvance = 750 * time.Microsecond
+
 // repairSchedule decides when to send repairs.
 type repairSchedule struct {
 	// credit grows by the path's parity ratio with each segment. A repair is due at 1.
@@ -93,6 +96,9 @@ func (s *Session) appendStreamPacket(buffer []byte, number uint64, now time.Dura
 		s.repairs.credit += ratio
 	}
 	sent.number, s.repairs.isTailUncovered = number, true
+	if s.repairs.tailTime < now+maxRepairAdvance {
+		s.repairs.tailTime = now
+	}
 	return s.sender.appendSegment(buffer, sequence)
 }
 
