@@ -3706,7 +3706,8 @@ func (x *WriteResultBatch) GetEpoch() uint64 {
 //	UNAVAILABLE          try another node; also if this one does not reach start.position within 2 s
 //	RESOURCE_EXHAUSTED   the node has too many mirrors; try another node
 //	PERMISSION_DENIED    the caller may not read every prefix; fail all reads, as after SubscribeResponse.denial
-//	FAILED_PRECONDITION  the node belongs to another lineage, or its cluster has format version 3 and grants no lease
+//	FAILED_PRECONDITION  the node belongs to another lineage
+//	UNIMPLEMENTED        the node has an earlier release, or its cluster has format version 3 and grants no lease
 //	INVALID_ARGUMENT     a request is malformed or exceeds a limit
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3715,7 +3716,7 @@ type SubscribeRequest struct {
 	// If set, the request is a heartbeat. It is a reading of the mirror's own clock from before it sends the request,
 	// in any unit. That clock must be monotonic, and count a suspend. The node only returns the value in a Renewal.
 	HeartbeatTime *uint64 `protobuf:"varint,2,opt,name=heartbeat_time,json=heartbeatTime,proto3,oneof" json:"heartbeat_time,omitempty"`
-	// The acknowledgement: the position of the latest commit of this stream that every new read of the mirror shows.
+	// The acknowledgement: the position of a commit of this stream that every new read of the mirror shows, or has passed.
 	// Set it in each request after the first commit. Confirmations rely on it.
 	Applied *MirrorPosition `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Optional: the digest of the mirror's records at applied. The node compares some of these with
@@ -4027,7 +4028,7 @@ type SubscribeResponse struct {
 	// The mirror sends a request with applied as soon as it has processed this response, because a confirmation may be waiting.
 	Acknowledge bool `protobuf:"varint,8,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
 	// If not empty, the node asks the mirror to move, and says why. The mirror starts a stream to another node now, uses
-	// this one until the other can take over, and then surrenders here. It may commit from only one stream at a time.
+	// this one until the other can take over, and then surrenders here. The node also asks shortly before the caller's certificate expires.
 	MoveReason string `protobuf:"bytes,9,opt,name=move_reason,json=moveReason,proto3" json:"move_reason,omitempty"`
 	// If not empty, the caller has lost the grant for a prefix. The mirror fails every read, of any prefix and also
 	// with allow_stale, until another stream has a commit. It then surrenders, and the stream ends with PERMISSION_DENIED.
@@ -4035,6 +4036,9 @@ type SubscribeResponse struct {
 	// Up to 16 nodes of this node's region, chosen at random, which may include this one. They are its replicas, or its voters if it has none. Set in
 	// the first response, which is sent at once and also precedes RESOURCE_EXHAUSTED, and beside move_reason, where this node is left out.
 	NodeAddresses []string `protobuf:"bytes,11,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
+	// Beside denial: a batch that has the withdrawal. Pass at least this index in SubscribeStart.position, so
+	// that a node which still has the grant does not accept the mirror.
+	DenialIndex   uint64 `protobuf:"varint,12,opt,name=denial_index,json=denialIndex,proto3" json:"denial_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4144,6 +4148,13 @@ func (x *SubscribeResponse) GetNodeAddresses() []string {
 		return x.NodeAddresses
 	}
 	return nil
+}
+
+func (x *SubscribeResponse) GetDenialIndex() uint64 {
+	if x != nil {
+		return x.DenialIndex
+	}
+	return 0
 }
 
 type SnapshotStart struct {
@@ -4868,7 +4879,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"M\n" +
 	"\fMirrorDigest\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xf3\x03\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\x96\x04\n" +
 	"\x11SubscribeResponse\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.tidemark.v1.SnapshotStartR\bsnapshot\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.tidemark.v1.MirrorRecordR\arecords\x121\n" +
@@ -4882,7 +4893,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"moveReason\x12\x16\n" +
 	"\x06denial\x18\n" +
 	" \x01(\tR\x06denial\x12%\n" +
-	"\x0enode_addresses\x18\v \x03(\tR\rnodeAddresses\"j\n" +
+	"\x0enode_addresses\x18\v \x03(\tR\rnodeAddresses\x12!\n" +
+	"\fdenial_index\x18\f \x01(\x04R\vdenialIndex\"j\n" +
 	"\rSnapshotStart\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +

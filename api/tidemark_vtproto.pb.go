@@ -3368,6 +3368,11 @@ func (m *SubscribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DenialIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DenialIndex))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.NodeAddresses) > 0 {
 		for iNdEx := len(m.NodeAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.NodeAddresses[iNdEx])
@@ -5163,6 +5168,9 @@ func (m *SubscribeResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DenialIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DenialIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14250,6 +14258,25 @@ func (m *SubscribeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeAddresses = append(m.NodeAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DenialIndex", wireType)
+			}
+			m.DenialIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DenialIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

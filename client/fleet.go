@@ -38,14 +38,23 @@ type RegionConfirmation struct {
 	FencedCount, ExpiredCount, UnconfirmedCount int
 }
 
-// WaitFleet returns nil once no node can answer a read from before cursor, or without a
+// WaitFleet returns nil once no node, and no mirror with a lease, can answer a read from before cursor, or without a
 // write or permission change that was saved before the call. If regions are given, only their nodes count.
 // An expired node is an error as soon as the others have answered, except with Options.AcceptExpired.
 //
 // Shortly before the deadline of ctx it returns ErrUnconfirmed, together with the names of the nodes in
 // doubt. Without a deadline, the node waits for as long as a silent member can take to expire, and at least 15 s.
 func (c *Client) WaitFleet(ctx context.Context, cursor uint64, regions ...string) (Confirmation, error) {
-	return c.waitFleet(ctx, &api.WaitFleetRequest{Cursor: cursor, Options: c.newFleetOptions(regions)})
+	return c.WaitFleetForPrefixes(ctx, cursor, nil, regions...)
+}
+
+// WaitFleetForPrefixes is WaitFleet, but covers only the mirrors' keys with one of prefixes, if there is any. Every node counts in any case.
+func (c *Client) WaitFleetForPrefixes(ctx context.Context, cursor uint64, prefixes []string, regions ...string) (Confirmation, error) {
+	request := &api.WaitFleetRequest{Cursor: cursor, Options: c.newFleetOptions(regions)}
+	for _, prefix := range prefixes {
+		request.Prefixes = append(request.Prefixes, []byte(prefix))
+	}
+	return c.waitFleet(ctx, request)
 }
 
 func (c *Client) newFleetOptions(regions []string) *api.FleetOptions {
@@ -53,6 +62,7 @@ func (c *Client) newFleetOptions(regions []string) *api.FleetOptions {
 }
 
 // TransactAndWaitFleet is Transact followed by WaitFleet, but is faster by one commit latency.
+// Of the mirrors, it waits only for those that hold a key of the transaction's operations.
 // An error is either the *WriteError of Transact, or matches ErrUnconfirmed: the
 // write is then saved at Confirmation.Cursor.
 func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transaction, regions ...string) (Confirmation, error) {
@@ -62,7 +72,16 @@ func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transacti
 	if err != nil {
 		return Confirmation{}, err
 	}
-	confirmation, err := c.waitFleet(ctx, &api.WaitFleetRequest{Cursor: result.Cursor, Options: options, CursorOnly: true})
+	wait := &api.WaitFleetRequest{Cursor: result.Cursor, Options: options, CursorOnly: true}
+	for _, operation := range transaction.Operations {
+		switch operation.Type {
+		case api.OperationType_OPERATION_TYPE_DELETE_PREFIX, api.OperationType_OPERATION_TYPE_LOCK_PREFIX, api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX:
+			wait.Prefixes = append(wait.Prefixes, []byte(operation.Key))
+		default:
+			wait.Keys = append(wait.Keys, []byte(operation.Key))
+		}
+	}
+	confirmation, err := c.waitFleet(ctx, wait)
 	confirmation.Values = result.Values
 	if err != nil && !errors.Is(err, ErrUnconfirmed) {
 		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
@@ -75,6 +94,7 @@ func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (
 		// Behind a TCP load balancer, only writeConnection reaches the node that took the write.
 		response, err := s.writeConnection.stub.WaitFleet(ctx, &api.WaitFleetRequest{
 			Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
+			Keys: request.Keys, Prefixes: request.Prefixes,
 		})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err

@@ -32,12 +32,15 @@ func newFleetWaitCommand() *cobra.Command {
 saved before the command began. At --timeout it names the nodes in doubt, and exits with status 6.
 
 A node that stays silent expires, and is no longer waited for. It may still serve the earlier state, so the status
-is then 6 too, except with --accept-expired. Without --timeout, the command waits for as long as an expiry can take.`,
+is then 6 too, except with --accept-expired. Without --timeout, the command waits for as long as an expiry can take.
+
+It also waits for every mirror that has a lease and lacks a change, or with --prefix for those that hold such a key.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(command)
 	regions := flags.addFleetFlags(command)
+	prefixes := command.Flags().StringArray("prefix", nil, "of the mirrors, wait only for those that hold a key with this `prefix`; repeatable")
 	flags.addClusterFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var cursor uint64
@@ -56,7 +59,7 @@ is then 6 too, except with --accept-expired. Without --timeout, the command wait
 				}
 				cursor = status.Cursor
 			}
-			confirmation, err := c.WaitFleet(ctx, cursor, *regions...)
+			confirmation, err := c.WaitFleetForPrefixes(ctx, cursor, *prefixes, *regions...)
 			if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
 				return err
 			}

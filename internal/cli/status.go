@@ -49,6 +49,7 @@ func listStatusFields(status *api.NodeStatus) []field {
 		{"trim_cursor", status.TrimCursor}, {"upstream", status.Upstream},
 		{"key_count", status.KeyCount}, {"cluster_id", status.ClusterId}, {"version", status.Version},
 		{"phase", status.Phase}, {"rollback_protection", status.RollbackProtection},
+		{"mirror_count", status.MirrorCount}, {"mirror_lease_count", status.MirrorLeaseCount},
 	}
 	if status.TotalBytes > 0 {
 		fields = append(fields, field{"copied_bytes", status.CopiedBytes}, field{"total_bytes", status.TotalBytes}, field{"seconds_left", math.Ceil(status.SecondsLeft)})

@@ -168,6 +168,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	n.closers = append(n.closers, n.history)
 	n.admission = admission.NewController(admission.Limits{}, n.logger)
 	n.service = service.New(service.Options{
+		NodeName:     n.identity.Name,
 		Admission:    n.admission,
 		Store:        n.store.Reader,
 		Forwarder:    n.monitor.MeasureWrites(n.forwarder),
@@ -279,9 +280,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 }
 
-// leaveCluster hands the writer's role and the node's children to other nodes.
+// leaveCluster hands the node's mirrors, the writer's role and the node's children to other nodes.
 func (n *Node) leaveCluster(ctx context.Context) {
 	n.logger.Info("node is shutting down")
+	n.service.MoveMirrors(ctx, "the node is shutting down")
 	if n.voter != nil {
 		n.voter.Leave(ctx)
 	}

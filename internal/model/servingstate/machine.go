@@ -67,13 +67,13 @@ func (m *Machine) InvalidateSafeTime() {
 	m.updateLifecycle(func(next *lifecycle) { next.hasPassedBarrier, next.minSafeTime = false, m.sources.Clock.GetElapsed() })
 }
 
-// GetSafeTime returns the node's safe time, or NoSafeTime. invalidationTime is that of the latest InvalidateSafeTime, or NoSafeTime.
-func (m *Machine) GetSafeTime() (safeTime, invalidationTime time.Duration) {
-	safeTime, invalidationTime = m.sources.Member.GetSafeTime(), m.lifecycle.Load().minSafeTime
-	if safeTime < invalidationTime {
-		return NoSafeTime, invalidationTime
+// GetSafeTime returns the node's safe time, or NoSafeTime.
+func (m *Machine) GetSafeTime() time.Duration {
+	memberTime := m.sources.Member.GetSafeTime()
+	if memberTime < m.lifecycle.Load().minSafeTime {
+		return NoSafeTime
 	}
-	return safeTime, invalidationTime
+	return memberTime
 }
 
 // SetReplaced makes the node refuse for reason, because another cluster has replaced its own. An empty reason ends that.

@@ -84,6 +84,7 @@ func (m metricSink) addService(status service.Status) {
 	m.addGauge("epoch", "Epoch of the node's newest state. It rises with each change of writer.", float64(status.Epoch))
 	m.addGauge("keys", "Keys at the node's cursor.", float64(status.KeyCount))
 	m.addGauge("watches", "Open watches.", float64(status.WatchCount))
+	m.addMirrors(status.Mirrors)
 	m.addGauge("waiting_reads", "Reads that wait for a cursor or a barrier.", float64(status.WaitingReadCount))
 }
 

@@ -79,10 +79,10 @@ func (a *Aggregator) SetPosition(position batch.Position, now time.Duration) {
 	a.own = position
 }
 
-// SetLessorPosition records the position of the node's mirrors, or nil, and takes ownership of it.
+// SetLessorPosition records the position of the node's mirrors, or nil. The caller must not modify it.
 func (a *Aggregator) SetLessorPosition(position *peerpb.LessorPosition, now time.Duration) {
 	if position != nil {
-		position.MemberId = a.memberID
+		position = &peerpb.LessorPosition{MemberId: a.memberID, Index: position.Index, Cursor: position.Cursor, Lagging: position.Lagging}
 		if sumLessorProgress(position, a.confirmationIndex) != sumLessorProgress(a.ownLessor, a.confirmationIndex) {
 			a.markNews(now)
 		}

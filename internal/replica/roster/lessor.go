@@ -31,6 +31,11 @@ const (
 	LeaseTimeout = MaxLeaseDuration + 3*MaxLeaseDuration/clockRateTolerance
 )
 
+// HasLessors reports whether any process may have granted a lease that is still valid.
+func HasLessors(state *clusterstate.State) bool {
+	return state.GetRows(clusterstate.Lessors).GetCount() > 0
+}
+
 // Lessor is a process's view of its own rows among the lessors. It is safe for concurrent use.
 type Lessor struct {
 	member *Member

@@ -58,11 +58,11 @@ func parseFlag(ctx context.Context, key string) (isSet bool, err error) {
 }
 
 // confirmWrite fails the call unless the fleet confirms, since most etcd clients hide a response's metadata.
-func (a *adapter) confirmWrite(ctx context.Context, cursor uint64, options *service.FleetOptions) error {
-	if options == nil {
+func (a *adapter) confirmWrite(ctx context.Context, cursor uint64, request *service.WriteRequest) error {
+	if request.WaitFleet == nil {
 		return nil
 	}
-	return reportConfirmation(ctx, cursor, a.service.ConfirmWrite(ctx, cursor, *options))
+	return reportConfirmation(ctx, cursor, a.service.ConfirmWrite(ctx, cursor, request.Transaction, *request.WaitFleet))
 }
 
 // confirmStateChange is confirmWrite for a write that can take effect without a new cursor, which every node may have reported already.

@@ -124,7 +124,7 @@ func (a *adapter) writeTxn(ctx context.Context, plan *txnPlan, build appendRespo
 		return nil, newAmbiguousError("the transaction was saved at revision %d, but its response cannot be read: %v", result.Cursor, err)
 	}
 	response.Tail = a.appendHeader(response.Tail, a.getHeaderAt(result.Cursor))
-	return response, a.confirmWrite(ctx, result.Cursor, waitFleet)
+	return response, a.confirmWrite(ctx, result.Cursor, &request)
 }
 
 func (a *adapter) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -2,8 +2,10 @@ package native
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -11,13 +13,39 @@ import (
 
 // WaitFleet implements api.TidemarkServer.
 func (s *Server) WaitFleet(ctx context.Context, request *api.WaitFleetRequest) (*api.FleetConfirmation, error) {
+	keys, err := convertFleetKeys(request)
+	if err != nil {
+		return nil, server.ConvertReadError(err)
+	}
 	result, err := s.service.WaitFleet(ctx, service.FleetRequest{
-		FleetOptions: convertFleetOptions(request.Options), ClusterID: request.ClusterId, Cursor: request.Cursor, IsCursorOnly: request.CursorOnly,
+		FleetOptions: convertFleetOptions(request.Options), ClusterID: request.ClusterId, Cursor: request.Cursor, IsCursorOnly: request.CursorOnly, Keys: keys,
 	})
 	if err != nil {
 		return nil, server.ConvertReadError(err)
 	}
 	return convertConfirmation(request.Cursor, result), nil
+}
+
+// maxFleetKeyCount admits the keys of the largest transaction.
+const maxFleetKeyCount = 10_000
+
+func convertFleetKeys(request *api.WaitFleetRequest) (ranges []kv.Range, _ error) {
+	count := len(request.Keys) + len(request.Prefixes)
+	if count > maxFleetKeyCount {
+		return nil, fmt.Errorf("%w: it has %d keys and prefixes; the limit is %d", service.ErrInvalid, count, maxFleetKeyCount)
+	}
+	for _, key := range request.Keys {
+		ranges = append(ranges, kv.Range{Key: key})
+	}
+	for _, prefix := range request.Prefixes {
+		ranges = append(ranges, kv.NewPrefixRange(prefix))
+	}
+	for _, keys := range ranges {
+		if err := keys.Validate(); err != nil {
+			return nil, fmt.Errorf("%w: %w", service.ErrInvalid, err)
+		}
+	}
+	return ranges, nil
 }
 
 func convertFleetOptions(options *api.FleetOptions) service.FleetOptions {

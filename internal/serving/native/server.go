@@ -52,6 +52,8 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		TotalBytes:  uint64(status.TotalBytes),
 		SecondsLeft: status.TimeLeft.Seconds(),
 
+		MirrorCount:        uint32(status.Mirrors.StreamCount),
+		MirrorLeaseCount:   uint32(status.Mirrors.LeaseCount),
 		FleetTimeoutMs:     uint64(status.FleetTimeout.Milliseconds()),
 		RollbackProtection: s.service.DescribeRollbackProtection(),
 		FormatVersion:      s.service.GetFormatVersion(),

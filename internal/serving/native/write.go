@@ -60,7 +60,7 @@ func (s *Server) Transact(ctx context.Context, request *api.TransactRequest) (*a
 	response := convertResult(result)
 	response.ClusterId = s.service.GetHeader().ClusterID
 	if write.WaitFleet != nil && result.Outcome == forward.Saved {
-		response.Fleet = convertConfirmation(result.Cursor, s.service.ConfirmWrite(ctx, result.Cursor, *write.WaitFleet))
+		response.Fleet = convertConfirmation(result.Cursor, s.service.ConfirmWrite(ctx, result.Cursor, write.Transaction, *write.WaitFleet))
 	}
 	return response, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -27,12 +28,14 @@ func getReadCode(err error) codes.Code {
 	switch {
 	case errors.Is(err, store.ErrTrimmed), errors.Is(err, store.ErrFutureCursor):
 		return codes.OutOfRange
-	case errors.Is(err, service.ErrInvalid):
+	case errors.Is(err, service.ErrInvalid), errors.Is(err, mirroring.ErrInvalid):
 		return codes.InvalidArgument
 	case errors.Is(err, auth.ErrPermissionDenied):
 		return codes.PermissionDenied
-	case errors.Is(err, service.ErrClusterChanged):
+	case errors.Is(err, service.ErrClusterChanged), errors.Is(err, mirroring.ErrOtherLineage):
 		return codes.FailedPrecondition
+	case errors.Is(err, mirroring.ErrNoLeases):
+		return codes.Unimplemented
 	case errors.Is(err, service.ErrTTLUndecided):
 		return codes.Aborted // Clients would take Unavailable for a failure of the node.
 	case errors.Is(err, service.ErrOverloaded):

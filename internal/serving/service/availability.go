@@ -52,6 +52,9 @@ func (s *Service) SetReplaced(reason string) {
 
 // InvalidateSafeTime makes the node refuse until it has passed a new barrier. See servingstate.Machine.InvalidateSafeTime.
 func (s *Service) InvalidateSafeTime() {
+	if s.serving.HasPassedBarrier() {
+		s.mirrors.ForgetLeases()
+	}
 	s.serving.InvalidateSafeTime()
 	s.barriers.refreshRequested.Notify()
 }

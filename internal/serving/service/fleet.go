@@ -1,11 +1,15 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -41,6 +45,8 @@ type FleetRequest struct {
 	Cursor    uint64
 	// IsCursorOnly omits the barrier that makes the confirmation cover everything saved before the call.
 	IsCursorOnly bool
+	// Keys, if not empty, selects the mirrors that count: those that hold a key in one of the ranges.
+	Keys []kv.Range
 }
 
 // WaitFleet waits until no node can answer a read from before request.Cursor (I13).
@@ -60,6 +66,7 @@ func (s *Service) WaitFleet(ctx context.Context, request FleetRequest) (roster.R
 	ctx, cancel := context.WithTimeout(ctx, s.getFleetTimeout(ctx, request.Timeout))
 	defer cancel()
 	agent, target := s.options.Roster, roster.Target{Cursor: request.Cursor, Regions: request.Regions, AcceptsExpired: request.AcceptsExpired}
+	target.Keys = newKeySet(request.Keys)
 	if !request.IsCursorOnly {
 		target.Index, err = agent.PassBarrier(ctx)
 		if err != nil {
@@ -72,9 +79,24 @@ func (s *Service) WaitFleet(ctx context.Context, request FleetRequest) (roster.R
 	return agent.Confirm(ctx, target), nil
 }
 
-// ConfirmWrite completes a write with WriteRequest.WaitFleet that was saved at cursor.
-func (s *Service) ConfirmWrite(ctx context.Context, cursor uint64, options FleetOptions) roster.Result {
-	result, err := s.WaitFleet(ctx, FleetRequest{FleetOptions: options, Cursor: cursor, IsCursorOnly: true})
+// newKeySet returns nil for no range. It sorts ranges, so that each is added at the end.
+func newKeySet(ranges []kv.Range) *kv.RangeSet {
+	if len(ranges) == 0 {
+		return nil
+	}
+	slices.SortFunc(ranges, func(a, b kv.Range) int { return bytes.Compare(a.Key, b.Key) })
+	keys := new(kv.RangeSet)
+	for _, added := range ranges {
+		keys.AddRange(added)
+	}
+	return keys
+}
+
+// ConfirmWrite completes a transaction with WriteRequest.WaitFleet that was saved at cursor. It waits for the mirrors of the keys in any branch.
+func (s *Service) ConfirmWrite(ctx context.Context, cursor uint64, transaction *txn.Transaction, options FleetOptions) roster.Result {
+	request := FleetRequest{FleetOptions: options, Cursor: cursor, IsCursorOnly: true}
+	txn.VisitOperations(transaction, func(operation *txn.Operation) { request.Keys = append(request.Keys, operation.GetRange()) })
+	result, err := s.WaitFleet(ctx, request)
 	if err != nil {
 		result.Err = err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
+	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
@@ -45,6 +46,7 @@ type Forwarder interface {
 
 // Options holds the parts of a node that the service uses.
 type Options struct {
+	NodeName  string
 	Store     *store.Reader
 	Forwarder Forwarder
 	Liveness  *liveness.Tracker
@@ -85,6 +87,9 @@ type Service struct {
 	cursorWaiters cursorWaiters
 	events        *eventCache
 	dispatcher    dispatcher
+	mirrors       *mirroring.Hub
+	// mirrorsChanged wakes runMirrors.
+	mirrorsChanged syncutil.Wakeup
 	// allowedRenewals remembers the large leases whose keys need no further check.
 	allowedRenewals cache[renewal, struct{}]
 }
@@ -93,7 +98,7 @@ type Service struct {
 func New(options Options) *Service {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	events := newEventCache(options.Store, options.Admission.WatchCacheSize)
-	return &Service{
+	s := &Service{
 		options:         options,
 		vmCounter:       vmgeneration.GetSystemCounter(),
 		serving:         newServingMachine(options),
@@ -104,7 +109,10 @@ func New(options Options) *Service {
 		events:          events,
 		allowedRenewals: cache[renewal, struct{}]{capacity: allowedRenewalsSize},
 		dispatcher:      dispatcher{store: options.Store, events: events, liveness: options.Liveness, hasWork: syncutil.NewWakeup(), groups: newRangeIndex()},
+		mirrorsChanged:  syncutil.NewWakeup(),
 	}
+	s.mirrors = s.newMirrorHub()
+	return s
 }
 
 // Run serves until ctx ends. From then on every call fails, and names the cause of ctx.
@@ -115,11 +123,13 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.options.Admission.Run(ctx) })
 	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
 	tasks.Go(func() { s.events.history.runReadAhead(ctx) })
+	tasks.Go(func() { s.runMirrors(ctx) })
 	<-ctx.Done()
 	s.serving.Stop(context.Cause(ctx).Error())
 	s.endLifetime()
 	s.dispatcher.notifyAll()
 	tasks.Wait()
+	s.mirrors.Advance() // This ends the mirrors' streams.
 }
 
 // GetEtcdProgressInterval returns that option.

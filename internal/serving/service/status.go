@@ -10,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
+	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -77,13 +78,14 @@ type Status struct {
 	DiskSize         int64
 	WatchCount       int64
 	WaitingReadCount int64
+	Mirrors          mirroring.Stats
 	// FleetTimeout is the default timeout of a confirmation.
 	FleetTimeout time.Duration
 }
 
 func describeInactiveFeatures(formatVersion uint32) string {
 	return fmt.Sprintf("the cluster has format version %d; inactive until tidemark admin upgrade: "+
-		"changes of the voters, protection from a reverted voter, grant templates", formatVersion)
+		"changes of the voters, protection from a reverted voter, grant templates, mirrors with leases", formatVersion)
 }
 
 // GetStatus works before Run has started and after it has ended.
@@ -110,6 +112,7 @@ func (s *Service) GetStatus() Status {
 		TrimCursor:       getTrimCursor(head),
 		KeyCount:         uint64(head.KeyCount),
 		DiskSize:         s.options.Store.GetStats().DiskBytes,
+		Mirrors:          s.mirrors.GetStats(),
 		WatchCount:       s.dispatcher.watchCount.Load(),
 		FleetTimeout:     roster.GetSettings(head.State).GetWaitTimeout(),
 		WaitingReadCount: s.options.Admission.WaitingReads.GetUsedCount(),

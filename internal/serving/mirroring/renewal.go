@@ -1,0 +1,96 @@
+package mirroring
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/servingstate"
+	"github.com/dosmark/tidemark/internal/replica/roster"
+)
+
+const (
+	// maxLiveAge is the bound of I9, less an allowance for the rates of clocks.
+	maxLiveAge = 1950 * time.Millisecond
+	// A mirror renews renewalAllowance before it would be stale, within these limits.
+	minRenewalInterval = 100 * time.Millisecond
+	maxRenewalInterval = time.Second
+	renewalAllowance   = 300 * time.Millisecond
+	// staleRenewalInterval keeps the load of a failover at twice the usual one.
+	staleRenewalInterval = maxRenewalInterval / 2
+	// leaseDriftDivisor allows for a mirror's clock that is 1% slow, beside a node's that is 1% fast.
+	leaseDriftDivisor = 48
+	// ttlDriftDivisor covers the rates that api.Renewal names for both bounds of the TTL clock.
+	ttlDriftDivisor = 500
+)
+
+// heartbeat is the latest one of a mirror. The mirror read mirrorTime before receiveTime, so a deadline counted from it is never late.
+type heartbeat struct {
+	mirrorTime  uint64
+	receiveTime time.Duration
+	// owesResponse is true until any response follows, and owesRenewal until a renewal at the current step does.
+	owesResponse, owesRenewal bool
+}
+
+func (s *Subscription) hasLease(now time.Duration) bool { return now < s.leaseEndTime }
+
+// grantRenewal returns the renewal for a commit at end, and counts its lease from now on.
+func (s *Subscription) grantRenewal(end *step, now time.Duration) *api.Renewal {
+	isCurrent := end == s.hub.current
+	s.heartbeat.owesRenewal = !isCurrent
+	renewal := &api.Renewal{HeartbeatTime: s.heartbeat.mirrorTime, RenewAfterMs: countMilliseconds(staleRenewalInterval)}
+	s.setTTLClock(renewal, end, now)
+	if end.safeTime == servingstate.NoSafeTime {
+		return renewal
+	}
+	age := (max(s.heartbeat.receiveTime-end.safeTime, 0) + time.Millisecond - 1).Truncate(time.Millisecond)
+	renewal.SafeTimeAgeMs = new(uint64(age.Milliseconds()))
+	renewal.LiveMs = countMilliseconds(maxLiveAge - age)
+	if end.serving.IsLive() {
+		renewal.RenewAfterMs = countMilliseconds(s.getRenewalInterval(end, age))
+	}
+	// The node may have reported the current step without this mirror, unless it has been counting a lease of the mirror.
+	if s.takesLease && end.mayGrant && age < roster.MaxLeaseDuration && (isCurrent || s.hasLease(now)) {
+		duration := roster.MaxLeaseDuration - age
+		if !s.hasLease(now) {
+			s.recordApplied(end.getPosition()) // No read under this lease precedes its commit.
+		}
+		renewal.LeaseMs = countMilliseconds(duration)
+		s.leaseEndTime = max(s.leaseEndTime, s.heartbeat.receiveTime+duration+duration/leaseDriftDivisor)
+	}
+	return renewal
+}
+
+func countMilliseconds(duration time.Duration) uint32 { return uint32(max(duration, 0).Milliseconds()) }
+
+func (s *Subscription) getRenewalInterval(end *step, age time.Duration) time.Duration {
+	interval := min(maxLiveAge-age-renewalAllowance, maxRenewalInterval)
+	for _, bound := range s.selectBounds(end).Bounds {
+		interval = min(interval, (time.Duration(bound.MaxStalenessMs)*time.Millisecond-age)/2)
+	}
+	return max(interval, minRenewalInterval)
+}
+
+// setTTLClock moves the lower bound of end to now, which precedes the mirror's receipt, and the upper one to the receipt of the heartbeat.
+func (s *Subscription) setTTLClock(renewal *api.Renewal, end *step, now time.Duration) {
+	clock, age := end.ttlClock, now-end.readTime
+	renewal.MinTtlClockMs = uint64(clock.Time + lease.RoundDown(age-age/ttlDriftDivisor))
+	if !clock.IsLowerBound {
+		offset := s.heartbeat.receiveTime - end.readTime
+		upper := clock.GetUpperBound() + lease.RoundDown(offset+offset.Abs()/ttlDriftDivisor) + 1
+		renewal.MaxTtlClockMs = new(uint64(max(upper, 0)))
+	}
+}
+
+func (s *Subscription) selectBounds(end *step) *api.StalenessBounds {
+	selected := new(api.StalenessBounds)
+	if end.bounds.MaxStaleness != 0 {
+		selected.Bounds = append(selected.Bounds, &api.StalenessBound{MaxStalenessMs: uint64(end.bounds.MaxStaleness.Milliseconds())})
+	}
+	for _, bound := range end.bounds.PrefixBounds {
+		if s.overlapsPrefix(string(bound.Prefix)) {
+			selected.Bounds = append(selected.Bounds, &api.StalenessBound{Prefix: bound.Prefix, MaxStalenessMs: uint64(time.Duration(bound.MaxStalenessNanos).Milliseconds())})
+		}
+	}
+	return selected
+}

@@ -1,0 +1,168 @@
+package mirroring
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lineage"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/store"
+)
+
+const (
+	// snapshotSlotCount snapshots begin at a time, in the order of their arrival, so that each ends soon and few hold buffers.
+	snapshotSlotCount = 8
+	// snapshotSlotTimeout passes on the slot of a large snapshot or a slow mirror. The snapshot continues without it.
+	snapshotSlotTimeout = 250 * time.Millisecond
+)
+
+// MissingValuesError lists the values that a snapshot needs next, and that the node must fetch from a peer.
+type MissingValuesError struct{ References []store.ValueRef }
+
+func (e *MissingValuesError) Error() string {
+	return fmt.Sprintf("the node lacks %d values of a snapshot", len(e.References))
+}
+
+// snapshot is one in progress. The goroutine that takes the responses owns its scan.
+type snapshot struct {
+	subscription *Subscription
+	step         *step
+	// baseCursor is the cursor up to which the mirror has the values.
+	baseCursor  uint64
+	slotEndTime time.Duration
+	scan        prefixScan
+	hasBegun    bool
+}
+
+// snapshotQueue orders the mirrors that need a snapshot. Those that have records go first: they cost less, and their leases are running out.
+type snapshotQueue struct {
+	resuming, empty []*Subscription
+	slots           []*snapshot
+}
+
+func (h *Hub) requestSnapshot(s *Subscription, now time.Duration) {
+	if s.isQueued {
+		return
+	}
+	s.isQueued = true
+	if s.baseCursor != 0 {
+		h.snapshots.resuming = append(h.snapshots.resuming, s)
+	} else {
+		h.snapshots.empty = append(h.snapshots.empty, s)
+	}
+	h.admitSnapshots(now)
+}
+
+// admitSnapshots begins snapshots at the current step. Their backlogs collect the later changes.
+func (h *Hub) admitSnapshots(now time.Duration) {
+	queue := &h.snapshots
+	queue.slots = slices.DeleteFunc(queue.slots, func(active *snapshot) bool {
+		return active.subscription.snapshot != active || now >= active.slotEndTime
+	})
+	for len(queue.slots) < snapshotSlotCount && len(queue.resuming)+len(queue.empty) > 0 {
+		waiting := &queue.resuming
+		if len(queue.resuming) == 0 {
+			waiting = &queue.empty
+		}
+		s := (*waiting)[0]
+		(*waiting)[0], *waiting = nil, (*waiting)[1:]
+		if !s.isSending() {
+			continue
+		}
+		s.snapshot = &snapshot{
+			subscription: s, step: h.current, baseCursor: s.baseCursor, slotEndTime: now + snapshotSlotTimeout,
+			scan: prefixScan{interests: s.interests, cursor: h.current.head.Cursor},
+		}
+		s.isQueued, s.needsSnapshot = false, false
+		queue.slots = append(queue.slots, s.snapshot)
+		h.stats.SnapshotCount++
+		if s.committed != nil {
+			h.stats.CatchUpCount++
+		}
+		s.wake()
+	}
+}
+
+// continueSnapshot reads the next part without the hub's mutex.
+func (s *Subscription) continueSnapshot(reading *snapshot) (*Response, error) {
+	response, err := reading.readPart(s.hub.options.Store)
+
+	now := s.hub.lock()
+	defer s.hub.unlock()
+	switch {
+	case s.snapshot != reading:
+		return &Response{IsEmpty: true}, nil
+	case errors.Is(err, store.ErrTrimmed):
+		s.snapshot = nil
+		s.dropBacklog()
+		return &Response{IsEmpty: true}, nil
+	case err != nil:
+		return nil, err
+	}
+	message, end := &response.Message, reading.step
+	if !reading.hasBegun {
+		clusterID := end.head.ClusterID.String()
+		message.Snapshot = &api.SnapshotStart{ClusterId: clusterID, LineageId: lineage.GetID(clusterID, end.head.State), NodeName: s.hub.options.NodeName}
+		reading.hasBegun = true
+	}
+	s.addNotices(message)
+	if reading.scan.isDone() {
+		if !s.needsSnapshot && len(s.backlog.runs) == 0 {
+			end = s.hub.current // None of the mirror's keys has changed since.
+		}
+		message.Digest, s.snapshot = reading.scan.digest.encode(), nil
+		s.addCommit(message, end, now)
+		s.delayAudit(reading.scan.digest, now)
+		s.hub.admitSnapshots(now)
+	}
+	return response, nil
+}
+
+// readPart advances the scan only if it succeeds.
+func (p *snapshot) readPart(saved *store.Reader) (*Response, error) {
+	scan, size := p.scan, 0
+	var data []byte
+	var missing []store.ValueRef
+	var readError error
+	buffer := valueBuffers.Get().(*[]byte)
+	defer valueBuffers.Put(buffer)
+	saved.RetainCursor(scan.cursor)
+	cost, err := scan.visitRecords(saved, func(record kv.Record, valueSize int) bool {
+		isUnchanged := record.Version <= p.baseCursor
+		if isUnchanged {
+			valueSize = 0
+		}
+		recordSize := len(record.Key) + valueSize + recordOverhead
+		if size > 0 && size+recordSize > maxResponseSize {
+			return false
+		}
+		size += recordSize
+		if isUnchanged {
+			data = appendRecord(data, &api.MirrorRecord{Key: record.Key, Version: record.Version, Unchanged: true})
+			return true
+		}
+		whole, err := saved.Get(record.Key, scan.cursor, *buffer)
+		switch {
+		case errors.Is(err, store.ErrValueMissing):
+			missing = append(missing, store.ValueRef{Key: slices.Clone(record.Key), Version: record.Version})
+		case err != nil:
+			readError = err
+		default:
+			*buffer, record.Value = whole.Value, whole.Value
+			data = appendRecord(data, convertRecord(record))
+		}
+		return readError == nil
+	})
+	if err != nil || readError != nil {
+		return nil, errors.Join(err, readError)
+	}
+	if len(missing) > 0 {
+		return nil, &MissingValuesError{missing}
+	}
+	p.scan = scan
+	return &Response{Records: []*admission.SharedBuffer{{Data: data}}, BulkCost: cost + size}, nil
+}
