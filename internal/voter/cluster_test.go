@@ -53,6 +53,7 @@ type testNode struct {
 	linkNetwork transport.Network
 	// restoredTTLSample is the sample that startNode restores, or nil.
 	restoredTTLSample *ttlclock.Sample
+	retention         store.Retention
 
 	store     *store.Store
 	liveness  *liveness.Tracker
@@ -101,7 +102,7 @@ func (n *testNode) startNode() {
 	t, slot := n.cluster.t, n.getSlot()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", slot.Name)
 	var err error
-	n.store, err = store.Open(store.Options{FS: n.fs, Directory: "/data/store", Clock: clock.System{}, Logger: logger, TrackRequests: true, MayHoldLastCopy: true})
+	n.store, err = store.Open(store.Options{FS: n.fs, Directory: "/data/store", Clock: clock.System{}, Logger: logger, TrackRequests: true, MayHoldLastCopy: true, Retention: n.retention})
 	require.NoError(t, err)
 	n.liveness = liveness.NewTracker(clock.System{})
 	copier := replica.New(replica.Options{

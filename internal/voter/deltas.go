@@ -4,14 +4,20 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
-const (
-	// baseTimeout bounds the wait for a base. It is saved, but another node may learn that first.
-	// The timeout is below the writer's for a retransmission.
-	baseTimeout = 400 * time.Millisecond
-)
+// BaseTimeout bounds the wait for a base. It is saved, but another node may learn that first.
+// The timeout is below the writer's for a retransmission.
+const BaseTimeout = 400 * time.Millisecond
+
+// errBaseMissing ends a stream, so that its sender repeats the rest with whole values.
+var errBaseMissing = status.Error(codes.Unavailable, batch.ErrBaseMissing.Error())
 
 // readBase implements batch.BaseReader. It must not run under the voter's lock, which an apply needs.
 func (v *Voter) readBase(buffer, key []byte, version uint64) ([]byte, error) {
@@ -23,7 +29,7 @@ func (v *Voter) readBase(buffer, key []byte, version uint64) ([]byte, error) {
 			return base, err
 		}
 		if timeout == nil {
-			timeout = time.After(baseTimeout)
+			timeout = time.After(BaseTimeout)
 		}
 		select {
 		case <-changed:
@@ -32,3 +38,31 @@ func (v *Voter) readBase(buffer, key []byte, version uint64) ([]byte, error) {
 		}
 	}
 }
+
+// convertDecodeError returns the status that ends a stream whose message could not be decoded.
+func (v *Voter) convertDecodeError(err error) error {
+	if !errors.Is(err, batch.ErrBaseMissing) {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	v.options.Logger.Info("asking a node for whole values", "error", err)
+	return errBaseMissing
+}
+
+// DeltaSender selects the form of the batches for one follower. It is for one goroutine.
+type DeltaSender struct {
+	backoff   batch.DeltaBackoff
+	sentIndex uint64
+}
+
+// PackBatch sends no delta during an election, in which the recipient may be unable to learn that the base is saved.
+func (s *DeltaSender) PackBatch(message *consensus.Append) []byte {
+	index := message.Batch.GetIndex()
+	s.sentIndex = max(s.sentIndex, index)
+	if message.Epoch == consensus.NoWriterEpoch || !s.backoff.AllowsDeltas(index) {
+		return message.Batch.PackWhole()
+	}
+	return message.Batch.Pack()
+}
+
+// RecordMissingBase makes the retransmission of any batch that was sent so far whole.
+func (s *DeltaSender) RecordMissingBase() { s.backoff.RecordMissingBase(s.sentIndex) }

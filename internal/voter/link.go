@@ -70,6 +70,8 @@ type link struct {
 	repeatTimer *time.Timer
 	appends     chan queuedAppend
 	queuedSize  atomic.Int64
+	// deltaSender belongs to sendAppends.
+	deltaSender DeltaSender
 	// recipientNames has the keys of recipientTimes, for readers without the Voter's lock.
 	recipientNames sync.Map
 	// permissions is nil without TLS.
@@ -263,11 +265,14 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 	for {
 		select {
 		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), errBaseMissing) {
+				l.deltaSender.RecordMissingBase()
+			}
 			return context.Cause(ctx)
 		case message := <-l.appends:
 			// Any voter certificate passes the handshake, but a batch is only for the voter that has reported this address.
 			if checkVoterName(l.permissions, server, message.recipientName) == nil && l.permissions.CheckConsensusPeer(server) == nil {
-				err = sendInParts(stream, message.Epoch, message.IsSaved, message.Batch.Pack())
+				err = sendInParts(stream, message.Epoch, message.IsSaved, l.deltaSender.PackBatch(message.Append))
 			}
 			l.queuedSize.Add(-int64(message.Batch.GetSize()))
 			if err != nil {

@@ -80,7 +80,7 @@ func receiveMessages[T any](v *Voter, stream grpc.ClientStreamingServer[T, peerp
 		case errors.Is(err, errRevokedAndRetired):
 			return err
 		case err != nil:
-			return status.Error(codes.InvalidArgument, err.Error())
+			return v.convertDecodeError(err)
 		}
 		if !v.runCycle(func(core *Core) { core.Receive(message) }) {
 			return ErrNotRunning
@@ -152,7 +152,11 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 		}
 		self.session.Store(request.Session)
 		arrivalTime := time.Now()
-		if err := v.orderRequest(v.prepareRequest(sender, request), isBulk); err != nil {
+		prepared, err := v.prepareRequest(sender, request)
+		if err != nil {
+			return v.convertDecodeError(err)
+		}
+		if err := v.orderRequest(prepared, isBulk); err != nil {
 			return err
 		}
 		v.options.Stages.RecordSince(stage.Order, arrivalTime)
@@ -169,14 +173,17 @@ func (v *Voter) refuseFirstRelease(ctx context.Context) error {
 }
 
 // prepareRequest does the work that needs no order, and so no lock.
-func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.ForwardRequest) sequencer.Request {
-	request := sequencer.Request{ForwardRequest: forwarded}
-	if !v.options.Config.DisableCompression {
-		request = sequencer.CompressRequest(forwarded)
+func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.ForwardRequest) (sequencer.Request, error) {
+	request, err := sequencer.DecodeRequest(forwarded, v.readBase)
+	if err != nil {
+		return sequencer.Request{}, err
+	}
+	if v.options.Config.DisableCompression {
+		request.DropEncodings()
 	}
 	request.Sender = sender
 	request.LookUpSaved(v.options.Store.Reader)
-	return request
+	return request, nil
 }
 
 // orderRequest waits until the core has ordered request. The stream is not read

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -41,3 +42,16 @@ func (d Delta) AppendDecoded(output []byte, baseBuffer *[]byte, readBase BaseRea
 	}
 	return result, nil
 }
+
+// wholeBatchCount is 1 s of the peak load.
+const wholeBatchCount = 1000
+
+// DeltaBackoff suspends deltas on a stream whose receiver has lacked a base. It counts
+// batches and not time, so that it covers a retransmission however late that is.
+type DeltaBackoff struct{ firstIndex atomic.Uint64 }
+
+// RecordMissingBase takes the index of the batch that could not be decoded, or a later one.
+func (b *DeltaBackoff) RecordMissingBase(index uint64) { b.firstIndex.Store(index + wholeBatchCount) }
+
+// AllowsDeltas reports whether the batch at index may be sent with deltas.
+func (b *DeltaBackoff) AllowsDeltas(index uint64) bool { return index >= b.firstIndex.Load() }

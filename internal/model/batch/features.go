@@ -7,6 +7,8 @@ type Features struct {
 	HasHashedReports bool
 	// HasWriteNonces: a forwarded write can carry a nonce. A writer of the previous release refuses that field.
 	HasWriteNonces bool
+	// HasEncodedValues: a forwarded write can carry its values compressed or as deltas (I20).
+	HasEncodedValues bool
 	// HasJointMembership: slots have stable IDs, and the voters change by joint consensus.
 	HasJointMembership bool
 	// HasVersionedRows: each row of the cluster state has a version, on which a command can be conditional.
@@ -33,6 +35,7 @@ func (c Cluster) GetFeatures() Features {
 	return Features{
 		HasHashedReports:    isVersion4,
 		HasWriteNonces:      isVersion4,
+		HasEncodedValues:    isVersion4,
 		HasJointMembership:  isVersion4,
 		HasPrefixLocks:      isVersion4,
 		HasRefusalSecret:    isVersion4,

@@ -18,11 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
-const (
-	applyRetryInterval = 100 * time.Millisecond
-	// wholeBatchCount is the number of batches that a feed takes without deltas after it lacked a base: 1 s at the peak load.
-	wholeBatchCount = 1000
-)
+const applyRetryInterval = 100 * time.Millisecond
 
 // MismatchError reports a batch that contradicts the store. Either of them may be the wrong one.
 type MismatchError struct {
@@ -52,9 +48,8 @@ type Feed struct {
 	// of batches, which a slow disk would otherwise keep in memory, once for each change of the upstream.
 	applyLock *semaphore.Weighted
 	// pushedIndex is the newest batch that a push subscription has delivered. It is written under applyLock.
-	pushedIndex atomic.Uint64
-	// firstDeltaIndex is the head from which the feed accepts deltas again.
-	firstDeltaIndex atomic.Uint64
+	pushedIndex  atomic.Uint64
+	deltaBackoff batch.DeltaBackoff
 	// pushingCount is the number of push subscriptions that are delivering a message.
 	pushingCount              atomic.Int32
 	appliedBytes, remoteBytes atomic.Uint64
@@ -79,7 +74,7 @@ func (f *Feed) GetRemoteBytes() uint64 { return f.remoteBytes.Load() }
 
 func (f *Feed) acceptsDeltas() bool {
 	head := f.Store.GetHead()
-	return head.IsComplete() && head.Index >= f.firstDeltaIndex.Load()
+	return head.IsComplete() && f.deltaBackoff.AllowsDeltas(head.Index+1)
 }
 
 // deliverBatch applies the batch at index unless the store has it. It retries while the
@@ -107,7 +102,7 @@ func (f *Feed) applyBatch(ctx context.Context, index uint64, data []byte, isPush
 	defer f.Stages.RecordSince(stage.Apply, time.Now())
 	received, err := batch.Unpack(data, f.Store.AppendVersion)
 	if errors.Is(err, batch.ErrBaseMissing) {
-		f.firstDeltaIndex.Store(index + wholeBatchCount)
+		f.deltaBackoff.RecordMissingBase(index)
 		return false, fmt.Errorf("batch %d: %w", index, err)
 	}
 	if err != nil {

@@ -34,7 +34,11 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 			write.KeyedFingerprint = new(txn.ComputeKeyedFingerprint(request.FingerprintKey, write.RequestId, request.Transaction))
 		}
 	}
-	return &pendingRequest{Request: request, write: write, callback: callback, size: write.SizeVT()}
+	plainSize := write.SizeVT()
+	if encoded := request.encoded; len(encoded.values) > 0 {
+		write.Kind, write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: encoded.transaction}, encoded.values
+	}
+	return &pendingRequest{Request: request, write: write, callback: callback, size: plainSize}
 }
 
 // newCloseRequest returns a new message, because a sender may still be encoding write.

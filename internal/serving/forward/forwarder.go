@@ -111,6 +111,7 @@ func (f *Forwarder) GetResultAge() time.Duration {
 func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
 	head := f.options.Store.GetHead()
 	request.FingerprintKey = txn.GetFingerprintKey(head.State)
+	request.EncodeValues(f.options.Store)
 	pending := newPendingRequest(request, callback)
 	f.updateSession(func(session *Session) {
 		// An idle forwarder does not read the journal, which saves a wake-up per batch on most replicas.

@@ -37,6 +37,8 @@ type Request struct {
 	ReturnsTTLClock bool
 
 	Client identity.Client
+	// Rights, if not nil, lets EncodeValues use the values that Client may read as bases.
+	Rights ReadRights
 	// IsOutdated, if not nil, reports whether the machine has been restored since the client connected.
 	IsOutdated func() bool
 	// ID, if not empty, makes every attempt of Client return the result of the first.
@@ -52,6 +54,8 @@ type Request struct {
 	// or 0. It lets the writer detect an attempt past the window of request IDs, which may be
 	// a first attempt that was delayed for longer than its retry. Without it, the ID is kept for a day.
 	RetryAfterCursor uint64
+
+	encoded encodedTransaction
 }
 
 // isOnlyAttempt reports whether the request's outcome follows from this attempt

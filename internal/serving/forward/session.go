@@ -310,8 +310,13 @@ func (s *Session) ObserveRefusal(refusal *peerpb.ForwardRefusal) {
 	}
 }
 
-// ResendAll queues every request again, after a stream to the writer broke.
-func (s *Session) ResendAll() { s.visitRequests(s.enqueueRequest) }
+// ResendAll queues every request again, after a stream to the writer broke. The writer ends a stream if it lacks a base.
+func (s *Session) ResendAll() {
+	s.visitRequests(func(pending *pendingRequest) {
+		pending.restorePlainValues()
+		s.enqueueRequest(pending)
+	})
+}
 
 // Tick applies the timeouts, and resends overdue requests.
 func (s *Session) Tick(now time.Duration) {

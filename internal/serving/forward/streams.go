@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -82,9 +83,10 @@ func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClien
 	return group.Wait()
 }
 
-// packMessage compresses message if it crosses regions.
+// packMessage compresses message if it crosses regions, unless it is small and its values are encoded already.
 func (f *Forwarder) packMessage(message *peerpb.ForwardRequest) *peerpb.ForwardRequest {
-	if f.options.Store.GetHead().Membership.GetWriter().Region == f.options.Network.Region {
+	head := f.options.Store.GetHead()
+	if head.Membership.GetWriter().Region == f.options.Network.Region || head.GetFeatures().HasEncodedValues && message.SizeVT() <= compression.MaxValueSize {
 		return message
 	}
 	return message.Pack()

@@ -153,7 +153,7 @@ func (s *Service) checkWrite(ctx context.Context, request *WriteRequest) (err er
 		return err
 	}
 	access := s.options.Permissions.GetAccess(ctx)
-	request.Client = access.GetClient()
+	request.Client, request.Rights = access.GetClient(), access
 	if request.WaitFleet != nil {
 		if request.ReportRecipient, err = s.getReportRecipient(ctx, *request.WaitFleet); err != nil {
 			return err

@@ -311,7 +311,9 @@ type ForwardedWrite struct {
 	// Makes the numbers of an executed transaction's entry end with the TTL clock of its evaluation. It needs format version 3.
 	ReturnsTtlClock bool `protobuf:"varint,31,opt,name=returns_ttl_clock,json=returnsTtlClock,proto3" json:"returns_ttl_clock,omitempty"`
 	// Tells the write from one that had its sequence number before the node was reverted to a snapshot. See TagSession.
-	Nonce         uint32 `protobuf:"fixed32,40,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint32 `protobuf:"fixed32,40,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The values that the transaction's operations omit, in their order. It needs format version 4.
+	EncodedValues []*EncodedValue `protobuf:"bytes,14,rep,name=encoded_values,json=encodedValues,proto3" json:"encoded_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *ForwardedWrite) GetNonce() uint32 {
 	return 0
 }
 
+func (x *ForwardedWrite) GetEncodedValues() []*EncodedValue {
+	if x != nil {
+		return x.EncodedValues
+	}
+	return nil
+}
+
 type isForwardedWrite_Kind interface {
 	isForwardedWrite_Kind()
 }
@@ -521,6 +530,88 @@ func (*ForwardedWrite_UpgradeVersion) isForwardedWrite_Kind() {}
 
 func (*ForwardedWrite_Lease) isForwardedWrite_Kind() {}
 
+// EncodedValue is the value of one put. The writer ends the stream if it cannot decode it.
+type EncodedValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of txn.VisitOperations.
+	OperationIndex uint32 `protobuf:"varint,1,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
+	// That of the plain value.
+	Size uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// A delta if base_version is set, and otherwise a compressed stored value.
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// A saved version of the key.
+	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// That of the plain value; set with base_version.
+	Hash          uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodedValue) Reset() {
+	*x = EncodedValue{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodedValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodedValue) ProtoMessage() {}
+
+func (x *EncodedValue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodedValue.ProtoReflect.Descriptor instead.
+func (*EncodedValue) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EncodedValue) GetOperationIndex() uint32 {
+	if x != nil {
+		return x.OperationIndex
+	}
+	return 0
+}
+
+func (x *EncodedValue) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *EncodedValue) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *EncodedValue) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *EncodedValue) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // LeaseRequest acts on one lease.
 type LeaseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +628,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +640,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +653,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseRequest) GetAction() LeaseAction {
@@ -608,7 +699,7 @@ type StateUpdate struct {
 
 func (x *StateUpdate) Reset() {
 	*x = StateUpdate{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +711,7 @@ func (x *StateUpdate) String() string {
 func (*StateUpdate) ProtoMessage() {}
 
 func (x *StateUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +724,7 @@ func (x *StateUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateUpdate.ProtoReflect.Descriptor instead.
 func (*StateUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateUpdate) GetExpected() []*StateRow {
@@ -676,7 +767,7 @@ type StateRow struct {
 
 func (x *StateRow) Reset() {
 	*x = StateRow{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +779,7 @@ func (x *StateRow) String() string {
 func (*StateRow) ProtoMessage() {}
 
 func (x *StateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +792,7 @@ func (x *StateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRow.ProtoReflect.Descriptor instead.
 func (*StateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateRow) GetTable() uint32 {
@@ -742,7 +833,7 @@ type ForwardRefusal struct {
 
 func (x *ForwardRefusal) Reset() {
 	*x = ForwardRefusal{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +845,7 @@ func (x *ForwardRefusal) String() string {
 func (*ForwardRefusal) ProtoMessage() {}
 
 func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +858,7 @@ func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRefusal.ProtoReflect.Descriptor instead.
 func (*ForwardRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardRefusal) GetEpoch() uint64 {
@@ -830,7 +921,7 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"connection\x18\x04 \x01(\x04R\n" +
 	"connection\x12\x1d\n" +
 	"\n" +
-	"issue_time\x18\b \x01(\x04R\tissueTime\"\xb3\x05\n" +
+	"issue_time\x18\b \x01(\x04R\tissueTime\"\xfa\x05\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
@@ -848,9 +939,16 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x12retry_after_cursor\x18\x06 \x01(\x04R\x10retryAfterCursor\x12)\n" +
 	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipient\x12*\n" +
 	"\x11returns_ttl_clock\x18\x1f \x01(\bR\x0freturnsTtlClock\x12\x14\n" +
-	"\x05nonce\x18( \x01(\aR\x05nonceB\x06\n" +
+	"\x05nonce\x18( \x01(\aR\x05nonce\x12E\n" +
+	"\x0eencoded_values\x18\x0e \x03(\v2\x1e.tidemark.peer.v1.EncodedValueR\rencodedValuesB\x06\n" +
 	"\x04kindB\x14\n" +
-	"\x12_keyed_fingerprintJ\x04\b\b\x10\t\"\x9c\x01\n" +
+	"\x12_keyed_fingerprintJ\x04\b\b\x10\t\"\x96\x01\n" +
+	"\fEncodedValue\x12'\n" +
+	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\"\x9c\x01\n" +
 	"\fLeaseRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tidemark.peer.v1.LeaseActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x10R\x02id\x12\x15\n" +
@@ -895,36 +993,38 @@ func file_internal_transport_peerpb_forward_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_peerpb_forward_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(LeaseAction)(0),        // 0: tidemark.peer.v1.LeaseAction
 	(*ForwardRequest)(nil),  // 1: tidemark.peer.v1.ForwardRequest
 	(*Client)(nil),          // 2: tidemark.peer.v1.Client
 	(*ForwardedWrite)(nil),  // 3: tidemark.peer.v1.ForwardedWrite
-	(*LeaseRequest)(nil),    // 4: tidemark.peer.v1.LeaseRequest
-	(*StateUpdate)(nil),     // 5: tidemark.peer.v1.StateUpdate
-	(*StateRow)(nil),        // 6: tidemark.peer.v1.StateRow
-	(*ForwardRefusal)(nil),  // 7: tidemark.peer.v1.ForwardRefusal
-	(*txn.Transaction)(nil), // 8: tidemark.txn.v1.Transaction
-	(*GrantEdit)(nil),       // 9: tidemark.peer.v1.GrantEdit
+	(*EncodedValue)(nil),    // 4: tidemark.peer.v1.EncodedValue
+	(*LeaseRequest)(nil),    // 5: tidemark.peer.v1.LeaseRequest
+	(*StateUpdate)(nil),     // 6: tidemark.peer.v1.StateUpdate
+	(*StateRow)(nil),        // 7: tidemark.peer.v1.StateRow
+	(*ForwardRefusal)(nil),  // 8: tidemark.peer.v1.ForwardRefusal
+	(*txn.Transaction)(nil), // 9: tidemark.txn.v1.Transaction
+	(*GrantEdit)(nil),       // 10: tidemark.peer.v1.GrantEdit
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
 	2,  // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
-	8,  // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
-	5,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
-	4,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
-	0,  // 5: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
-	6,  // 6: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
-	6,  // 7: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
-	9,  // 8: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
-	1,  // 9: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	7,  // 10: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	6,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
+	5,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
+	4,  // 5: tidemark.peer.v1.ForwardedWrite.encoded_values:type_name -> tidemark.peer.v1.EncodedValue
+	0,  // 6: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
+	7,  // 7: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
+	7,  // 8: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
+	10, // 9: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
+	1,  // 10: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	8,  // 11: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -942,14 +1042,14 @@ func file_internal_transport_peerpb_forward_proto_init() {
 		(*ForwardedWrite_UpgradeVersion)(nil),
 		(*ForwardedWrite_Lease)(nil),
 	}
-	file_internal_transport_peerpb_forward_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_transport_peerpb_forward_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_forward_proto_rawDesc), len(file_internal_transport_peerpb_forward_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,20 +1,106 @@
 package sequencer
 
 import (
+	"errors"
+	"fmt"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
+// maxDecodedSize admits the largest transaction after other writes, as the limit of a message does.
+const maxDecodedSize = 2 * kv.MaxTransactionSize
+
+// valueEncodings has the forms of a put's value in the store and in transit. Each may be absent.
+type valueEncodings struct {
+	compressed []byte
+	delta      batch.Delta
+}
+
 // CompressRequest compresses the value of every put, in any branch. It needs no order, and so no lock.
 func CompressRequest(forwarded *peerpb.ForwardRequest) Request {
-	request := Request{ForwardRequest: forwarded, compressedValues: make(map[*txn.Operation][]byte, len(forwarded.Writes))}
+	request := Request{ForwardRequest: forwarded, encodings: make(map[*txn.Operation]valueEncodings, len(forwarded.Writes))}
 	for _, write := range forwarded.Writes {
 		txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
 			if data := compression.CompressValue(operation.Value); data != nil {
-				request.compressedValues[operation] = data
+				request.encodings[operation] = valueEncodings{compressed: data}
 			}
 		})
 	}
 	return request
 }
+
+// DecodeRequest is CompressRequest for writes with EncodedValues, which it moves into the operations
+// of forwarded. It keeps the encodings for the batch. After an error, none of the writes may be ordered.
+func DecodeRequest(forwarded *peerpb.ForwardRequest, readBase batch.BaseReader) (Request, error) {
+	puts, deltaCount, err := takeEncodedPuts(forwarded)
+	if err != nil {
+		return Request{}, err
+	}
+	request := CompressRequest(forwarded)
+	workerCount := max(1, deltaCount/batch.DeltasPerWorker)
+	err = syncutil.RunInParallel(len(puts), max(1, len(puts)/workerCount), func(i int) error { return puts[i].decodeValue(readBase) })
+	for i := range puts {
+		request.encodings[puts[i].operation] = puts[i].encodings
+	}
+	return request, err
+}
+
+type encodedPut struct {
+	operation *txn.Operation
+	value     *peerpb.EncodedValue
+	encodings valueEncodings
+}
+
+func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, deltaCount int, _ error) {
+	decodedSize := 0
+	for _, write := range forwarded.Writes {
+		values, index := write.EncodedValues, uint32(0)
+		txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
+			if len(values) > 0 && values[0].OperationIndex == index {
+				if values[0].BaseVersion != 0 {
+					deltaCount++
+				}
+				decodedSize += int(values[0].Size)
+				puts, values = append(puts, encodedPut{operation: operation, value: values[0]}), values[1:]
+			}
+			index++
+		})
+		if len(values) > 0 {
+			return nil, 0, fmt.Errorf("an encoded value names operation %d of %d, or is out of order", values[0].OperationIndex, index)
+		}
+		write.EncodedValues = nil
+	}
+	if decodedSize > maxDecodedSize {
+		return nil, 0, fmt.Errorf("the encoded values have %d bytes; the limit is %d", decodedSize, maxDecodedSize)
+	}
+	return puts, deltaCount, nil
+}
+
+var baseBuffers = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
+
+func (p *encodedPut) decodeValue(readBase batch.BaseReader) (err error) {
+	size := int(p.value.Size)
+	if p.value.BaseVersion == 0 {
+		stored := compression.StoredValue{Data: p.value.Data, Size: size}
+		if !stored.IsCompressed() || size > compression.MaxValueSize {
+			return errors.New("an encoded value is no compressed stored value")
+		}
+		p.encodings.compressed = stored.Data
+		p.operation.Value, err = compression.Dictionaries(nil).AppendDecoded(nil, stored)
+		return err
+	}
+	baseBuffer := baseBuffers.Get()
+	defer baseBuffers.Put(baseBuffer)
+	p.encodings.delta = batch.Delta{BaseVersion: p.value.BaseVersion, Data: p.value.Data}
+	p.operation.Value, err = p.encodings.delta.AppendDecoded(nil, baseBuffer, readBase, p.operation.Key, size, p.value.Hash)
+	p.encodings.compressed = compression.CompressValue(p.operation.Value)
+	return err
+}
+
+// DropEncodings makes the request's values travel and be stored as they are.
+func (r *Request) DropEncodings() { r.encodings = nil }

@@ -29,10 +29,10 @@ type executor struct {
 	builder *batch.Builder
 
 	// The remaining fields belong to the current transaction.
-	compressedValues map[*txn.Operation][]byte
-	scans            *scanSet
-	version          uint64
-	ttlClock         lease.TTLTimestamp
+	encodings map[*txn.Operation]valueEncodings
+	scans     *scanSet
+	version   uint64
+	ttlClock  lease.TTLTimestamp
 	// expired has the deletes of the keys that were taken as absent because their TTL has passed. It may repeat a key.
 	expired             []batch.Change
 	droppedWitnessCount int
@@ -60,14 +60,14 @@ type executor struct {
 // If it leaves any expired, the caller must order those and call it again.
 func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64, ttlClock lease.TTLTimestamp) (conditionsHold bool, err error) {
 	*e = executor{
-		state: e.state, builder: e.builder, compressedValues: write.compressedValues, scans: scans, version: version, ttlClock: ttlClock,
+		state: e.state, builder: e.builder, encodings: write.encodings, scans: scans, version: version, ttlClock: ttlClock,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],
 	}
 	if scans.changeBuffer != nil || cap(e.changes) > 2*maxTaskKeyCount {
 		e.changes = scans.changeBuffer[:0]
 	}
 	if e.state.getValuesSize() > maxPendingSize {
-		e.compressedValues = nil
+		e.encodings = nil
 	}
 	e.operations, conditionsHold, err = txn.AppendSelectedOperations(e.operations, write.GetTransaction(), e.evaluateCondition)
 	lockOperations := e.takeLockOperations()
@@ -243,7 +243,8 @@ func (e *executor) executePut(put *txn.Operation) error {
 	}
 	isIncrement := put.Kind == txn.Kind_KIND_INCREMENT
 	if !put.KeepValue && !isIncrement {
-		change.Value, change.CompressedValue = put.Value, e.compressedValues[put]
+		encodings := e.encodings[put]
+		change.Value, change.CompressedValue, change.Delta = put.Value, encodings.compressed, encodings.delta
 	} else if !isWritten && change.Exists() {
 		change.Value = e.getPreviousValue(put)
 	}

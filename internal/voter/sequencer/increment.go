@@ -29,7 +29,7 @@ func (e *executor) incrementValue(change *batch.Change, delta int64) (err error)
 	if (sum > current) != (delta > 0) {
 		return errOverflow
 	}
-	change.Value, change.CompressedValue = strconv.AppendInt(nil, sum, 10), nil
+	change.Value, change.CompressedValue, change.Delta = strconv.AppendInt(nil, sum, 10), nil, batch.Delta{}
 	e.numbers = e.numbers.AppendNumber(sum)
 	return nil
 }

@@ -31,8 +31,8 @@ type Request struct {
 	*peerpb.ForwardRequest
 	// Sender is nil without TLS, and then every write is allowed.
 	Sender *Sender
-	// compressedValues has the compressed value of some of the puts.
-	compressedValues map[*txn.Operation][]byte
+	// encodings has those of some of the puts.
+	encodings map[*txn.Operation]valueEncodings
 	// lookups is empty, or has one element for each write.
 	lookups []savedLookup
 }
@@ -40,11 +40,11 @@ type Request struct {
 // incomingWrite is one write of a Request.
 type incomingWrite struct {
 	*peerpb.ForwardedWrite
-	session          uint64
-	sender           *Sender
-	client           *peerpb.Client
-	compressedValues map[*txn.Operation][]byte
-	validationErr    error
+	session       uint64
+	sender        *Sender
+	client        *peerpb.Client
+	encodings     map[*txn.Operation]valueEncodings
+	validationErr error
 }
 
 // Sequencer orders the writes of one epoch.
@@ -112,7 +112,7 @@ func (s *Sequencer) Add(request Request, emit func(batch.Batch)) error {
 		}
 		incoming := incomingWrite{
 			ForwardedWrite: write, session: request.Session, sender: request.Sender, client: client,
-			compressedValues: request.compressedValues, validationErr: validateWrite(write),
+			encodings: request.encodings, validationErr: validateWrite(write),
 		}
 		s.state.selectLookup(request.lookups, i)
 		if s.orderWrite(&incoming, &s.noScans, true) != nil {
