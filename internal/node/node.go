@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/platform/maxprocs"
 	"github.com/dosmark/tidemark/internal/platform/version"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica"
@@ -44,9 +42,11 @@ var errShutdown = errors.New("shutdown was requested")
 // Node is an open voter or replica.
 type Node struct {
 	maxConnectionAge time.Duration
-	settings         config.Common
-	identity         service.NodeInfo
-	logger           *slog.Logger
+	// minFreeBytes is that setting of a voter's history, or 0.
+	minFreeBytes int64
+	settings     config.Common
+	identity     service.NodeInfo
+	logger       *slog.Logger
 	// spelledDirectory is the data directory as configured, which may be relative.
 	spelledDirectory string
 
@@ -125,26 +125,6 @@ func (n *Node) acquireResources(environment Environment, replication replica.Opt
 	return nil
 }
 
-func (n *Node) openStore() (err error) {
-	n.store, err = store.Open(store.Options{
-		FS:            n.fs,
-		Directory:     filepath.Join(n.settings.DataDirectory, StoreDirectoryName),
-		Clock:         n.clock,
-		Logger:        n.logger,
-		NodeName:      n.identity.Name,
-		Retention:     store.Retention{MaxAge: n.settings.Retention.Duration.Duration, MaxBytes: n.settings.Retention.Bytes, MaxChanges: n.settings.Retention.Changes},
-		TrackRequests: n.identity.IsVoter,
-
-		WorkerCount:      store.ComputeWorkerCount(maxprocs.GetLimit()),
-		MayHoldLastCopy:  n.identity.IsVoter,
-		MaxBacklogLength: admission.ScaleLimit(store.DefaultMaxBacklogLength),
-	})
-	if err == nil {
-		n.closers = append(n.closers, n.store)
-	}
-	return err
-}
-
 func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	n.liveness = liveness.NewTracker(n.clock)
 	n.loadTTLClock()
@@ -154,6 +134,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
 	replication.MemberID = entry.MemberId
 	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
+	replication.IsServing = n.servesAllKeys
 	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }
 	n.monitor = monitoring.New()
 	replication.Stages = n.monitor.RecordStage

@@ -213,7 +213,7 @@ func withRateLimit(bytesPerSecond int64) func(*Options) {
 func (c *testCluster) openStore(disk *faultfs.Memory, isVoter bool) *store.Store {
 	opened, err := store.Open(store.Options{
 		FS: disk, Directory: "store", Clock: clock.System{}, Retention: c.retention,
-		SegmentSize: 256 << 10, TrackRequests: isVoter, RequestWindow: 1024,
+		SegmentSize: 256 << 10, TrackRequests: isVoter, RequestWindow: 1024, GetSpareDiskSize: func() int64 { return 1 << 40 },
 	})
 	require.NoError(c.t, err)
 	return opened

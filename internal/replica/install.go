@@ -37,6 +37,10 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 	// The copy of values would take the bandwidth that the subscription needs to catch up.
 	resumeCopy := sync.OnceFunc(n.copier.Suspend())
 	defer resumeCopy()
+	if staging := n.beginStaging(source.Peer); staging != nil {
+		transfer.WaitForValues = staging.waitForValues
+		resumeCopy()
+	}
 	err := transfer.Install(ctx, func() {
 		n.isInstalling.Store(false)
 		n.snapshotCount.Add(1)

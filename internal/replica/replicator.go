@@ -54,6 +54,8 @@ type Options struct {
 	Successor *peerpb.NodeStatus
 	// SetReplaced, which only a replica calls, receives the reason to refuse reads while another cluster has replaced the store's, and otherwise "".
 	SetReplaced func(reason string)
+	// IsServing, which only a replica calls, reports whether the node answers reads of all keys. It may be nil.
+	IsServing func() bool
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
 	CopyRateLimit int64
 
@@ -100,6 +102,8 @@ type Replicator struct {
 	subscriberCount   atomic.Int64
 	snapshotCount     atomic.Int64
 	wanBootstrapBytes atomic.Uint64
+	// stagedOutageCount is the StaleCount of the liveness at the start of the last staging.
+	stagedOutageCount atomic.Uint64
 }
 
 // New returns a node that does nothing until Register and Run.

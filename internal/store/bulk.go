@@ -66,7 +66,7 @@ func (r *valueReader) readStoredValues(buffer *ReadBuffer, refs []ValueRef) []co
 	runGroups(r.mutex.GetReader(), refs, func(start int, group []ValueRef) {
 		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
 		for i, ref := range group {
-			value, found := r.index.FindValue(ref.Key, ref.Version)
+			value, found := r.findStoredValue(ref)
 			values[start+i].Size = int(value.ValueSize)
 			if found && value.ValueSize == 0 {
 				values[start+i].Data = []byte{}

@@ -85,13 +85,13 @@ func (p *planner) startCheckpoint() (task, error) {
 	// A segment that the index does not refer to yet must be neither obsolete nor older than the checkpoint.
 	p.filler.appendMutex.Lock()
 	for _, candidate := range p.listTrimmedSegments() {
-		if candidate.liveBytes == 0 {
+		if candidate.liveBytes == 0 && p.staged == nil {
 			c.obsolete = append(c.obsolete, candidate.Segment)
 		}
 	}
 	prefix := p.findTrimmedPrefix()
 	p.mutex.Lock()
-	if prefix.Segment != nil && p.index.GetSegmentUsage(prefix.Segment.ID).Count == 0 {
+	if prefix.Segment != nil && p.staged == nil && p.index.GetSegmentUsage(prefix.Segment.ID).Count == 0 {
 		c.obsoletePrefix = prefix
 	}
 	// Values that are filled from now on go to segments with higher IDs than the

@@ -45,24 +45,32 @@ func (f *filler) FillValues(records []kv.Record) error {
 	if err := f.buffers.limitBacklog(); err != nil {
 		return fmt.Errorf("%w: %w", ErrBacklogFull, err)
 	}
-	target := f.getIndex()
-	buffer := moveBuffers.Get()
-	defer moveBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], len(records))
-	defer clear((*buffer)[:len(records)]) // So as not to retain the records.
-	moves, err := f.appendVerifiedMoves(*buffer, target, records)
-	if err != nil {
-		return err
-	}
-	sealed, err := f.moveValues(target, moves)
-	if err != nil {
-		return err
+	var sealed []*segment.Segment
+	for _, target := range f.listIndexes() {
+		full, err := f.fillIndex(target, records)
+		if err != nil {
+			return err
+		}
+		sealed = append(sealed, full...)
 	}
 	if f.GetHead().IsComplete() {
 		f.valueCache.removeValues()
 	}
 	f.changed.Broadcast()
 	return f.buffers.flushSegments(sealed)
+}
+
+// fillIndex returns the segments that it sealed.
+func (f *filler) fillIndex(target *index.Index, records []kv.Record) ([]*segment.Segment, error) {
+	buffer := moveBuffers.Get()
+	defer moveBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(records))
+	defer clear((*buffer)[:len(records)]) // So as not to retain the records.
+	moves, err := f.appendVerifiedMoves(*buffer, target, records)
+	if err != nil {
+		return nil, err
+	}
+	return f.moveValues(target, moves)
 }
 
 func (f *filler) appendVerifiedMoves(moves []valueMove, target *index.Index, records []kv.Record) ([]valueMove, error) {

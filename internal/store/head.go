@@ -32,6 +32,7 @@ type Head struct {
 	// MissingCount and MissingBytes are the part of those whose values are missing.
 	MissingCount int64
 	MissingBytes int64
+	CopyTarget   CopyTarget
 	// LacksRequests is true if the store tracks request IDs, but was recovered from the checkpoint of one that did not.
 	LacksRequests bool
 }
@@ -72,6 +73,7 @@ func (s *state) publishHead(clusterID batch.ClusterID) {
 	if previous := s.GetHead(); previous != nil && (previous.isAfter(newest.position) || base.position.Index < previous.TrimIndex) {
 		panic(fmt.Sprintf("I7: cursor %d and trim index %d follow %d and %d", newest.position.Cursor, base.position.Index, previous.Cursor, previous.TrimIndex))
 	}
+	uncopied := s.getCopyTarget().GetTotals().Missing
 	s.head.Store(&Head{
 		ClusterID:     clusterID,
 		Position:      newest.position,
@@ -85,6 +87,7 @@ func (s *state) publishHead(clusterID batch.ClusterID) {
 		LiveBytes:     newest.live.Bytes,
 		MissingCount:  missing.Count,
 		MissingBytes:  missing.Bytes,
+		CopyTarget:    CopyTarget{StagedCursor: s.stagedCursor, MissingCount: uncopied.Count, MissingBytes: uncopied.Bytes},
 		LacksRequests: s.lacksRequests,
 	})
 }

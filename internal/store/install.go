@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -11,8 +12,9 @@ import (
 // Install builds a new index from the chunks of an Export. It has no effect
 // before it is committed, so it can be abandoned at any time.
 type Install struct {
-	store   *Store
-	decoder *chunk.Decoder
+	store    *Store
+	decoder  *chunk.Decoder
+	isStaged bool
 }
 
 // BeginInstall starts to receive a snapshot.
@@ -34,10 +36,10 @@ func (i *Install) Commit() error {
 	if err != nil {
 		return err
 	}
-	return i.store.installSnapshot(snapshot)
+	return i.store.installSnapshot(snapshot, i.isStaged)
 }
 
-func (s *Store) installSnapshot(snapshot chunk.Snapshot) error {
+func (s *Store) installSnapshot(snapshot chunk.Snapshot, isStaged bool) error {
 	// Without maintenance, no value moves and no segment is removed while the
 	// locations are carried over.
 	s.maintenanceMutex.Lock()
@@ -47,8 +49,13 @@ func (s *Store) installSnapshot(snapshot chunk.Snapshot) error {
 	if err := s.checkSnapshot(snapshot.Header); err != nil {
 		return err
 	}
+	if isStaged && snapshot.Index != s.staged {
+		return errors.New("the index is no longer staged, so the files of its values may be removed")
+	}
 	s.abortTask()
-	s.copyLocations(snapshot.Index)
+	if !isStaged {
+		s.copyLocations(snapshot.Index)
+	}
 	if len(snapshot.Dictionaries) == 0 {
 		snapshot.Dictionaries = s.GetHead().Dictionaries // The values that are kept may need retired ones.
 	}
@@ -91,12 +98,13 @@ func (s *Store) checkSnapshot(header chunk.Header) error {
 }
 
 // copyLocations gives target, which is not shared yet, the locations of the
-// values that it has in common with the current index.
+// values that it has in common with the staged index, or else with the current one.
 func (s *Store) copyLocations(target *index.Index) {
 	var sweep index.Sweep
+	source := s.getCopyTarget() // The caller holds maintenanceMutex.
 	runSteps(s.mutex.GetReader(), func() bool {
-		return s.index.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
-			value, _ := s.index.GetValue(id)
+		return source.SweepValues(&sweep, lockStepLength, func(id index.ValueID, held *index.Revision) {
+			value, _ := source.GetValue(id)
 			if expected, found := target.FindValue(value.Key, id.Version); found && expected.GetMetadata(0) == held.GetMetadata(0) {
 				target.SetLocation(expected.ID, held.Location, held.GetStoredSize())
 				if held.IsUnreadable {

@@ -14,9 +14,9 @@ type MissingValues struct {
 	ids   []index.ValueID
 }
 
-// ListMissingValues lists the missing values of the keys at the head.
+// ListMissingValues lists the missing values of the keys at the head, or of the staged index if there is one.
 func (r *valueReader) ListMissingValues() *MissingValues {
-	list := &MissingValues{state: r.state, index: r.getIndex(), ids: make([]index.ValueID, 0, r.GetHead().MissingCount)}
+	list := &MissingValues{state: r.state, index: r.listIndexes()[0], ids: make([]index.ValueID, 0, r.GetHead().CopyTarget.MissingCount)}
 	var sweep index.Sweep
 	runSteps(r.mutex.GetReader(), func() bool {
 		return list.index.SweepValues(&sweep, lockStepLength, func(id index.ValueID, revision *index.Revision) {
@@ -41,7 +41,7 @@ func (m *MissingValues) GetLength() int { return len(m.ids) }
 func (m *MissingValues) GetVersion(position int) uint64 { return m.ids[position].Version }
 
 // IsOutdated reports whether a snapshot has replaced the index that the list describes.
-func (m *MissingValues) IsOutdated() bool { return m.index != m.state.getIndex() }
+func (m *MissingValues) IsOutdated() bool { return m.index != m.state.listIndexes()[0] }
 
 // RefBuffer is the memory of a list of ValueRefs, which later lists reuse. The zero value is ready to use.
 type RefBuffer struct {

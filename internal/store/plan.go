@@ -54,6 +54,9 @@ func (p *planner) selectTask() (task, error) {
 	if p.checkpointRequired || p.checkpointRequested {
 		return p.startCheckpoint()
 	}
+	if p.staged != nil {
+		return nil, nil
+	}
 	readLock := p.mutex.RLock()
 	key := planningKey{lastID: p.buffers.lastID, baseID: p.journal.getBase().location.Segment}
 	readLock.Unlock()

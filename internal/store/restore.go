@@ -90,5 +90,5 @@ func (s *Store) restoreContent(content Content) error {
 	}
 	loader.AppendRun(keys.FinishRun())
 	snapshot.Index = loader.BuildIndex()
-	return s.installSnapshot(snapshot)
+	return s.installSnapshot(snapshot, false)
 }

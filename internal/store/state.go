@@ -40,6 +40,9 @@ type state struct {
 	journal          journal
 	segments         map[uint32]*segment.Segment // has every segment that index or journal refers to
 	pins             map[*Export]struct{}
+	// staged is nil unless an Install is staged at stagedCursor. Its writers also hold maintenanceMutex.
+	staged       *index.Index
+	stagedCursor uint64
 	// lacksRequests is Head.LacksRequests.
 	lacksRequests bool
 	// corruptIndex is the newest batch that was found corrupt. Trimming passes it at once.
@@ -72,7 +75,7 @@ func (s *state) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 	})
 	clear(s.pins)
 	s.deltaCache.removeBatches()
-	s.lacksRequests = false
+	s.staged, s.stagedCursor, s.lacksRequests = nil, 0, false
 	s.publishHead(snapshot.ClusterID)
 }
 

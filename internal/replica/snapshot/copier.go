@@ -99,7 +99,7 @@ func NewCopier(options CopierOptions) *Copier {
 func (c *Copier) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		started := c.started.GetChannel()
-		if c.options.Store.GetHead().MissingCount > 0 {
+		if c.options.Store.GetHead().CopyTarget.MissingCount > 0 {
 			c.runPass(ctx)
 		}
 		syncutil.Wait(ctx, started, passInterval)
@@ -117,7 +117,7 @@ func (c *Copier) Suspend() (resume func()) {
 
 // GetMissingRanges returns the versions of which this node may lack a value.
 func (c *Copier) GetMissingRanges() []*peerpb.VersionRange {
-	if c.options.Store.GetHead().MissingCount == 0 {
+	if c.options.Store.GetHead().CopyTarget.MissingCount == 0 {
 		return nil
 	}
 	c.mutex.Lock()
@@ -130,7 +130,7 @@ func (c *Copier) GetMissingRanges() []*peerpb.VersionRange {
 
 // GetProgress returns the progress of the current pass.
 func (c *Copier) GetProgress() Progress {
-	missingBytes := c.options.Store.GetHead().MissingBytes
+	missingBytes := c.options.Store.GetHead().CopyTarget.MissingBytes
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.schedule == nil {
@@ -147,7 +147,7 @@ func (c *Copier) GetProgress() Progress {
 // runPass tries once to copy every value that is missing when it starts.
 func (c *Copier) runPass(ctx context.Context) {
 	startedAt := c.options.Clock.GetElapsed()
-	missing, missingBytes := c.options.Store.ListMissingValues(), c.options.Store.GetHead().MissingBytes
+	missing, missingBytes := c.options.Store.ListMissingValues(), c.options.Store.GetHead().CopyTarget.MissingBytes
 	schedule := NewSchedule(c.options.Self, missing, missingBytes, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	c.suspension.Lock()
 	c.updateState(func() { c.schedule, c.startedAt, c.copiedBytes = schedule, startedAt, 0 })
@@ -173,7 +173,7 @@ func (c *Copier) runPass(ctx context.Context) {
 	}
 	group.Wait()
 	cancel()
-	c.options.Logger.Info("copied values", "bytes", c.copiedBytes, "missing_count", c.options.Store.GetHead().MissingCount,
+	c.options.Logger.Info("copied values", "bytes", c.copiedBytes, "missing_count", c.options.Store.GetHead().CopyTarget.MissingCount,
 		"duration", (c.options.Clock.GetElapsed() - startedAt).Round(time.Millisecond))
 	c.updateState(func() { c.schedule = nil })
 }
@@ -194,7 +194,7 @@ func (c *Copier) startProbes(ctx context.Context, group *sync.WaitGroup) {
 // another snapshot is installed, or ctx ends.
 func (c *Copier) runWorker(ctx context.Context, missing *store.MissingValues) {
 	var references store.RefBuffer
-	for ctx.Err() == nil && c.options.Store.GetHead().MissingCount > 0 && !missing.IsOutdated() {
+	for ctx.Err() == nil && c.options.Store.GetHead().CopyTarget.MissingCount > 0 && !missing.IsOutdated() {
 		c.mutex.Lock()
 		changed := c.changed.GetChannel()
 		assignment, isAssigned := c.schedule.AssignPartition(c.options.Clock.GetElapsed())

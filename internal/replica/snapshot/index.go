@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -24,7 +25,10 @@ const (
 	maxQueuedChunkCount = 32
 )
 
-var errStalled = fmt.Errorf("the source sent less than %d bytes in %v", minProgressSize, stallTimeout)
+var (
+	errStalled    = fmt.Errorf("the source sent less than %d bytes in %v", minProgressSize, stallTimeout)
+	errCutTrimmed = errors.New("the source has trimmed the batches after the staged index")
+)
 
 // IndexTransfer copies the index of Source into Store.
 type IndexTransfer struct {
@@ -34,12 +38,26 @@ type IndexTransfer struct {
 	WithRequests bool
 	// OnReceive is called with the size of each chunk.
 	OnReceive func(size int)
+	// WaitForValues, if set, is called while the index at cut is staged in Store. If it
+	// returns true, a newer index is staged in its place. Otherwise that one is committed.
+	WaitForValues func(ctx context.Context, cut batch.Position) (needsNewerIndex bool)
 }
 
 // Install replaces the store's index with the source's, or changes nothing.
 // On success it calls whilePinned, until whose return the source retains the
 // batches after the cut.
 func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
+	err := t.transferIndex(ctx, whilePinned)
+	for errors.Is(err, errCutTrimmed) {
+		err = t.transferIndex(ctx, whilePinned)
+	}
+	if err != nil && t.WaitForValues != nil {
+		t.Store.DiscardStagedIndex()
+	}
+	return err
+}
+
+func (t IndexTransfer) transferIndex(ctx context.Context, whilePinned func()) error {
 	if err := t.checkDisk(); err != nil {
 		return err
 	}
@@ -70,15 +88,31 @@ func (t IndexTransfer) Install(ctx context.Context, whilePinned func()) error {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		stopWatch()
-		if err := t.checkDisk(); err != nil {
-			return err
-		}
-		if err := install.Commit(); err != nil {
+		if err := t.commitIndex(ctx, install); err != nil {
 			return err
 		}
 		whilePinned()
 		return nil
 	})
+}
+
+func (t IndexTransfer) commitIndex(ctx context.Context, install *store.Install) error {
+	if t.WaitForValues != nil {
+		cut, err := install.Stage()
+		if err != nil {
+			return err
+		}
+		if t.WaitForValues(ctx, cut) {
+			return errCutTrimmed
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	if err := t.checkDisk(); err != nil {
+		return err
+	}
+	return install.Commit()
 }
 
 // checkDisk keeps a store that can answer reads from exchanging its state for one whose values it cannot store.

@@ -121,7 +121,11 @@ func (c *Copier) waitForSpace(ctx context.Context) {
 // waitForJournal returns once the store has reached sourceIndex, or has applied no batch for maxJournalSilence. If stored values have
 // overtaken that batch, the copy is taking bandwidth that the subscription needs. The window cannot see that: the backlog is in the source's socket.
 func (c *Copier) waitForJournal(ctx context.Context) {
-	sourceIndex, appliedIndex := c.sourceIndex.Load(), c.options.Store.GetHead().Index
+	head := c.options.Store.GetHead()
+	if head.CopyTarget.StagedCursor != 0 {
+		return // The node has no subscription.
+	}
+	sourceIndex, appliedIndex := c.sourceIndex.Load(), head.Index
 	for appliedIndex < sourceIndex {
 		applied := c.options.Store.GetBatchChannel(appliedIndex + 1)
 		if c.options.Store.GetHead().Index == appliedIndex {

@@ -55,7 +55,7 @@ func (s *source) getRank() uint64 {
 
 // mayHavePartition is false if the source cannot have reached the partition, or recently lacked it.
 func (s *source) mayHavePartition(partition *Partition) bool {
-	return s.status.GetHead().GetCursor() >= partition.LastVersion && !slices.Contains(partition.lackedBy, s.peer.Address)
+	return max(s.status.GetHead().GetCursor(), s.status.StagedCursor) >= partition.LastVersion && !slices.Contains(partition.lackedBy, s.peer.Address)
 }
 
 func (s *source) offersPartition(partition *Partition) bool {

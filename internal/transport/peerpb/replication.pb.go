@@ -157,6 +157,8 @@ type NodeStatus struct {
 	// The number of keys whose value the node lacks. The node is complete at 0.
 	MissingValueCount uint64          `protobuf:"varint,11,opt,name=missing_value_count,json=missingValueCount,proto3" json:"missing_value_count,omitempty"`
 	MissingRanges     []*VersionRange `protobuf:"bytes,12,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	// If not 0, the node copies the values of an index at this cursor before it switches to it. missing_ranges then describes that index.
+	StagedCursor uint64 `protobuf:"varint,80,opt,name=staged_cursor,json=stagedCursor,proto3" json:"staged_cursor,omitempty"`
 	// The node is shutting down: its children should move now.
 	IsLeaving bool `protobuf:"varint,13,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// From a voter down to the node's upstream. Under an orphan, it starts there.
@@ -320,6 +322,13 @@ func (x *NodeStatus) GetMissingRanges() []*VersionRange {
 		return x.MissingRanges
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetStagedCursor() uint64 {
+	if x != nil {
+		return x.StagedCursor
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetIsLeaving() bool {
@@ -1464,7 +1473,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x98\f\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xbd\f\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1482,7 +1491,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\tlag_nanos\x18\n" +
 	" \x01(\x03R\blagNanos\x12.\n" +
 	"\x13missing_value_count\x18\v \x01(\x04R\x11missingValueCount\x12E\n" +
-	"\x0emissing_ranges\x18\f \x03(\v2\x1e.tidemark.peer.v1.VersionRangeR\rmissingRanges\x12\x1d\n" +
+	"\x0emissing_ranges\x18\f \x03(\v2\x1e.tidemark.peer.v1.VersionRangeR\rmissingRanges\x12#\n" +
+	"\rstaged_cursor\x18P \x01(\x04R\fstagedCursor\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\r \x01(\bR\tisLeaving\x12*\n" +
 	"\x04path\x18\x0e \x03(\v2\x16.tidemark.peer.v1.PeerR\x04path\x122\n" +

@@ -151,6 +151,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StagedCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedCursor))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.LineageId) > 0 {
 		i -= len(m.LineageId)
 		copy(dAtA[i:], m.LineageId)
@@ -1517,6 +1524,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.LineageId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StagedCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3059,6 +3069,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LineageId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedCursor", wireType)
+			}
+			m.StagedCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
