@@ -152,6 +152,9 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 	isFirst := !s.hasResponded
 	s.hasResponded, s.responseTime = true, now
 	if response.Denial != "" {
+		if s.clusterID == m.state.ClusterID {
+			m.minIndex = max(m.minIndex, response.DenialIndex)
+		}
 		m.refuseReads(fmt.Errorf("%w: %s", ErrPermissionDenied, response.Denial), now)
 		return nil
 	}

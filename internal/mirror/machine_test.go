@@ -3,6 +3,8 @@ package mirror
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/model/delta"
 )
 
 var errUnavailable = status.Error(codes.Unavailable, "connection reset")
@@ -169,10 +172,11 @@ func TestLostStreamKeepsItsLeaseAndMarksReadsStale(t *testing.T) {
 func TestLostGrantFailsEveryRead(t *testing.T) {
 	for _, allowsStale := range []bool{false, true} {
 		m, first := startTestMirror(t, Options{AllowStale: allowsStale})
-		first.sendResponse(&api.SubscribeResponse{Denial: "no grant for deny/"})
+		first.sendResponse(&api.SubscribeResponse{Denial: "no grant for deny/", DenialIndex: 12})
 		require.ErrorIs(t, first.getStateAtSurrender().GetRefusal(m.now), ErrPermissionDenied)
 		m.waitForStream().endStream(status.Error(codes.PermissionDenied, "no grant for deny/"))
 		granted := m.waitForStream()
+		require.EqualValues(t, 12, granted.start.Position.Index)
 		m.requireError("allow/a", ErrPermissionDenied)
 		m.requireError("deny/absent", ErrPermissionDenied)
 		granted.sendResponse(granted.newSnapshot(12, newUnchanged("allow/a", 2)))
@@ -200,6 +204,23 @@ func TestDifferingRecordsAreNotCommittedAndAreCopiedAgain(t *testing.T) {
 		require.EqualValues(t, 10, m.state.Cursor, name)
 		require.False(t, m.waitForStream().start.HasRecords, name)
 	}
+}
+
+func TestDeltaIsCheckedAgainstItsChecksum(t *testing.T) {
+	newDelta := func(version uint64, base, value string) *api.MirrorRecord {
+		encoded, isEncoded := delta.AppendEncoded(nil, []byte(base), []byte(value), 1000)
+		require.True(t, isEncoded)
+		return &api.MirrorRecord{Key: []byte("allow/b"), Version: version, Delta: encoded, ValueSize: uint32(len(value)), ValueChecksum: crc32.ChecksumIEEE([]byte(value))}
+	}
+	base := strings.Repeat("0123456789", 20)
+	m, s := startTestMirror(t, Options{})
+	s.sendResponse(s.newCommit(13, &api.MirrorRecord{Key: []byte("allow/b"), Value: []byte(base), Version: 11}, newDelta(12, base, base+"a"), newDelta(13, base+"a", base+"ab")))
+	require.Equal(t, base+"ab", string(m.state.Records.GetRecord("allow/b").Value))
+
+	otherBase := strings.Repeat("abcdefghij", 20)
+	s.sendResponse(s.newCommit(14, newDelta(14, otherBase, otherBase+"c")))
+	m.requireVersion("allow/b", 13)
+	require.False(t, m.waitForStream().start.HasRecords)
 }
 
 func TestMalformedResponseEndsTheStream(t *testing.T) {

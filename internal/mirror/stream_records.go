@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/model/delta"
+	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
 // streamRecords is the copy of the prefixes that one stream maintains. It shares its memory with the published State.
@@ -57,12 +60,31 @@ func (r *streamRecords) stageChange(change *api.MirrorRecord, prefixes prefixSet
 		}
 		r.staged.PutRecord(record)
 	default:
+		value, err := r.decodeValue(key, change)
+		if err != nil {
+			return err
+		}
 		r.staged.PutRecord(&recordset.Record{
-			Key: key, Value: change.Value[:len(change.Value):len(change.Value)], Version: change.Version,
+			Key: key, Value: slices.Clip(value), Version: change.Version,
 			TTLDeadline: int64(change.GetTtlDeadlineMs()), HasLease: change.Lease != 0, Checksum: computeChecksum(change),
 		})
 	}
 	return nil
+}
+
+func (r *streamRecords) decodeValue(key string, change *api.MirrorRecord) ([]byte, error) {
+	if len(change.Delta) == 0 {
+		return change.Value, nil
+	}
+	base := r.staged.GetRecord(key)
+	if base == nil || change.ValueSize > kv.MaxValueSize {
+		return nil, fmt.Errorf("%w: it has no base for a delta of %d bytes of key %q", errRecordsDiffer, change.ValueSize, key)
+	}
+	value, err := delta.AppendDecoded(nil, base.Value, change.Delta, int(change.ValueSize))
+	if err != nil || crc32.ChecksumIEEE(value) != change.ValueChecksum {
+		return nil, fmt.Errorf("%w: the delta of key %q does not fit its version %d", errRecordsDiffer, key, base.Version)
+	}
+	return value, nil
 }
 
 func (r *streamRecords) commitStaged() {
