@@ -142,7 +142,9 @@ func (a *analysis) checkReads() {
 		read := &a.history.Reads[index]
 		expected := a.journal.getRecords(read)
 		result := readState
-		if read.IsFinal {
+		if read.IsMirror {
+			result = a.report.GetResult(PromiseMirrors)
+		} else if read.IsFinal {
 			result = a.report.GetResult(PromiseDurability)
 			a.checkCounters(read)
 		}
@@ -173,6 +175,9 @@ func (a *analysis) checkCounters(read *Read) {
 func (a *analysis) checkWatches() {
 	watches := a.report.GetResult(PromiseWatches)
 	for _, watch := range a.history.Watches {
+		if watch.IsMirror {
+			continue
+		}
 		cursor := watch.AfterCursor
 		// pending holds the first part of a transaction that spans several updates.
 		var pending []Record

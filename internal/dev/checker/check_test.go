@@ -56,6 +56,10 @@ func newValidHistory() *History {
 			3: {Call: newCall("north", 9), Keys: []Key{keyA}, Cursor: 2, Stale: true, Records: []Record{a2}},
 			4: {Call: newCall("east", 9), Keys: []Key{keyB}, AtCursor: 3, Cursor: 3, Records: []Record{b2}},
 			5: {Call: newCall("west", 10), Group: AllGroups, IsFinal: true, Cursor: 6, Records: []Record{counter4, a6, c5}},
+			6: {Call: newCall("mirror", 6), Group: hotGroup, IsMirror: true, Cursor: 4, Records: []Record{a2, b2}},
+			7: {Call: newCall("mirror", 9), Keys: []Key{keyA}, IsMirror: true, Cursor: 4, Stale: true, Records: []Record{a2}},
+			8: {Call: newCall("stale mirror", 9), Keys: []Key{keyA}, IsMirror: true, AllowsStale: true, Cursor: 1, Stale: true, Records: []Record{{Key: keyA}}},
+			9: {Call: newCall("idle mirror", 9), Keys: []Key{keyC}, IsMirror: true, Cursor: 1, Stale: true, Records: []Record{{Key: keyC}}},
 		},
 		Watches: []*Watch{{
 			Call: Call{Endpoint: "south", End: 11 * time.Second}, Group: AllGroups, AfterCursor: 1,
@@ -121,6 +125,7 @@ func TestEachCorruptionViolatesItsPromise(t *testing.T) {
 		{"retry changes the cursor", PromiseRequestIDs, func(h *History) { h.Writes[0].Attempts[1].Cursor = 3 }},
 		{"retry refuses a saved write", PromiseRequestIDs, func(h *History) { h.Writes[0].Attempts[1].Outcome = api.Outcome_OUTCOME_REFUSED }},
 		{"node goes back", PromiseMonotonicity, func(h *History) { h.Reads[3].Endpoint = "west" }},
+		{"mirror goes back", PromiseMonotonicity, func(h *History) { h.Reads[7].Cursor = 3 }},
 		{"node misses its own write", PromiseMonotonicity, func(h *History) { h.Reads[1].Endpoint = "east" }},
 		{"watch skips an event", PromiseWatches, func(h *History) { getUpdate(h, 3).Events = getUpdate(h, 3).Events[1:] }},
 		{"watch repeats an event", PromiseWatches, func(h *History) { getUpdate(h, 2).Events = getUpdate(h, 1).Events[2:] }},
@@ -135,6 +140,10 @@ func TestEachCorruptionViolatesItsPromise(t *testing.T) {
 			h.Confirmations[0].Cursor, h.Confirmations[0].Expired, h.NodeNames = 3, []string{"east-1"}, map[string]string{"north": "north-1"}
 		}},
 		{"confirmation misses a write from before its barrier", PromiseConfirmations, func(h *History) { h.Confirmations[0].IsCursorOnly = false }},
+		{"leased mirror answers below a confirmed cursor", PromiseConfirmations, func(h *History) {
+			h.Reads[8].AllowsStale, h.Confirmations[0].HasUnnamedExpired = false, true
+		}},
+		{"mirror misses a delete", PromiseMirrors, func(h *History) { h.Reads[6].Cursor = 5 }},
 		{"guarded write follows the next acquisition", PromiseLocks, func(h *History) { h.LockHolds[0].Writes[1] = GuardedWrite{Cursor: 14, IsSaved: true} }},
 		{"guard holds again after it has failed", PromiseLocks, func(h *History) { h.LockHolds[0].Writes[1].Cursor = 10 }},
 		{"lease ends early", PromiseLeases, func(h *History) { h.LockHolds[0].PromisedUntil = 4 * time.Second }},

@@ -132,10 +132,16 @@ func (a *analysis) checkRealTime() {
 		}
 		requireCursor(PromiseMonotonicity, byEndpoint[read.Endpoint].getNewestBefore(read.Start))
 		source := reader{read.Endpoint, read.Stale}
+		if read.IsMirror {
+			source = reader{} // No confirmation excuses a leased mirror.
+		}
 		if confirmed[source] == nil {
 			confirmed[source] = buildConfirmedFrontier(a.history, global, source)
 		}
-		if known := confirmed[source].getNewestBefore(read.Start); known.cursor != 0 {
+		if known := confirmed[source].getNewestBefore(read.Start); known.cursor != 0 && !read.AllowsStale {
+			if read.IsMirror && !a.journal.hasChangedSince(read, known.cursor) {
+				known.cursor = 0 // A confirmation waits only for the mirrors of its keys, so the others may report an older cursor.
+			}
 			requireCursor(PromiseConfirmations, known)
 		}
 		if read.Linearizable {

@@ -31,8 +31,9 @@ func ConnectEndpoints(network transport.Network, addresses []string) (endpoints 
 			return nil, nil, err
 		}
 		connections = append(connections, goClient)
-		endpoints = append(endpoints, NewNodeEndpoint(address, connection), newEtcdEndpoint("etcd API of "+address, connection),
-			newClientEndpoint("client of "+address, goClient))
+		clientEndpoint := newClientEndpoint("client of "+address, goClient)
+		clientEndpoint.MirrorOptions = &client.MirrorOptions{Endpoints: preferences, TLS: network.TLS}
+		endpoints = append(endpoints, NewNodeEndpoint(address, connection), newEtcdEndpoint("etcd API of "+address, connection), clientEndpoint)
 	}
 	return endpoints, closeAll, nil
 }

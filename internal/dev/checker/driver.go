@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/client"
 )
 
 // Driver is one way to reach a cluster. It speaks in the native API's messages
@@ -31,6 +32,8 @@ type Endpoint struct {
 	IgnoresRequestIDs bool
 	// LacksStaleNotices is set for an API that cannot mark a response stale.
 	LacksStaleNotices bool
+	// MirrorOptions, if set, opens the mirrors of this endpoint once it has prefixes.
+	MirrorOptions *client.MirrorOptions
 }
 
 // NewNodeEndpoint calls one node directly. It adds no retry and no minimum

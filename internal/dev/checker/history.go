@@ -108,6 +108,8 @@ type Read struct {
 	MaxStaleness time.Duration
 	// IsFinal marks the list of all keys that each endpoint answers after the last write.
 	IsFinal bool
+	// IsMirror marks a read of a mirror. No confirmation covers one that AllowsStale.
+	IsMirror, AllowsStale bool
 
 	Cursor  uint64
 	Stale   bool
@@ -120,7 +122,9 @@ type Watch struct {
 	Group Group
 	// AfterCursor is 0 if the watch began at the node's cursor.
 	AfterCursor uint64
-	Updates     []Update
+	// IsMirror marks the watch of a mirror, whose updates hold only Time and Stale. Its events are recorded as reads.
+	IsMirror bool
+	Updates  []Update
 }
 
 // Update is one response of a watch.
@@ -178,6 +182,9 @@ type Outage struct {
 	Endpoints []string
 }
 
+// RefusedMirrorRead is the key of History.FailedReads for the reads that a mirror has refused.
+const RefusedMirrorRead = "refused by a mirror"
+
 // History is all that the clients of a run sent and received.
 type History struct {
 	// BaseCursor precedes all writes of the run.
@@ -186,7 +193,7 @@ type History struct {
 	IsExclusive bool
 	Writes      []*Write
 	Reads       []Read
-	// FailedReads counts the reads that ended with an error, by gRPC status code.
+	// FailedReads counts the reads that ended with an error, by gRPC status code or as RefusedMirrorRead.
 	FailedReads   map[string]int
 	Watches       []*Watch
 	Confirmations []Confirmation

@@ -90,6 +90,13 @@ func (j *journal) getRecords(read *Read) []Record {
 	return records
 }
 
+// hasChangedSince reports whether read would show other records at cursor, if that is after its own.
+func (j *journal) hasChangedSince(read *Read, cursor uint64) bool {
+	later := *read
+	later.Cursor = cursor
+	return cursor > read.Cursor && !slices.Equal(j.getRecords(read), j.getRecords(&later))
+}
+
 // getChanges returns the changes to group after one cursor and through another.
 func (j *journal) getChanges(group Group, afterCursor, throughCursor uint64) []Record {
 	var changes []Record

@@ -33,7 +33,8 @@ const (
 	PromiseWatches         Promise = "I8 a watch delivers each change once, in order"
 	PromiseLiveReads       Promise = "I9 a read that lags is marked stale"
 	PromiseStaleNotices    Promise = "I9 subscribers hear of an outage within 2 s"
-	PromiseConfirmations   Promise = "I13 no node answers from before a confirmed cursor"
+	PromiseConfirmations   Promise = "I13 no node or leased mirror answers from before a confirmed cursor"
+	PromiseMirrors         Promise = "I18 a mirror shows the state of its prefixes at its cursor"
 	PromiseLocks           Promise = "I15 no guarded write is saved after its lock was lost"
 	PromiseLeases          Promise = "I15 no lease ends early"
 	PromiseTTLs            Promise = "I15 no key is served after its TTL"
@@ -45,7 +46,7 @@ var allPromises = []Promise{
 	PromiseDurability, PromiseOnlySaved, PromiseOneOrder, PromiseConditions, PromiseRealTime,
 	PromiseLinearizability, PromiseCounters, PromiseReadState, PromiseReadOptions, PromiseRequestIDs,
 	PromiseMonotonicity, PromiseWatches, PromiseLiveReads, PromiseStaleNotices, PromiseConfirmations,
-	PromiseLocks, PromiseLeases, PromiseTTLs, PromiseIncrements, PromiseRecovery,
+	PromiseMirrors, PromiseLocks, PromiseLeases, PromiseTTLs, PromiseIncrements, PromiseRecovery,
 }
 
 // Result is the verdict on one promise.

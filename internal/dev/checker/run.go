@@ -36,6 +36,8 @@ type Workload struct {
 	// LockClientCount clients compete for one lock, IncrementClientCount clients increment one key, and TTLClientCount
 	// clients look for expired keys. They take cursors that no Write accounts for, so IsExclusive leaves them out.
 	LockClientCount, IncrementClientCount, TTLClientCount int
+	// MirrorCount mirrors each hold a few groups of keys, and are read and watched. A cluster without mirrors gets none.
+	MirrorCount int
 	// OtherClient, if not nil, has another certificate name than the endpoints, and uses some of their request IDs first.
 	OtherClient *Endpoint
 	// ReadInterval is the pause between the reads of each endpoint's readers.
@@ -53,6 +55,8 @@ func (w Workload) Validate() error {
 	switch {
 	case min(w.WriterCount, w.CounterClientCount) < 0 || max(w.WriterCount, w.CounterClientCount) > maxClients:
 		return fmt.Errorf("%d writers and %d counter clients: expected 0 to %d of each", w.WriterCount, w.CounterClientCount, maxClients)
+	case w.MirrorCount < 0 || w.MirrorCount > maxClients:
+		return fmt.Errorf("%d mirrors: expected 0 to %d", w.MirrorCount, maxClients)
 	case w.ValueSize < valueHeaderSize || w.ValueSize > maxValueSize:
 		return fmt.Errorf("value size is %d bytes, expected %d to %d", w.ValueSize, valueHeaderSize, maxValueSize)
 	}
@@ -82,6 +86,7 @@ type Run struct {
 	mutex     sync.Mutex
 	history   History
 	endpoints []*observedEndpoint
+	mirrors   []*observedMirror
 }
 
 // Start begins the workload, with the clients spread over endpoints. ctx bounds
@@ -105,6 +110,7 @@ func Start(ctx context.Context, workload Workload, endpoints []Endpoint) (*Run, 
 	for _, endpoint := range endpoints {
 		r.AddEndpoint(endpoint)
 	}
+	r.startMirrors(endpoints)
 	for index := range workload.WriterCount + workload.CounterClientCount {
 		w := &writer{run: r, home: endpoints[index%len(endpoints)], random: rand.New(rand.NewPCG(workload.Seed, uint64(index)))}
 		sendWrite := w.sendRandomWrite
@@ -200,6 +206,9 @@ func (r *Run) Finish(timeout time.Duration) *History {
 				r.recordFinalStep("list all keys on "+endpoint.Name, r.readFinalState(endpoint, finalCursor))
 				r.recordFinalStep("watch up to the last write on "+endpoint.Name, r.waitForWatches(endpoint, finalCursor))
 			})
+		}
+		for _, m := range r.listMirrors() {
+			steps.Go(func() { r.recordFinalStep("list all keys of "+m.name, r.readFinalMirrorState(m, finalCursor)) })
 		}
 		steps.Wait()
 	}

@@ -59,6 +59,9 @@ func (r *Run) probeTemporaryKey(random *rand.Rand) {
 	for _, endpoint := range r.listEndpoints() {
 		probes.Go(func() { recordProbe(r.probeByRead(endpoint.Endpoint, key, &api.ReadOptions{})) })
 	}
+	for _, m := range r.listMirrors() {
+		recordProbe(r.probeMirror(m, key))
+	}
 	probeWriter := func() (Probe, bool) {
 		return r.probeByRead(r.pickEndpoint(), key, &api.ReadOptions{Linearizable: true})
 	}
