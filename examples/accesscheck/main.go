@@ -1,14 +1,17 @@
-// Accesscheck is an authorization service that reads its policy from an embedded
-// replica. It fails closed: while the replica is stale, it allows nothing.
+// Accesscheck guards one service with a mirror of that service's policy. It needs a grant for that prefix alone.
+// It fails closed: once the mirror's lease has ended, it allows nothing.
 //
-//	tidemark put access/payments '{"allow": ["checkout"]}'
-//	go run ./examples/accesscheck -join ADDRESS -region eu-west -data-dir accesscheck-data
-//	curl '127.0.0.1:8080/?service=payments&caller=checkout'
+//	tidemark admin permissions grant --client payments --read access/payments/
+//	tidemark put access/payments/checkout allow
+//	go run ./examples/accesscheck -service payments -endpoint ADDRESS -tls-ca ca.pem -tls-cert client-payments.pem -tls-key client-payments-key.pem
+//	curl '127.0.0.1:8080/?caller=checkout'
+//	tidemark delete access/payments/checkout --wait-fleet
+//
+// Once the last command has succeeded, no running instance allows that caller.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,76 +19,77 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/dosmark/tidemark/embed"
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/client/credentials"
 )
 
-// policy is the value of the key "access/" + service.
-type policy struct {
-	Allow []string `json:"allow"`
+const startTimeout = 30 * time.Second
+
+// accessHandler answers 200 if the key prefix + caller has the value "allow", 403 if
+// it has not, and 503 if the current policy is not known.
+type accessHandler struct {
+	mirror *client.Mirror
+	prefix string
 }
 
-// accessHandler answers 200 if the caller may use the service, 403 if it may
-// not, and 503 if the current policy is not known.
-type accessHandler struct {
-	replica *embed.Replica
+func openAccessHandler(ctx context.Context, options client.MirrorOptions, service string) (accessHandler, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	prefix := "access/" + service + "/"
+	options.Prefixes = []string{prefix}
+	mirror, err := client.OpenMirror(ctx, options)
+	return accessHandler{mirror, prefix}, err
 }
 
 func (h accessHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	query := request.URL.Query()
-	current, cursor, err := h.readPolicy(request.Context(), query.Get("service"))
+	// A stale result needs no check: no confirmation of a revocation succeeds while the mirror still answers from before it.
+	result, err := h.mirror.Get(h.prefix + request.URL.Query().Get("caller"))
 	switch {
 	case err != nil:
 		http.Error(writer, fmt.Sprint("denied: ", err), http.StatusServiceUnavailable)
-	case !slices.Contains(current.Allow, query.Get("caller")):
-		http.Error(writer, fmt.Sprint("denied at cursor ", cursor), http.StatusForbidden)
+	case string(result.Value) != "allow":
+		http.Error(writer, fmt.Sprint("denied at cursor ", result.Cursor), http.StatusForbidden)
 	default:
-		fmt.Fprintln(writer, "allowed at cursor", cursor)
+		fmt.Fprintln(writer, "allowed at cursor", result.Cursor)
 	}
 }
 
-// readPolicy returns an empty policy for a service that has none.
-func (h accessHandler) readPolicy(ctx context.Context, service string) (current policy, cursor uint64, err error) {
-	result, err := h.replica.Get(ctx, "access/"+service, nil)
-	switch {
-	case err != nil:
-		return policy{}, 0, err
-	case result.Stale: // A revocation may have been saved that this replica cannot see.
-		return policy{}, 0, fmt.Errorf("the policy is stale: %s", result.StaleReason)
-	case result.Version != 0:
-		err = json.Unmarshal(result.Value, &current)
-	}
-	return current, result.Cursor, err
-}
-
-func serveAccessChecks(options embed.Options, address string) error {
+func serveAccessChecks(options client.MirrorOptions, service, address string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	replica, err := embed.Start(ctx, options)
+	handler, err := openAccessHandler(ctx, options, service)
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Addr: address, Handler: accessHandler{replica}, ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Addr: address, Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err = server.ListenAndServe(); errors.Is(err, http.ErrServerClosed) {
 		err = nil
 	}
-	return errors.Join(err, replica.Close())
+	return errors.Join(err, handler.mirror.Close())
 }
 
 func main() {
-	var options embed.Options
-	flag.StringVar(&options.DataDirectory, "data-dir", "", "directory of the embedded replica")
-	flag.StringVar(&options.Region, "region", "", "region of this process")
-	join := flag.String("join", "", "comma-separated addresses of any nodes")
+	service := flag.String("service", "payments", "service whose policy is under access/SERVICE/")
+	endpoints := flag.String("endpoint", "", "comma-separated addresses of nodes in this region")
+	caFile := flag.String("tls-ca", "", "the cluster's CA certificate (default: no TLS)")
+	certificateFile := flag.String("tls-cert", "", "the service's certificate")
+	keyFile := flag.String("tls-key", "", "its private key")
 	address := flag.String("listen", "127.0.0.1:8080", "address for access checks")
 	flag.Parse()
-	options.Join = strings.Split(*join, ",")
-	if err := serveAccessChecks(options, *address); err != nil {
+	options := client.MirrorOptions{Endpoints: strings.Split(*endpoints, ",")}
+	var err error
+	if *caFile+*certificateFile+*keyFile != "" {
+		options.TLS, err = credentials.LoadFiles(*caFile, *certificateFile, *keyFile)
+	}
+	if err == nil {
+		err = serveAccessChecks(options, *service, *address)
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 }
