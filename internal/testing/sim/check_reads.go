@@ -94,7 +94,7 @@ func (p *process) checkLiveness() {
 		lag = s.now - s.journal.publishTimes[index+1]
 	}
 	limit := staleNoticeLimit
-	if p.hasRevertedClock {
+	if p.dependsOnRevertedClock {
 		limit += s.reverts.lostClockTime
 	}
 	if max(silence, lag) > limit && p.liveness.GetState().Live {

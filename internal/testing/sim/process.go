@@ -56,7 +56,7 @@ type process struct {
 	// scheduledSteps, by event sequence, is kept only in seeds with RevertSeedBit.
 	scheduledSteps map[uint64]scheduledStep
 	// A process cannot measure the time that a revert has taken from its clock.
-	isReverted, hasRevertedClock bool
+	isReverted, dependsOnRevertedClock bool
 }
 
 // crash is the panic value with which a disk hook ends a process in the middle of a call.
