@@ -16,12 +16,18 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
+// TwoAddressHost resolves to 127.0.0.2 and 127.0.0.1.
+const TwoAddressHost = "two.tidemark.test."
+
 // lookupHooks maps each host of addHost to its onLookup.
 var lookupHooks sync.Map
 
 // The resolver is set before any goroutine uses the shared dialer.
 func init() {
 	dialer.Base.Resolver = testdns.NewResolver(func(host string) []byte {
+		if host == TwoAddressHost {
+			return []byte{2, 1}
+		}
 		onLookup, found := lookupHooks.Load(host)
 		if !found {
 			return nil

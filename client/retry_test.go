@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,4 +36,16 @@ func TestLiveHeartbeatShortensTheDelayOfARefusedRead(t *testing.T) {
 	case <-time.After(4 * time.Second):
 		require.FailNow(t, "the read still waits although its node is live")
 	}
+}
+
+func TestClientLeavesASilentAddressOfItsHost(t *testing.T) {
+	t.Parallel()
+	_, port, err := net.SplitHostPort(newFakeCluster("cluster").startNode(t, fakeFaults{}).address)
+	require.NoError(t, err)
+	silent, err := net.Listen("tcp", net.JoinHostPort("127.0.0.2", port))
+	require.NoError(t, err)
+	defer silent.Close()
+	c := connectClient(t, &fakeNode{address: net.JoinHostPort(client.TwoAddressHost, port)})
+	_, err = c.Get(newContext(t, 30*time.Second), "key")
+	require.NoError(t, err)
 }

@@ -78,6 +78,7 @@ func (c *Client) openSession(ctx context.Context, endpointIndex int, minCursor u
 	}
 	if err != nil {
 		s.endSession(err)
+		dialer.ReportFailure(s.endpoint)
 		return nil, fmt.Errorf("endpoint %s: %w", s.endpoint, err)
 	}
 	return s, nil

@@ -69,6 +69,9 @@ func (n *Replicator) probeAddresses(ctx context.Context, pool *transport.Pool, a
 		for index, address := range addresses {
 			go func() {
 				status, err := n.probeAnyCluster(ctx, pool, &peerpb.Peer{Address: address}, &peerpb.ProbeRequest{})
+				if err == nil && !status.IsLive() {
+					pool.ReportFailure(address) // The name may include this replica, or another that is starting.
+				}
 				results <- probeResult{index, status, err}
 			}()
 		}

@@ -70,12 +70,25 @@ func (p *Pool) UseTargetWithProgress(target Target, progress *Progress, use func
 	connection.progress.Store(nil)
 	if err != nil {
 		connection.Close()
+		p.ReportFailure(target.Address)
 		return err
 	}
 	if evicted := p.addIdle(target, connection); evicted != nil {
 		evicted.Close()
 	}
 	return nil
+}
+
+// ReportFailure makes the next use of address reach another node, if its host has several IP addresses.
+func (p *Pool) ReportFailure(address string) {
+	dialer, resolvesHosts := p.network.Dialer.(*rpc.Dialer)
+	if !resolvesHosts || !dialer.ReportFailure(address) {
+		return
+	}
+	hasAddress := func(entry *idleConnection) bool { return entry.target.Address == address }
+	for connection := p.takeIdle(hasAddress); connection != nil; connection = p.takeIdle(hasAddress) {
+		connection.Close()
+	}
 }
 
 func (p *Pool) openConnection(target Target) (_ *pooledConnection, err error) {

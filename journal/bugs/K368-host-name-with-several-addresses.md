@@ -6,6 +6,11 @@
 
 **Cause.** The dialer always takes the first address that accepts TCP.
 
-**Open.** A random order would put one client's connections on different nodes. The likely fix treats each address as an endpoint of its own.
+**Fix.** The dialer tries last the addresses that have failed most recently. The client reports a session that did not open, the pool a failed call, and a joining replica a seed that is not live.
+An address that was reached only after a wait for another is not demoted, or a distant node behind a broken IP family would time out in every attempt.
 
-**Test.** `rpc.TestRepeatedDialsReachEveryAddressOfAHost` is expected to fail.
+**Rejected.** A random order would put one client's connections on different nodes. Making each address an endpoint of its own would change the lists of seeds at run time, which several state machines index.
+
+**Limit.** A command that calls each endpoint once, such as `status`, still fails if the first address is paused.
+
+**Test.** `rpc.TestDialAfterAFailureReachesAnotherAddressOfTheHost` and `client.TestClientLeavesASilentAddressOfItsHost`.

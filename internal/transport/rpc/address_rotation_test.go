@@ -1,37 +1,43 @@
 package rpc
 
 import (
-	"errors"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testdns"
 )
 
-// A paused node accepts connections, so a caller that dials again must reach another address.
-func TestRepeatedDialsReachEveryAddressOfAHost(t *testing.T) {
+// A paused node accepts connections, so a caller that reports a failure must reach another address (K368).
+func TestDialAfterAFailureReachesAnotherAddressOfTheHost(t *testing.T) {
 	first, err := net.Listen("tcp", "127.0.0.201:0")
 	require.NoError(t, err)
 	defer first.Close()
 	_, port, err := net.SplitHostPort(first.Addr().String())
 	require.NoError(t, err)
-	second, err := net.Listen("tcp", "127.0.0.202:"+port)
+	third, err := net.Listen("tcp", "127.0.0.203:"+port)
 	require.NoError(t, err)
-	defer second.Close()
+	defer third.Close()
 
-	dialer := Dialer{Base: net.Dialer{Resolver: testdns.NewResolver(func(string) []byte { return []byte{201, 202} })}}
-	isReached := map[string]bool{}
-	for range 32 {
-		connection, err := dialer.DialContext(t.Context(), "tcp", "nodes.tidemark.test.:"+port)
+	dialer := Dialer{Base: net.Dialer{Resolver: testdns.NewResolver(func(string) []byte { return []byte{201, 202, 203} })}}
+	address := "nodes.tidemark.test.:" + port
+	requireDialReaches := func(expected net.Listener) {
+		t.Helper()
+		connection, err := dialer.DialContext(t.Context(), "tcp", address)
 		require.NoError(t, err)
-		isReached[connection.RemoteAddr().String()] = true
+		require.Equal(t, expected.Addr().String(), connection.RemoteAddr().String())
 		require.NoError(t, connection.Close())
 	}
-	if len(isReached) == 1 {
-		err = errors.New("every dial reached the same address")
-	}
-	knownbug.ExpectFailure(t, "K368", err, "the same address")
+	requireDialReaches(first)
+	requireDialReaches(first)
+	dialer.ReportFailure(address)
+	dialer.ReportFailure(address) // Concurrent callers report one failure.
+	requireDialReaches(third)
+
+	// The wait for the second address may have caused this failure, so the third gets another attempt.
+	dialer.ReportFailure(address)
+	requireDialReaches(third)
+	dialer.ReportFailure(address)
+	requireDialReaches(first)
 }

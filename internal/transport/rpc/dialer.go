@@ -17,9 +17,10 @@ const addressFallbackDelay = 250 * time.Millisecond
 type Dialer struct {
 	Base  net.Dialer
 	hosts hostCache
+	order addressOrder
 }
 
-// DialContext connects to the first address of the host that accepts.
+// DialContext connects to the first address of the host that accepts. See also ReportFailure.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseErr := netip.ParseAddr(host); err != nil || parseErr == nil || host == "" {
@@ -29,7 +30,16 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	return d.dialAddresses(ctx, network, ipAddresses, port)
+	ips := d.order.sortIPs(address, ipAddresses)
+	connection, acceptedIndex, err := d.dialAddresses(ctx, network, ips, port)
+	d.order.recordDial(address, ips, acceptedIndex)
+	return connection, err
+}
+
+// ReportFailure makes the next dial of address prefer another IP address than the last one did.
+// A node that is paused or has no data still accepts connections, so only the caller can know.
+func (d *Dialer) ReportFailure(address string) (hasOtherIP bool) {
+	return d.order.demoteAcceptedIP(address)
 }
 
 // WaitForLookup lets a caller that dials only once keep the first lookup out of its timeout. The dial reports a failure.
@@ -92,23 +102,25 @@ func (d *Dialer) OrderByLookup(ctx context.Context, addresses []string, timeout 
 	}
 }
 
-func (d *Dialer) dialAddresses(ctx context.Context, network string, ipAddresses []net.IPAddr, port string) (net.Conn, error) {
+// dialAddresses also returns the index in ips of the connection's address, or -1.
+func (d *Dialer) dialAddresses(ctx context.Context, network string, ips []string, port string) (net.Conn, int, error) {
 	type dialResult struct {
+		index      int
 		connection net.Conn
 		err        error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult)
-	var selected net.Conn
+	var selected dialResult
 	var dialErrors []error
 	for startedCount, endedCount := 0, 0; ; {
-		if startedCount < len(ipAddresses) && selected == nil {
-			address := net.JoinHostPort(ipAddresses[startedCount].String(), port)
+		if startedCount < len(ips) && selected.connection == nil {
+			index := startedCount
 			startedCount++
 			go func() {
-				connection, err := d.Base.DialContext(ctx, network, address)
-				results <- dialResult{connection, err}
+				connection, err := d.Base.DialContext(ctx, network, net.JoinHostPort(ips[index], port))
+				results <- dialResult{index, connection, err}
 			}()
 		}
 		if endedCount == startedCount {
@@ -121,16 +133,16 @@ func (d *Dialer) dialAddresses(ctx context.Context, network string, ipAddresses 
 			switch {
 			case result.err != nil:
 				dialErrors = append(dialErrors, result.err)
-			case selected == nil:
-				selected = result.connection
+			case selected.connection == nil:
+				selected = result
 				cancel()
 			default:
 				result.connection.Close()
 			}
 		}
 	}
-	if selected == nil {
-		return nil, cmp.Or(dialErrors...)
+	if selected.connection == nil {
+		return nil, -1, cmp.Or(dialErrors...)
 	}
-	return selected, nil
+	return selected.connection, selected.index, nil
 }
