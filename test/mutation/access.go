@@ -286,7 +286,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: forward the registration of another name",
-		[]edit{{"replica/roster/indirect_registration.go", "ownership.AuthorizeUpdate(head.Cluster, caller, submitted)", "error(nil)"}},
+		[]edit{{"replica/roster/indirect_registration.go", "err = ownership.AuthorizeUpdate(head.Cluster, caller, submitted)", "_ = ownership.AuthorizeUpdate(head.Cluster, caller, submitted)"}},
 		"node.TestVoterForwardsOnlyTheCallersOwnRegistration",
 	},
 	{
