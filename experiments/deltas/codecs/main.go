@@ -58,14 +58,16 @@ func listCodecs() []codec {
 			return buffer[:requireValue(lz4.UncompressBlockWithDict(encoded, buffer, base))]
 		}},
 		{"S2 with the base", func(base, value []byte) []byte {
-			return s2.MakeDict(base, nil).Encode(buffer, value)
+			return s2.MakeDict(base, nil).Encode(buffer, value) //nolint:staticcheck // The comparison includes this deprecated codec.
 		}, func(base, encoded []byte, _ int) []byte {
 			return requireValue(s2.MakeDict(base, nil).Decode(buffer, encoded))
 		}},
 		{"LZ4", func(_, value []byte) []byte {
 			return buffer[:requireValue(compressor.CompressBlock(value, buffer))]
-		}, func(_, encoded []byte, _ int) []byte { return buffer[:requireValue(lz4.UncompressBlock(encoded, buffer))] }},
-		{"S2", func(_, value []byte) []byte { return s2.Encode(buffer, value) }, decodeS2},
+		}, func(_, encoded []byte, _ int) []byte {
+			return buffer[:requireValue(lz4.UncompressBlock(encoded, buffer))]
+		}},
+		{"S2", func(_, value []byte) []byte { return s2.Encode(buffer, value) }, decodeS2}, //nolint:staticcheck // The comparison includes this deprecated codec.
 		{"Zstandard", func(_, value []byte) []byte {
 			return encoder.EncodeAll(value, buffer[:0])
 		}, func(_, encoded []byte, _ int) []byte { return requireValue(decoder.DecodeAll(encoded, buffer[:0])) }},
