@@ -54,6 +54,10 @@ func (w *Writer) Forward(stream peerpb.Forwarding_ForwardServer) error {
 		if err != nil {
 			return err
 		}
+		// The result is dropped, so that tests fill segments with values of known sizes.
+		if _, err := sequencer.DecodeRequest(request, w.store.AppendVersion); err != nil {
+			return err
+		}
 		w.mutex.Lock()
 		w.held = append(w.held, request)
 		w.orderHeldRequests()

@@ -16,6 +16,9 @@ func validateWrite(write *peerpb.ForwardedWrite) error {
 	if err := write.CheckKnownFields(); err != nil {
 		return err
 	}
+	if len(write.EncodedValues) > 0 {
+		return errors.New("the write's values were not decoded")
+	}
 	if size := len(write.RequestId); size != 0 && size != len(batch.RequestID{}) {
 		return fmt.Errorf("request ID has %d bytes, expected %d", size, len(batch.RequestID{}))
 	}
