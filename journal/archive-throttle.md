@@ -36,4 +36,4 @@ The first row proves little, since the cores ran out at a third of the rate that
 ## Cost
 
 A throttled writer looks like a slow link. In the last run clients offered eight times what it took, so their node's queue filled and it refused the excess as overloaded.
-That queue is bounded in bytes, and held up to 15 s of writes at 9 MB/s. So 13% of the accepted writes timed out as unknown. A bound in time would refuse those instead.
+That queue is bounded in bytes, and held up to 15 s of writes at 9 MB/s. So 13% of the accepted writes timed out as unknown. Each node now [bounds that queue in time](flow-control.md#following-the-measured-capacity).

@@ -15,7 +15,7 @@ present manual and the [bugs](bugs). This is a reading: the runs are in each bug
 | X8 | Only 256 retired disks are kept | Fixed (K5) |
 | X9 | A rebooted voter needs an admission | Kept. It is the price of P1 with restored disks, and P5 allows the refusals |
 | X10 | A cold start waits for an operator | Open: K34 |
-| X11 | Writes are refused under overload and beyond a quota | Kept, since every queue is bounded. Refusals in one region are K286 |
+| X11 | Writes are refused under overload and beyond a quota | Kept, since every queue is bounded. Refusals in one region were K286 |
 | X12 | `--serve-stale` can show an older cursor | Kept. It is the purpose of that option, which is off by default. A confirmed cursor holds, except for K10 |
 | X13 | A starting node needs a quorum | Kept. P4 allows the refusal, and the alternative lowers a cursor |
 | X14 | A partitioned node serves old data without a limit | Expired keys are fixed (K14). Other reads are marked stale, as P4 allows |

@@ -205,6 +205,11 @@ func (c *Core) Forward(submission *Submission) {
 		c.completeSubmission(submission, consensus.ErrNotWriter)
 		return
 	}
+	if submission.ProgressRegion != "" {
+		c.flow.regions.observeReport(submission, &c.flow.history, c.now)
+		c.completeSubmission(submission, nil)
+		return
+	}
 	c.flow.enqueueSubmission(submission, c.now)
 }
 
@@ -240,7 +245,7 @@ func (c *Core) CompleteApplyTask(applied []batch.Batch, err error) {
 	}
 	c.applied = applied
 	if c.sequencer != nil && len(applied) > 0 {
-		c.flow.recordApplied(applied[len(applied)-1].GetIndex())
+		c.flow.recordApplied(applied[len(applied)-1].GetIndex(), c.now)
 		if c.hasLostQuorum {
 			c.leaseClockStart, c.hasLostQuorum = c.now+maxSaveInterval, false // That much of the outage was counted.
 		}

@@ -41,8 +41,8 @@ func TestQueueDelayIsTheLoopTimeOverItsMinimum(t *testing.T) {
 	const byteRate = 1e6
 	for _, batchInterval := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 		history, feedback, now := new(batchHistory), feedbackSet{}, batchInterval
-		measurePath := func(loopTime time.Duration) *pathMeasurement {
-			for endTime := now + 2*time.Second; now < endTime; now += time.Millisecond {
+		measurePath := func(loopTime, duration time.Duration) *pathMeasurement {
+			for endTime := now + duration; now < endTime; now += time.Millisecond {
 				if now%batchInterval == 0 {
 					history.appendRecord(uint64(now/batchInterval), batchRecord{sealTime: now, orderedSize: int(now.Seconds() * byteRate)})
 				}
@@ -50,10 +50,11 @@ func TestQueueDelayIsTheLoopTimeOverItsMinimum(t *testing.T) {
 			}
 			return feedback.selectMeasurement(now)
 		}
-		require.Zero(t, measurePath(230*time.Millisecond).queueDelay, "sparse batches must not look like a queue")
-		path := measurePath(280 * time.Millisecond)
+		require.Zero(t, measurePath(230*time.Millisecond, 2*time.Second).queueDelay, "sparse batches must not look like a queue")
+		path := measurePath(280*time.Millisecond, 3*drainTimeout/2)
 		require.InDelta(t, max(50*time.Millisecond-batchInterval, 0), path.queueDelay, float64(2*time.Millisecond))
 		require.InEpsilon(t, byteRate, path.deliveryRate, 0.01)
+		require.Zero(t, measurePath(280*time.Millisecond, 2*drainTimeout).queueDelay, "a delay that never falls is a longer route")
 		require.Nil(t, feedback.selectMeasurement(now+idleTimeout))
 		feedback.selectMeasurement(now + sessionTimeout)
 		require.Empty(t, feedback)
@@ -63,7 +64,7 @@ func TestQueueDelayIsTheLoopTimeOverItsMinimum(t *testing.T) {
 func TestOneSlowNodeDoesNotSetTheQueueDelay(t *testing.T) {
 	feedback := feedbackSet{}
 	for session, delay := range []time.Duration{0, time.Second, 0, time.Millisecond, 0, time.Millisecond} {
-		feedback[uint64(session)] = &pathEstimator{latest: pathMeasurement{queueDelay: delay, endTime: 1}}
+		feedback[uint64(session)] = &sessionFeedback{pathEstimator: &pathEstimator{latest: pathMeasurement{queueDelay: delay, endTime: 1}}}
 	}
 	require.Equal(t, time.Millisecond, feedback.selectMeasurement(1).queueDelay)
 }

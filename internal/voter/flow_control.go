@@ -10,7 +10,7 @@ import (
 
 const (
 	// The window covers the longest round trip to a quorum, and as much again for large batches on slow machines.
-	minWindowSize  = 4 << 20
+	minWindowSize  = 8 << 20
 	windowDuration = 400 * time.Millisecond
 )
 
@@ -24,6 +24,7 @@ type Submission struct {
 	// Err is set when the submission appears in Output.Completed. It is nil if the writes were ordered.
 	Err error
 
+	arrivalTime time.Duration
 	// completed is Voter's.
 	completed chan struct{}
 }
@@ -32,16 +33,24 @@ type Submission struct {
 // the journal, where requests can pass each other, and not in it. It has three rules, and no I/O:
 //
 //  1. The bytes that are ordered and not yet applied stay within a window, which follows the quorum's throughput.
-//  2. While other clients write, bulk writes are paced to the throughput of the paths to those clients' nodes.
+//  2. Bulk writes are paced to the throughput of the paths to other clients' nodes, and of a region that falls behind.
 //  3. While the voters' archives fall behind, all writes are throttled.
 //
-// Within a class, clients get equal shares. See journal/flow-control.md.
+// Within a class, clients get equal shares. Each forwarder's window passes the wait on to its node. See journal/flow-control.md.
 type flowController struct {
 	live, bulk admission.Queue[identity.Client, *Submission]
 	window     admission.Window
-	pacer      pacer
-	throttle   archiveThrottle
-	feedback   feedbackSet
+	// pacer follows feedback, and regionPacer follows regions.
+	pacer, regionPacer  pacer
+	isRegionLimitingAll bool
+	// unlimitedRate is the journal's latest rate without regionPacer, in bytes per second.
+	unlimitedRate   float64
+	intervalEndTime time.Duration
+	// passingSize counts the live bytes that have passed the first bulk request since it was ready. They pass at most its size.
+	passingSize int
+	throttle    archiveThrottle
+	feedback    feedbackSet
+	regions     regionLag
 
 	// orderedSize and appliedSize are running totals of Submission.Size. appliedSize <= orderedSize.
 	orderedSize, appliedSize int
@@ -49,17 +58,31 @@ type flowController struct {
 }
 
 func newFlowController() *flowController {
-	return &flowController{window: admission.Window{MinSize: minWindowSize, Duration: windowDuration}, feedback: feedbackSet{}}
+	return &flowController{window: admission.Window{MinSize: minWindowSize, Duration: windowDuration}, feedback: feedbackSet{}, regions: newRegionLag()}
 }
 
 func (f *flowController) advanceTime(now time.Duration) {
 	f.window.AdvanceTime(now)
-	if f.pacer.isIntervalOver(now) {
-		f.pacer.adaptRate(f.feedback.selectMeasurement(now), now)
+	if now < f.intervalEndTime {
+		return
 	}
+	f.intervalEndTime = now + pacerInterval
+	load := f.feedback.measureLoad(now)
+	f.pacer.adaptRate(f.feedback.selectMeasurement(now), load, now)
+	regionPath, limitsAll := f.regions.selectMeasurement(now)
+	f.isRegionLimitingAll = limitsAll
+	if limitsAll {
+		load = writeLoad{}
+	}
+	if f.regionPacer.capacity == 0 {
+		f.unlimitedRate = float64(f.window.GetSize()-minWindowSize) / windowDuration.Seconds()
+	}
+	load.minPacedRate = max(load.minPacedRate, minPacedShare*f.unlimitedRate)
+	f.regionPacer.adaptRate(regionPath, load, now)
 }
 
 func (f *flowController) enqueueSubmission(submission *Submission, now time.Duration) {
+	submission.arrivalTime = now
 	client := submission.GetWriteClient(0).Decode()
 	f.feedback.observeSubmission(submission, client, &f.history, now)
 	if submission.IsBulk {
@@ -71,14 +94,26 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 
 // getReadyTime returns when takeSubmission has a result. isKnown is false if that depends on a further input.
 func (f *flowController) getReadyTime() (readyTime time.Duration, isKnown bool) {
-	inFlightSize, windowSize := f.orderedSize-f.appliedSize, f.window.GetSize()
-	if f.live.GetLength() > 0 {
-		return f.throttle.getReadyTime(), inFlightSize < windowSize
+	readyTime = min(f.getLiveReadyTime(), f.getBulkReadyTime())
+	return readyTime, readyTime != noDelay && f.orderedSize-f.appliedSize < f.window.GetSize()
+}
+
+func (f *flowController) getLiveReadyTime() time.Duration {
+	switch {
+	case f.live.GetLength() == 0:
+		return noDelay
+	case f.isRegionLimitingAll:
+		return max(f.throttle.getReadyTime(), f.regionPacer.readyTime)
+	default:
+		return f.throttle.getReadyTime()
 	}
-	if f.pacer.isLimiting() {
-		windowSize /= 2 // The other half stays free for the other clients.
+}
+
+func (f *flowController) getBulkReadyTime() time.Duration {
+	if f.bulk.GetLength() == 0 {
+		return noDelay
 	}
-	return max(f.pacer.readyTime, f.throttle.getReadyTime()), f.bulk.GetLength() > 0 && inFlightSize < windowSize
+	return max(f.throttle.getReadyTime(), f.regionPacer.readyTime, f.pacer.readyTime)
 }
 
 // takeSubmission returns the request that the writer must order next, or nil if all must wait.
@@ -87,10 +122,25 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 	if !isKnown || now < readyTime {
 		return nil
 	}
-	submission := f.popSubmission()
+	var submission *Submission
+	isBulkReady := now >= f.getBulkReadyTime()
+	if isBulkReady && (f.live.GetLength() == 0 || f.passingSize >= f.bulk.PeekItem().Size) {
+		submission, f.passingSize = f.bulk.PopItem(), 0
+		f.pacer.recordPaced(submission.Size, now)
+	} else {
+		submission = f.live.PopItem()
+		if now-submission.arrivalTime > pacerInterval {
+			f.feedback.discardSamples(submission.GetSession())
+		}
+		if isBulkReady {
+			f.passingSize += submission.Size
+		}
+	}
+	if submission.IsBulk || f.isRegionLimitingAll {
+		f.regionPacer.recordPaced(submission.Size, now)
+	}
 	f.orderedSize += submission.Size
 	f.throttle.recordOrdered(submission.Size)
-	f.pacer.recordOrdered(submission.Size, submission.IsBulk, now)
 	return submission
 }
 
@@ -111,7 +161,8 @@ func (f *flowController) recordSealed(index uint64, now time.Duration) {
 	f.history.appendRecord(index, batchRecord{sealTime: now, orderedSize: f.orderedSize})
 }
 
-func (f *flowController) recordApplied(index uint64) {
+func (f *flowController) recordApplied(index uint64, now time.Duration) {
+	f.history.recordApplied(index, now)
 	size := max(f.history.getRecord(index).orderedSize-f.appliedSize, 0)
 	f.appliedSize += size
 	f.window.RecordCompleted(size)

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -29,30 +28,43 @@ func TestLiveWritesAndLighterClientsPassABulkClient(t *testing.T) {
 	}
 }
 
-func TestWindowHoldsBulkWritesFirstAndOpensWhenBatchesAreApplied(t *testing.T) {
+func TestWindowHoldsAllWritesAndOpensWhenBatchesAreApplied(t *testing.T) {
 	flow := newFlowController()
 	flow.recordSealed(1, 0)
-	flow.pacer.bulkRate = math.Inf(1)
-	for _, isBulk := range []bool{true, false} {
-		enqueueRequest(flow, "client", minWindowSize/2, isBulk)
-		enqueueRequest(flow, "client", minWindowSize/2, isBulk)
-		require.NotNil(t, flow.takeSubmission(0))
-		require.Nil(t, flow.takeSubmission(0))
-	}
+	enqueueRequest(flow, "client", minWindowSize, true)
+	require.NotNil(t, flow.takeSubmission(0))
+	bulk, live := enqueueRequest(flow, "client", 1, true), enqueueRequest(flow, "client", 1, false)
 	flow.recordSealed(2, 0)
-	flow.recordApplied(1)
+	flow.recordApplied(1, 0)
 	require.Nil(t, flow.takeSubmission(0))
-	flow.recordApplied(2)
-	require.False(t, flow.takeSubmission(0).IsBulk)
-	require.True(t, flow.takeSubmission(0).IsBulk)
+	flow.recordApplied(2, 0)
+	require.Same(t, live, flow.takeSubmission(0))
+	require.Same(t, bulk, flow.takeSubmission(0))
 }
 
-func TestPacerSetsNoLimitWhileNoOtherClientWrites(t *testing.T) {
+func TestLiveWritesPassABulkWriteOnlyByItsSize(t *testing.T) {
+	flow := newFlowController()
+	bulk := enqueueRequest(flow, "heavy", 20, true)
+	live := []*Submission{enqueueRequest(flow, "live", 10, false), enqueueRequest(flow, "live", 10, false), enqueueRequest(flow, "live", 10, false)}
+	for _, expected := range []*Submission{live[0], live[1], bulk, live[2]} {
+		require.Same(t, expected, flow.takeSubmission(0))
+	}
+}
+
+func TestPacerLimitsOnlyAfterALastingQueueAndWhileOthersWrite(t *testing.T) {
+	const deliveryRate = 50e6
 	var p pacer
-	p.adaptRate(&pathMeasurement{}, time.Second)
-	p.recordOrdered(minBulkRate, true, time.Second)
-	require.Equal(t, 2*time.Second-targetQueueDelay, p.readyTime)
-	p.adaptRate(nil, 2*time.Second)
-	p.recordOrdered(minBulkRate, true, 2*time.Second)
-	require.Less(t, p.readyTime, 2*time.Second)
+	queue := &pathMeasurement{queueDelay: drainDuration / 10, deliveryRate: deliveryRate}
+	for range persistenceCount {
+		require.Zero(t, p.rate)
+		p.adaptRate(queue, writeLoad{unpacedRate: 5e6}, 0)
+	}
+	require.InDelta(t, 0.9*deliveryRate-5e6, p.rate, 1)
+	p.adaptRate(queue, writeLoad{unpacedRate: deliveryRate, minPacedRate: 30e6}, 0)
+	require.InDelta(t, 30e6, p.rate, 1, "heavy live writes leave bulk writes their share")
+	p.recordPaced(30e6, time.Second/2)
+	require.Equal(t, 3*time.Second/2-targetQueueDelay, p.readyTime)
+	p.adaptRate(nil, writeLoad{}, time.Second)
+	p.recordPaced(30e6, time.Second)
+	require.Zero(t, p.readyTime)
 }

@@ -1,68 +1,90 @@
 package voter
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// pacerInterval is the time between two changes of the rate, and the least duration of a pathMeasurement.
 	pacerInterval = 100 * time.Millisecond
 	// idleTimeout is the silence after which either class of writes counts as absent.
 	idleTimeout = time.Second
-	// minBulkRate, in bytes per second, saves the most that one client can have pending before its writes time out.
-	minBulkRate = 12e6
 	// targetQueueDelay is the standing queue that other clients' writes tolerate.
 	targetQueueDelay = 6 * time.Millisecond
-	// drainFactor is the share of the measured capacity that is used while the queue is longer.
-	drainFactor = 0.9
-	// Otherwise the rate grows by a fraction in each interval. That fraction restarts at 0 after a queue.
-	growthStep, maxGrowth = 0.001, 0.05
+	// A longer queue lowers the rate so that it would drain in drainDuration, but by at most maxCut.
+	drainDuration = 500 * time.Millisecond
+	maxCut        = 0.5
+	// A busy processor causes short queues too. Only one that lasts for persistenceCount intervals shows the capacity.
+	persistenceCount = 3
+	// A lasting queue of trustedQueueDelay moves the capacity by maxCapacityGain of its distance to the delivery rate.
+	trustedQueueDelay = 40 * time.Millisecond
+	maxCapacityGain   = 0.3
+	// Without a queue the capacity grows by a fraction in each interval. That fraction restarts after a lasting queue.
+	minGrowth, growthFactor, maxGrowth = 0.004, 1.2, 0.1
+	// It grows to at most maxHeadroom times the highest recent delivery rate, of which each interval retains peakRetention.
+	maxHeadroom, peakRetention = 1.2, 0.97
+	// minPacedShare of the capacity goes to the paced writes, whatever the others take.
+	minPacedShare = 1.0 / 16
 )
 
-// pacer finds the highest rate of the journal at which other clients' writes meet no standing queue, wherever
-// the bottleneck is, and gives bulk writes what the others leave of it. The zero value sets no limit.
+// pacer finds the highest rate of the journal at which a path has no standing queue, wherever its bottleneck is,
+// and gives the paced writes what the others leave of it. It sets no limit until it has seen a queue. The zero value is ready.
 type pacer struct {
-	// totalRate and bulkRate are in bytes per second. They are 0 while no other client writes.
-	totalRate, bulkRate float64
-	growth              float64
-	// readyTime is when the next bulk write may be ordered.
-	readyTime    time.Duration
-	lastBulkTime time.Duration
-
-	// liveSize counts the bytes of other writes in the interval that began at startTime.
-	startTime time.Duration
-	liveSize  int
+	// capacity and rate are in bytes per second. They are 0 while there is no limit.
+	capacity, rate   float64
+	growth           float64
+	peakDeliveryRate float64
+	// queueDelays holds those of the latest intervals.
+	queueDelays [persistenceCount]time.Duration
+	// readyTime is when the next paced write may be ordered.
+	readyTime, lastWriteTime time.Duration
 }
 
-func (p *pacer) recordOrdered(size int, isBulk bool, now time.Duration) {
-	if !isBulk {
-		p.liveSize += size
-		return
-	}
-	p.lastBulkTime = now
-	if p.isLimiting() {
+// writeLoad describes the recent writes, in bytes per second.
+type writeLoad struct {
+	unpacedRate float64
+	// minPacedRate is what the paced writes are entitled to.
+	minPacedRate float64
+}
+
+func (p *pacer) recordPaced(size int, now time.Duration) {
+	p.lastWriteTime = now
+	if p.rate > 0 {
 		// A write may make up for a short wait elsewhere.
-		p.readyTime = max(p.readyTime, now-targetQueueDelay) + time.Duration(float64(size)/p.bulkRate*float64(time.Second))
+		p.readyTime = max(p.readyTime, now-targetQueueDelay) + time.Duration(float64(size)/p.rate*float64(time.Second))
 	}
 }
 
-func (p *pacer) isLimiting() bool { return p.bulkRate > 0 }
-
-func (p *pacer) isIntervalOver(now time.Duration) bool { return now >= p.startTime+pacerInterval }
-
-// adaptRate ends an interval. path is nil if no other client writes.
-func (p *pacer) adaptRate(path *pathMeasurement, now time.Duration) {
-	liveRate := float64(p.liveSize) / (now - p.startTime).Seconds()
-	p.startTime, p.liveSize = now, 0
-	switch {
-	case path == nil:
-		p.totalRate, p.bulkRate = 0, 0
+// adaptRate ends an interval. path is nil if none needs protection.
+func (p *pacer) adaptRate(path *pathMeasurement, load writeLoad, now time.Duration) {
+	if path == nil || now >= max(p.lastWriteTime, p.readyTime)+idleTimeout {
+		*p = pacer{}
 		return
-	case path.queueDelay > targetQueueDelay:
-		p.totalRate, p.growth = drainFactor*path.deliveryRate, 0
-	case p.totalRate == 0 || now >= p.lastBulkTime+idleTimeout:
-		p.totalRate, p.growth = path.deliveryRate, maxGrowth
-	case p.readyTime > now && path.endTime > now-2*pacerInterval: // Sparse feedback slows the growth, or the overshoot would be larger.
-		p.growth = min(p.growth+growthStep, maxGrowth)
-		p.totalRate = max(p.totalRate, liveRate+minBulkRate) + p.growth*p.bulkRate
 	}
-	p.bulkRate = max(p.totalRate-liveRate, minBulkRate)
+	copy(p.queueDelays[1:], p.queueDelays[:])
+	p.queueDelays[0] = path.queueDelay
+	p.peakDeliveryRate = max(path.deliveryRate, peakRetention*p.peakDeliveryRate)
+	lastingDelay := slices.Min(p.queueDelays[:])
+	switch {
+	case p.capacity == 0 && lastingDelay <= targetQueueDelay:
+		return
+	case p.capacity == 0:
+		p.capacity, p.growth = max(path.deliveryRate, minThrottledRate), minGrowth
+	case lastingDelay > targetQueueDelay:
+		trust := min(float64(lastingDelay)/float64(trustedQueueDelay), 1)
+		p.capacity, p.growth = p.capacity+trust*maxCapacityGain*(path.deliveryRate-p.capacity), minGrowth
+	case path.queueDelay <= targetQueueDelay && p.readyTime > now && path.isFresh && p.capacity < maxHeadroom*p.peakDeliveryRate:
+		p.capacity = max(p.capacity, load.unpacedRate+p.rate/2) + p.growth*p.rate
+		p.growth = min(p.growth*growthFactor, maxGrowth)
+	}
+	cut := 0.0
+	if path.queueDelay > targetQueueDelay {
+		cut = min(float64(path.queueDelay)/float64(drainDuration), maxCut)
+	}
+	previousRate := p.rate
+	p.rate = max((1-cut)*p.capacity-load.unpacedRate, load.minPacedRate, minPacedShare*p.capacity, minThrottledRate)
+	if p.readyTime > now {
+		p.readyTime = now + time.Duration(float64(p.readyTime-now)*previousRate/p.rate)
+	}
 }

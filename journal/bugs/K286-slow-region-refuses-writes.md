@@ -1,4 +1,4 @@
-# K286: a region whose path is slower than an import falls behind, and refuses writes (open)
+# K286: a region whose path is slower than an import falls behind, and refuses writes
 
 **Found by** the benchmarks: at about 200,000 offered writes/s, and twice in an unpaced import. See [flow control](../flow-control.md#refusals-in-one-region-under-overload).
 
@@ -13,12 +13,10 @@
 **Real processes.** One voter's region had 24 Mbit/s, and another region imported 36 MB in 1.5 s. Of 20 concurrent writes of 400 kB on that voter, 8 were refused after 3 s. The other 12, and one small write, were `unknown` after 15 s.
 Without the limit all were saved. One run each. This does not show why the path was slow in the benchmarks, which were not repeated.
 
-**Why it is open.** No small change is safe. Each option below was rejected on paper.
+**Fix.** Voters and relays report their progress, and the writer [paces writes to a region that falls behind](../flow-control.md#following-the-measured-capacity).
+A node that still applies batches no longer takes its full window for the lack of a connection. Its writes wait for up to 14 s, and are then refused as overloaded.
 
-- Pacing to the slowest path would let one slow node or link limit every client, against I11.
-- Letting writes wait behind a full window removes only step 3. A silent partition also leaves the window full, so a write would wait longer than the promised 3 s for a connection. In the run above, the safe refusals would have become `unknown`.
-- Results on the forwarding stream would pass the backlog, but a client could then not read its own write on that node. That is also a change of the protocol.
+Pacing to the slowest node had been rejected, because one slow node would limit every client (I11). The rule therefore uses each region's best node, and a region with one reporting node slows only bulk writes.
+Such a region, or one that takes less than a quarter of an ordinary load, can still fall behind. That is a choice: the other regions stay available.
 
-**Workaround.** Keep imports below the rate of the slowest region's link, or write through another region until this one has caught up.
-
-**Test.** `sim.TestLoadOfAnImportLetsARegionWithASlowerLinkSaveBulkWrites` is expected to fail. It runs the voters' cores and the forwarding sessions in simulated time. Its control, with an equal link, passes.
+**Tests.** `sim.TestLoadOfAnImportLetsARegionWithASlowerLinkSaveBulkWrites`, which was expected to fail, and `sim.TestImportFollowsTheSlowestRegion`.

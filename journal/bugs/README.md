@@ -285,7 +285,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K283](K283-embedded-watch-ends-when-fenced.md): an embedded watch ends for good when its replica is fenced
 - [K284](K284-renamed-while-stopped.md): a replica that was renamed while stopped never regains its stale start
 - [K285](K285-follower-registration-in-format-2.md): a registration through a follower fails in format version 2
-- [K286](K286-slow-region-refuses-writes.md): a region whose path is slower than an import falls behind, and refuses writes (open)
+- [K286](K286-slow-region-refuses-writes.md): a region whose path is slower than an import falls behind, and refuses writes
 - [K287](K287-slow-readers-hold-bulk-slots.md): readers on a saturated link slow every other client's large reads
 - [K288](K288-earlier-release-discards-upgraded-log.md): after a crash soon after `admin upgrade`, the previous release discards the write-ahead log
 - [K289](K289-replace-voter-reports-another-replacement.md): `replace-voter` succeeds although the slot went to another region and address

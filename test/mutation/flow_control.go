@@ -3,6 +3,9 @@ package main
 const (
 	flowControlFile = "voter/flow_control.go"
 	pacerFile       = "voter/pacer.go"
+	regionLagFile   = "voter/region_lag.go"
+	sendWindowFile  = "serving/forward/send_window.go"
+	sheddingFile    = "serving/forward/load_shedding.go"
 )
 
 func init() { mutations = append(mutations, flowControlMutations...) }
@@ -10,14 +13,9 @@ func init() { mutations = append(mutations, flowControlMutations...) }
 // flowControlMutations removes each rule that keeps a backlog in front of the journal, or ends it.
 var flowControlMutations = []mutation{
 	{
-		"flow: order live writes without a window",
-		[]edit{{flowControlFile, "getReadyTime(), inFlightSize < windowSize", "getReadyTime(), true"}},
+		"flow: order writes without a window",
+		[]edit{{flowControlFile, " && f.orderedSize-f.appliedSize < f.window.GetSize()", ""}},
 		"testing/sim.TestLoadWaitsInFrontOfTheJournalOnANarrowLink",
-	},
-	{
-		"flow: let bulk writes fill the window beside other writes",
-		[]edit{{flowControlFile, "windowSize /= 2", ""}},
-		"testing/sim.TestLoadOfAnImportYieldsToOtherWrites",
 	},
 	{
 		"flow: keep the window at its least size",
@@ -26,22 +24,47 @@ var flowControlMutations = []mutation{
 	},
 	{
 		"flow: do not pace bulk writes",
-		[]edit{{pacerFile, "case path == nil:", "case true:"}},
+		[]edit{{pacerFile, "if path == nil ||", "if true ||"}},
 		"testing/sim.TestLoadOfAnImportYieldsToOtherWrites",
 	},
 	{
-		"flow: answer a queue with the least rate instead of the measured capacity",
-		[]edit{{pacerFile, "drainFactor*path.deliveryRate", "minBulkRate"}},
-		"testing/sim.TestLoadOfAnImportYieldsToOtherWrites",
+		"flow: let live writes starve bulk writes",
+		[]edit{{flowControlFile, "f.passingSize += submission.Size", ""}},
+		"voter.TestLiveWritesPassABulkWriteOnlyByItsSize",
 	},
 	{
 		"flow: pace a client against its own writes",
-		[]edit{{"voter/feedback.go", "client != estimator.bulkClient ||", "true ||"}},
+		[]edit{{"voter/feedback.go", "client != session.bulkClient ||", "true ||"}},
 		"voter.TestOnlyFrequentWritesOfAnotherClientAreMeasured",
 	},
 	{
 		"flow: measure a path across a stall, or from rare writes",
 		[]edit{{"voter/feedback.go", " || now >= e.startTime+idleTimeout", ""}},
 		"voter.TestOnlyFrequentWritesOfAnotherClientAreMeasured",
+	},
+	{
+		"flow: ignore a region that falls behind",
+		[]edit{{regionLagFile, "s.expiryTime = now + regionLagMemory", ""}},
+		"testing/sim.TestImportFollowsTheSlowestRegion",
+	},
+	{
+		"flow: let one slow node limit all writes",
+		[]edit{{regionLagFile, "!s.limitsAll && s.nodeCount > 1", "!s.limitsAll"}},
+		"voter.TestOnlyARegionThatKeepsFallingBehindLimitsAllWrites",
+	},
+	{
+		"flow: take a burst for overload",
+		[]edit{{sheddingFile, "d.growthCount >= minGrowthCount", "true"}},
+		"serving/forward.TestOnlyAGrowingBacklogIsOverload",
+	},
+	{
+		"flow: refuse a write that was sent",
+		[]edit{{sheddingFile, " && p.sendTime == 0 && !p.isSent", ""}},
+		"serving/forward.TestWriteIsRefusedBeforeItCouldOnlyBecomeUnknown",
+	},
+	{
+		"flow: keep a node's window at its first size",
+		[]edit{{sendWindowFile, "windowGain = 0.5", "windowGain = 0"}},
+		"testing/sim.TestOverloadOfAThrottledWriterLeavesNoWriteUnknown",
 	},
 }

@@ -202,7 +202,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"lease: send any number of bulk writes ahead of a keep-alive",
-		[]edit{{"serving/forward/session.go", "class == bulkClass && s.bulkWindow.isFull()", "false"}},
+		[]edit{{"serving/forward/session.go", "s.windows[class].isFull(now) {", "false {"}},
 		"serving/forward.TestBulkWritesInFlightFollowWhatWasSavedRecently",
 	},
 	{

@@ -23,6 +23,8 @@ type Features struct {
 	HasChangeTimeBound bool
 	// HasHistorySpanNames: new history files are named by their spans. The previous release would never remove those.
 	HasHistorySpanNames bool
+	// HasProgressReports: a forwarded request can report a region's progress. The previous release would take it for another client's write.
+	HasProgressReports bool
 	// HasGrantRows: grants change one at a time, and can be templates.
 	HasGrantRows bool
 	// HasMirrorLeases: every node's confirmations wait for the mirrors of the lessors, so a node may grant leases.
@@ -43,6 +45,7 @@ func (c Cluster) GetFeatures() Features {
 		HasStreamedBackups:  isVersion4,
 		HasHistorySpanNames: isVersion4,
 		HasChangeTimeBound:  isVersion4,
+		HasProgressReports:  isVersion4,
 		HasGrantRows:        isVersion4,
 		HasMirrorLeases:     isVersion4,
 	}

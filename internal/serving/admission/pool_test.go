@@ -141,3 +141,17 @@ func TestLimitsFollowMemoryAndDescriptors(t *testing.T) {
 		require.Equal(t, descriptorCount >= 20_000, grpcLimits.ConnectionCount == 10_000)
 	}
 }
+
+func TestDiscardedItemsDoNotCountTowardAShare(t *testing.T) {
+	var queue Queue[string, int]
+	for item := range 10 {
+		queue.PushItem("heavy", item, 100)
+	}
+	queue.PushItem("light", 10, 100)
+	queue.PushItem("light", 11, 100)
+	queue.DiscardItems("heavy", func(item int) bool { return item < 8 })
+	for _, expected := range []int{8, 10, 9, 11} {
+		require.Equal(t, expected, queue.PopItem())
+	}
+	require.Zero(t, queue.GetLength())
+}

@@ -7,62 +7,89 @@ import "github.com/tidwall/btree"
 // item of an idle client passes the backlog of all others. It is deterministic, and
 // not safe for concurrent use. The zero value is empty.
 type Queue[Key comparable, Item any] struct {
-	entries *btree.BTreeG[queueEntry[Key, Item]]
-	flows   map[Key]*flow[Key]
-	// virtualTime is the finishTime of the last item that was removed.
+	// schedule and flows hold the same elements.
+	schedule *btree.BTreeG[*flow[Key, Item]]
+	flows    map[Key]*flow[Key, Item]
+	length   int
+	// virtualTime is the highest finish time of an item that was popped.
 	virtualTime uint64
 	pushCount   uint64
 }
 
 // flow is a client that has items in the queue.
-type flow[Key comparable] struct {
-	client         Key
-	lastFinishTime uint64
+type flow[Key comparable, Item any] struct {
+	client Key
+	// startTime is the virtual time from which the first entry is served.
+	startTime uint64
+	entries   []queueEntry[Item]
 }
 
-type queueEntry[Key comparable, Item any] struct {
-	finishTime, pushIndex uint64
-	flow                  *flow[Key]
-	item                  Item
+type queueEntry[Item any] struct {
+	cost, pushIndex uint64
+	item            Item
+}
+
+func (f *flow[Key, Item]) getFinishTime() uint64 { return f.startTime + f.entries[0].cost }
+
+func (f *flow[Key, Item]) isServedBefore(other *flow[Key, Item]) bool {
+	time, otherTime := f.getFinishTime(), other.getFinishTime()
+	return time < otherTime || time == otherTime && f.entries[0].pushIndex < other.entries[0].pushIndex
 }
 
 // GetLength returns the number of items.
-func (q *Queue[Key, Item]) GetLength() int {
-	if q.entries == nil {
-		return 0
-	}
-	return q.entries.Len()
-}
+func (q *Queue[Key, Item]) GetLength() int { return q.length }
+
+// HasClient reports whether client has an item in the queue.
+func (q *Queue[Key, Item]) HasClient(client Key) bool { return q.flows[client] != nil }
 
 // PushItem adds an item of client.
 func (q *Queue[Key, Item]) PushItem(client Key, item Item, cost int) {
-	if q.entries == nil {
-		q.flows = map[Key]*flow[Key]{}
-		q.entries = btree.NewBTreeGOptions(func(a, b queueEntry[Key, Item]) bool {
-			return a.finishTime < b.finishTime || a.finishTime == b.finishTime && a.pushIndex < b.pushIndex
-		}, btree.Options{NoLocks: true})
+	if q.schedule == nil {
+		q.flows = map[Key]*flow[Key, Item]{}
+		q.schedule = btree.NewBTreeGOptions((*flow[Key, Item]).isServedBefore, btree.Options{NoLocks: true})
 	}
-	f := q.flows[client]
-	if f == nil {
-		f = &flow[Key]{client: client, lastFinishTime: q.virtualTime}
-		q.flows[client] = f
-	}
-	f.lastFinishTime += uint64(max(cost, 1))
+	q.length++
 	q.pushCount++
-	q.entries.Load(queueEntry[Key, Item]{f.lastFinishTime, q.pushCount, f, item})
+	entry := queueEntry[Item]{uint64(max(cost, 1)), q.pushCount, item}
+	if f := q.flows[client]; f != nil {
+		f.entries = append(f.entries, entry)
+		return
+	}
+	f := &flow[Key, Item]{client: client, startTime: q.virtualTime, entries: []queueEntry[Item]{entry}}
+	q.flows[client] = f
+	q.schedule.Set(f)
 }
 
 // PeekItem returns the next item. The queue must not be empty.
 func (q *Queue[Key, Item]) PeekItem() Item {
-	entry, _ := q.entries.Min()
-	return entry.item
+	f, _ := q.schedule.Min()
+	return f.entries[0].item
 }
 
 // PopItem removes and returns the next item. The queue must not be empty.
 func (q *Queue[Key, Item]) PopItem() Item {
-	entry, _ := q.entries.PopMin()
-	if q.virtualTime = entry.finishTime; entry.flow.lastFinishTime == entry.finishTime {
-		delete(q.flows, entry.flow.client)
+	f, _ := q.schedule.Min()
+	item, finishTime := f.entries[0].item, f.getFinishTime()
+	q.virtualTime = max(q.virtualTime, finishTime)
+	q.removeFirstEntry(f, finishTime)
+	return item
+}
+
+// DiscardItems removes client's first items for as long as isObsolete holds. They do not count toward its share.
+func (q *Queue[Key, Item]) DiscardItems(client Key, isObsolete func(Item) bool) {
+	for f := q.flows[client]; f != nil && len(f.entries) > 0 && isObsolete(f.entries[0].item); {
+		q.removeFirstEntry(f, f.startTime)
 	}
-	return entry.item
+}
+
+func (q *Queue[Key, Item]) removeFirstEntry(f *flow[Key, Item], nextStartTime uint64) {
+	q.schedule.Delete(f)
+	q.length--
+	f.entries[0] = queueEntry[Item]{}
+	f.entries, f.startTime = f.entries[1:], nextStartTime
+	if len(f.entries) == 0 {
+		delete(q.flows, f.client)
+	} else {
+		q.schedule.Set(f)
+	}
 }

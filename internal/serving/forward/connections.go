@@ -32,12 +32,12 @@ type connectionSet struct {
 	firstUseTime, lastUseTime time.Duration
 
 	// membership is that at the start of the streams, which belong to epoch and end with ctx. It is nil without streams.
-	membership     *batch.Membership
-	epoch          uint64
-	hasBulkStreams bool
-	ctx            context.Context
-	cancel         context.CancelFunc
-	streams        sync.WaitGroup
+	membership                        *batch.Membership
+	epoch                             uint64
+	hasBulkStreams, hasProgressStream bool
+	ctx                               context.Context
+	cancel                            context.CancelFunc
+	streams                           sync.WaitGroup
 }
 
 func newConnectionSet(forwarder *Forwarder) *connectionSet {
@@ -145,7 +145,7 @@ func (c *connectionSet) stopStreams() {
 	if c.membership != nil {
 		c.cancel()
 		c.streams.Wait()
-		c.membership, c.hasBulkStreams = nil, false
+		c.membership, c.hasBulkStreams, c.hasProgressStream = nil, false, false
 	}
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	// GetExpectedWriter, if set, names the probable writer while the store is empty, or returns nil.
 	// The handshakes with that voter then overlap the copy of the index, instead of delaying the start barrier.
 	GetExpectedWriter func() *peerpb.Peer
+	// FeedsRegion, if set, reports whether this node is a voter or a relay. Those report their progress to the writer.
+	FeedsRegion func() bool
 }
 
 // Forwarder runs a Session over real connections. Its methods may be called concurrently.
@@ -64,6 +66,8 @@ type Forwarder struct {
 	activated syncutil.Signal
 	// sendable wakes a stream of each class when the session may have a message for it.
 	sendable [writeClassCount]syncutil.Wakeup
+	// reportDue wakes the stream of progress reports.
+	reportDue syncutil.Wakeup
 }
 
 // New returns a forwarder, which sends nothing until Run is called.
@@ -71,7 +75,7 @@ func New(options Options) *Forwarder {
 	vmCounter := vmgeneration.GetSystemCounter()
 	return &Forwarder{
 		options: options, session: NewSession(rand.Uint64()), vmCounter: vmCounter, generation: vmCounter.GetGeneration(),
-		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()},
+		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()}, reportDue: syncutil.NewWakeup(),
 	}
 }
 
@@ -156,7 +160,8 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 
 // scheduleSend reports whether a stream of class should send now, and otherwise sets a timer for what is queued. It requires mutex.
 func (f *Forwarder) scheduleSend(class writeClass) (isDue bool) {
-	queuedCount := f.session.getSendableCount(class)
+
+	queuedCount := f.session.getSendableCount(class, f.options.Clock.GetElapsed())
 	if queuedCount == 0 || queuedCount >= gatherLimits[class].count || f.session.GetPendingCount() < busyPendingCount || class == bulkClass && f.session.hasFullMessage(class) {
 		return queuedCount > 0
 	}
@@ -179,6 +184,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 	connections := newConnectionSet(f)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var activity activityMeter
 	for ctx.Err() == nil {
 		wake := f.activated.GetChannel()
 		if changed := f.options.Store.GetChangeChannel(); f.GetPendingCount() > 0 {
@@ -189,7 +195,13 @@ func (f *Forwarder) Run(ctx context.Context) {
 		select {
 		case <-wake:
 		case <-ticker.C:
-			f.updateSession(func(session *Session) { session.Tick(f.options.Clock.GetElapsed()) })
+			f.updateSession(func(session *Session) {
+				session.Tick(f.options.Clock.GetElapsed())
+				session.ShedLoad(f.options.Clock.GetElapsed())
+			})
+			if f.isReportDue(&activity) {
+				connections.sendProgressReport(ctx)
+			}
 			connections.maintainConnections()
 		case <-ctx.Done():
 		}

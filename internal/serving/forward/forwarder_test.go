@@ -130,7 +130,7 @@ func TestBusyForwarderGathersSmallBulkWrites(t *testing.T) {
 		return forwarder.scheduleSend(bulkClass)
 	}
 	const writeSize = 1 << 10
-	require.False(t, submitWrites(maxLivePendingSize/writeSize+1, writeSize))
+	require.False(t, submitWrites(initialWindowSize/writeSize+1, writeSize))
 	<-forwarder.sendable[bulkClass] // The timeout sends an incomplete message.
 
 	require.False(t, submitWrites(maxMessageSize/writeSize-2, writeSize))

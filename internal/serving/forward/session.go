@@ -17,6 +17,8 @@ const (
 	// minElementSize is the least that a write, and each of its conditions and operations, counts
 	// toward maxMessageSize. Their fields can take 2 bytes each, and must stay within wire.CheckFields.
 	minElementSize = 64
+	// writeOverhead is added to the size of each write in its client's share, because a small write costs more processor time than bytes.
+	writeOverhead = 1 << 10
 
 	// SendTimeout is how long a request waits for a connection to the writer. It outlasts a failover.
 	SendTimeout = 3 * time.Second
@@ -58,10 +60,13 @@ type Session struct {
 	// pendingSizes holds the bytes of each client's pending requests. Admission bounds them (I10).
 	pendingSizes map[sizeAccount]int
 	// sendQueues holds, by class, the sequence numbers of the requests with isQueued, and of some completed ones.
-	sendQueues [writeClassCount]admission.Queue[identity.Client, uint64]
+	sendQueues [writeClassCount]admission.Queue[sizeAccount, uint64]
 	// sendTimes holds when each class last took a message. A queue that moves is no lack of a connection.
-	sendTimes   [writeClassCount]time.Duration
-	bulkWindow  bulkWindow
+	sendTimes [writeClassCount]time.Duration
+	windows   [writeClassCount]sendWindow
+	path      pathState
+	overload  overloadDetector
+
 	completions []Completion
 	// closeCounts holds the number of pending requests with isClosing for each ID.
 	closeCounts map[scopedRequestID]int
@@ -78,8 +83,9 @@ type pendingRequest struct {
 	startTime time.Duration
 	sendTime  time.Duration
 	isQueued  bool
-	// isInFlight is true while the request counts toward the bulkWindow.
+	// isInFlight is true while the request counts toward its sendWindow.
 	isInFlight bool
+	flight     flightRecord
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
 	// isAnswered is true once the caller has its result.
@@ -118,7 +124,10 @@ type Completion struct {
 
 // NewSession returns a session whose id, which must be random, tags its requests in the journal.
 func NewSession(id uint64) *Session {
-	return &Session{id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, bulkWindow: newBulkWindow(), closeCounts: map[scopedRequestID]int{}}
+	return &Session{
+		id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, closeCounts: map[scopedRequestID]int{},
+		windows: [...]sendWindow{{size: initialWindowSize}, {size: initialWindowSize}}, path: newPathState(),
+	}
 }
 
 // GetApplied returns the position of the last batch that the session has read.
@@ -137,9 +146,15 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	pending.write.Sequence = s.firstSequence + uint64(len(s.window))
 	pending.write.Nonce = s.GetNonce(now)
 	s.window = append(s.window, pending)
+	if s.pendingCount == 0 {
+		s.path.batchTime = now // An idle forwarder reads no batches, which is no stall.
+	}
 	s.pendingCount++
+	s.windows[liveClass].resetIfIdle(initialWindowSize, now)
+	s.windows[bulkClass].resetIfIdle(min(s.windows[liveClass].size, initialWindowSize), now)
 	s.pendingSizes[pending.getSizeAccount()] += pending.size
-	pending.class = selectWriteClass(pending.size, s.pendingSizes[pending.getSizeAccount()])
+	pending.class = s.selectWriteClass(pending, s.pendingSizes[pending.getSizeAccount()], now)
+	s.windows[pending.class].pendingSize += pending.size
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
 }
@@ -179,15 +194,16 @@ func (s *Session) TakeLiveMessage(now time.Duration) *peerpb.ForwardRequest {
 }
 
 func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.ForwardRequest {
+
 	var writes []*peerpb.ForwardedWrite
 	var clients []identity.Client
-	for size := 0; s.getSendableCount(class) > 0 && size < maxMessageSize; {
+	for size := 0; s.getSendableCount(class, now) > 0 && size < maxMessageSize; {
 		if pending := s.findRequest(s.sendQueues[class].PopItem()); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
 			if pending.ID != "" && s.mayRepeatFailedWrite(pending) {
 				pending.write = newCloseRequest(pending.write)
 			}
-			s.bulkWindow.setInFlight(pending, true)
+			s.windows[class].recordSend(pending, now)
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
 			size += max(pending.size, minElementSize*(1+txn.CountElements(pending.Transaction)))
 		}
@@ -196,12 +212,16 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 		return nil
 	}
 	s.sendTimes[class] = now
-	message := &peerpb.ForwardRequest{
+	message := s.newMessage(writes)
+	message.SetClients(clients)
+	return message
+}
+
+func (s *Session) newMessage(writes []*peerpb.ForwardedWrite) *peerpb.ForwardRequest {
+	return &peerpb.ForwardRequest{
 		Epoch: s.applied.Epoch, Session: s.id, AppliedIndex: s.applied.Index,
 		LowestPendingSequence: s.firstSequence, Writes: writes, ClusterId: s.ClusterID,
 	}
-	message.SetClients(clients)
-	return message
 }
 
 // mayRepeatFailedWrite reports whether the sync of an earlier attempt with the ID of pending may have failed.
@@ -210,9 +230,9 @@ func (s *Session) mayRepeatFailedWrite(pending *pendingRequest) bool {
 }
 
 // getSendableCount returns the length of the queue of class, or 0 while its requests must wait.
-func (s *Session) getSendableCount(class writeClass) int {
+func (s *Session) getSendableCount(class writeClass, now time.Duration) int {
 	hasWriterFailed := s.failedEpoch != 0 && s.failedEpoch == s.applied.Epoch && (s.failedIndex == 0 || s.applied.Index < s.failedIndex)
-	if hasWriterFailed || class == bulkClass && s.bulkWindow.isFull() {
+	if hasWriterFailed || s.windows[class].isFull(now) {
 		return 0
 	}
 	return s.sendQueues[class].GetLength()
@@ -243,6 +263,11 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 			s.plannedSinceEpoch = saved.GetEpoch()
 		}
 		s.endEpoch(cause)
+		s.path = newPathState() // The writer may be in another region.
+	}
+	if s.path.observeBatch(saved, now) {
+		s.windows[liveClass].startProbe()
+		s.windows[bulkClass].startProbe()
 	}
 	s.applied = saved.GetPosition()
 	for entry := range saved.GetEntries() {
@@ -255,7 +280,7 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
 			}
-			s.bulkWindow.recordSaved(pending, now)
+			s.windows[pending.class].recordResult(pending, &s.path, now)
 			s.completeRequest(pending, result)
 		}
 	}
@@ -284,6 +309,9 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 // SkipTo continues after head without reading the batches up to it. They may
 // hold any request that was sent, so those become unknown.
 func (s *Session) SkipTo(head batch.Position) {
+	if head.Epoch != s.applied.Epoch {
+		s.path = newPathState()
+	}
 	s.applied, s.plannedSinceEpoch = head, head.Epoch
 	s.visitRequests(func(pending *pendingRequest) {
 		if pending.isSent {
@@ -321,15 +349,21 @@ func (s *Session) ResendAll() {
 // Tick applies the timeouts, and resends overdue requests.
 func (s *Session) Tick(now time.Duration) {
 	s.tickTime = now
-	s.bulkWindow.AdvanceTime(now)
 	s.visitRequests(func(pending *pendingRequest) {
 		switch age := now - pending.startTime; {
-		case age >= ResultTimeout, min(age, now-s.sendTimes[pending.class]) >= SendTimeout && pending.sendTime == 0 && !pending.isSent:
+		case age >= ResultTimeout, pending.sendTime == 0 && !pending.isSent && age >= SendTimeout && s.lacksConnection(pending.class, now):
 			s.abandonRequest(pending, ErrUnavailable)
-		case now-pending.sendTime >= resendIntervals[pending.class]:
+		case s.windows[pending.class].isOverdue(pending, now):
 			s.enqueueRequest(pending)
 		}
 	})
+}
+
+// lacksConnection reports whether the queue of class has not moved for SendTimeout. A node that is
+// behind still applies batches, and its window stays full until it reaches their results.
+func (s *Session) lacksConnection(class writeClass, now time.Duration) bool {
+	isBehind := s.windows[class].isFull(now) && now-s.path.batchTime < SendTimeout
+	return now-s.sendTimes[class] >= SendTimeout && !isBehind
 }
 
 func (s *Session) findRequest(sequence uint64) *pendingRequest {
@@ -361,8 +395,8 @@ func (s *Session) visitRequests(visit func(*pendingRequest)) {
 func (s *Session) enqueueRequest(pending *pendingRequest) {
 	if !pending.isQueued {
 		pending.isQueued = true
-		s.bulkWindow.setInFlight(pending, false)
-		s.sendQueues[pending.class].PushItem(pending.Client, pending.write.Sequence, pending.size)
+		s.windows[pending.class].setInFlight(pending, false)
+		s.sendQueues[pending.class].PushItem(pending.getSizeAccount(), pending.write.Sequence, pending.size+writeOverhead)
 	}
 }
 
@@ -423,7 +457,8 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 			delete(s.closeCounts, id)
 		}
 	}
-	s.bulkWindow.setInFlight(pending, false)
+	s.windows[pending.class].setInFlight(pending, false)
+	s.windows[pending.class].pendingSize -= pending.size
 	if s.pendingSizes[pending.getSizeAccount()] -= pending.size; s.pendingSizes[pending.getSizeAccount()] == 0 {
 		delete(s.pendingSizes, pending.getSizeAccount())
 	}
@@ -432,7 +467,7 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 		s.window = s.window[1:]
 		s.firstSequence++
 	}
-	for queue := &s.sendQueues[pending.class]; queue.GetLength() > 0 && s.findRequest(queue.PeekItem()) == nil; {
-		queue.PopItem()
+	if pending.isQueued {
+		s.sendQueues[pending.class].DiscardItems(pending.getSizeAccount(), func(sequence uint64) bool { return s.findRequest(sequence) == nil })
 	}
 }

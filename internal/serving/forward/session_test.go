@@ -317,7 +317,7 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 	submitPut := func(clientName string, valueSize int) uint64 {
 		return session.Submit(Request{Transaction: txn.New(txn.NewPut([]byte("k"), make([]byte, valueSize))), Client: identity.Client{Name: clientName}}, nil, 0)
 	}
-	for range 2 * maxLivePendingSize / 10_000 {
+	for range 2 * initialWindowSize / 10_000 {
 		submitPut("heavy", 10_000)
 	}
 	barrier, small := session.Submit(Request{}, nil, 0), submitPut("light", 100)
@@ -326,7 +326,7 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 	require.LessOrEqual(t, session.sendQueues[liveClass].GetLength(), session.sendQueues[bulkClass].GetLength())
 	require.Equal(t, liveClass, session.findRequest(submitPut("light", 200_000)).class)
 	require.Equal(t, bulkClass, session.findRequest(submitPut("light", 200_000)).class)
-	for range 2 * maxLivePendingSize / kv.MaxValueSize {
+	for range 2 * initialWindowSize / kv.MaxValueSize {
 		submitPut("light", kv.MaxValueSize)
 	}
 	require.Equal(t, liveClass, session.findRequest(submitPut("light", 100)).class)

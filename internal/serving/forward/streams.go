@@ -19,25 +19,31 @@ const (
 	liveClass writeClass = iota
 	bulkClass
 	writeClassCount
+	// progressClass has a stream, but no writes.
+	progressClass
 )
 
 const (
+	// A client's writes over maxSmallWriteSize share the live connection only up to one message, since none can pass them there.
 	maxSmallWriteSize = 64 << 10
-	// A client's write is bulk if its pending bytes exceed these, for a small and a large
-	// write. The first is the peak load for the commit latency of the farthest region.
-	maxLivePendingSize, maxLiveLargePendingSize = 8 << 20, 256 << 10
 
 	reopenBackoff = 50 * time.Millisecond
 	// maxStreamAttempts bounds the streams that fail on one connection, which an outdated DNS record may have led to another node.
 	maxStreamAttempts = 10
 )
 
-// selectWriteClass returns the class of a write of size bytes. clientPendingSize includes them.
-func selectWriteClass(size, clientPendingSize int) writeClass {
-	if clientPendingSize > maxLivePendingSize || size > maxSmallWriteSize && clientPendingSize > maxLiveLargePendingSize {
+// selectWriteClass makes a write bulk if its client has more pending than the path carries without a backlog.
+// clientPendingSize includes the write.
+func (s *Session) selectWriteClass(pending *pendingRequest, clientPendingSize int, now time.Duration) writeClass {
+	bulk := &s.windows[bulkClass]
+	switch {
+	case pending.size > maxSmallWriteSize && clientPendingSize > maxMessageSize,
+		float64(clientPendingSize) > s.windows[liveClass].size+min(bulk.pipeSize, float64(bulk.inFlightSize)),
+		bulk.isFull(now) && s.sendQueues[bulkClass].HasClient(pending.getSizeAccount()):
 		return bulkClass
+	default:
+		return liveClass
 	}
-	return liveClass
 }
 
 // maintainStream keeps one stream open to the writer of epoch, until ctx ends or maxStreamAttempts streams have failed.
@@ -49,7 +55,7 @@ func (f *Forwarder) maintainStream(ctx context.Context, connection *grpc.ClientC
 		err := f.runStream(ctx, peerpb.NewForwardingClient(connection), class, epoch)
 		f.options.Logger.Debug("stream to the writer ended", "target", connection.Target(), "epoch", epoch, "error", err)
 		f.updateSession(func(session *Session) {
-			if session.GetApplied().Epoch == epoch {
+			if class != progressClass && session.GetApplied().Epoch == epoch {
 				session.ResendAll()
 			}
 		})
@@ -94,14 +100,23 @@ func (f *Forwarder) packMessage(message *peerpb.ForwardRequest) *peerpb.ForwardR
 
 // waitForMessage returns the next message for the writer of epoch, or nil once ctx or the epoch has ended.
 func (f *Forwarder) waitForMessage(ctx context.Context, class writeClass, epoch uint64) (message *peerpb.ForwardRequest) {
+	wakeup := f.reportDue
+	if class != progressClass {
+		wakeup = f.sendable[class]
+	}
 	for sessionEpoch := epoch; message == nil && sessionEpoch == epoch; {
 		select {
-		case <-f.sendable[class]:
+		case <-wakeup:
 		case <-ctx.Done():
 			return nil
 		}
 		f.updateSession(func(session *Session) {
-			if sessionEpoch = session.GetApplied().Epoch; sessionEpoch == epoch {
+			sessionEpoch = session.GetApplied().Epoch
+			switch {
+			case sessionEpoch != epoch:
+			case class == progressClass:
+				message = session.NewProgressReport(f.options.Network.Region)
+			default:
 				message = session.takeClassMessage(class, f.options.Clock.GetElapsed())
 			}
 		})

@@ -50,6 +50,10 @@ type loadCluster struct {
 	unappliedSize, maxUnappliedSize int
 	// Reports are lost until reportLossEndTime. syncDelay is added to each sync.
 	reportLossEndTime, syncDelay time.Duration
+	// shedsLoad lets the gateways refuse writes. Otherwise all wait, as if no admission control preceded the sessions.
+	shedsLoad bool
+	// archiveBacklog is in the unit of store.Reader.GetBacklog.
+	archiveBacklog float64
 }
 
 // loadLink delivers in order and without loss.
@@ -75,6 +79,7 @@ type loadVoter struct {
 
 type loadGateway struct {
 	session *forward.Session
+	region  string
 	// link carries the saved batches to this gateway.
 	link loadLink
 	// streams holds, for live and for bulk writes, the requests that have reached the writer's machine. The core has the first.
@@ -102,7 +107,8 @@ func startLoadCluster(t *testing.T, rate float64) *loadCluster {
 	t.Parallel()
 	c := &loadCluster{simulation: simulation{random: rand.New(rand.NewPCG(1, 0))}, t: t}
 	for i, delay := range loadGatewayDelays {
-		c.gateways = append(c.gateways, &loadGateway{session: forward.NewSession(uint64(i)), link: loadLink{delay: delay, rate: rate}})
+
+		c.gateways = append(c.gateways, &loadGateway{session: forward.NewSession(uint64(i)), region: fmt.Sprint("region-", i), link: loadLink{delay: delay, rate: rate}})
 	}
 	var slots []config.Slot
 	for _, region := range regions {
@@ -142,6 +148,7 @@ func (c *loadCluster) newVoter(voterConfig *config.Voter, rate float64) *loadVot
 	core := voter.NewCore(voter.CoreOptions{
 		Config: voterConfig, Store: saved, TTLClock: new(ttlclock.Estimator), Recovered: voter.InspectDisk(options),
 		Incarnation: c.drawID(), NewClusterID: c.drawID(), GetWallTime: c.GetWallTime,
+		GetArchiveBacklog: func() float64 { return c.archiveBacklog },
 	})
 	return &loadVoter{core: core, store: saved, link: loadLink{delay: loadVoterDelay, rate: rate}}
 }
@@ -229,6 +236,9 @@ func (c *loadCluster) dispatchWriterOutput(output voter.Output) {
 	}
 	for _, submission := range output.Completed {
 		require.NoError(c.t, submission.Err)
+		if submission.ProgressRegion != "" {
+			continue
+		}
 		stream := c.gateways[submission.Session].getStream(submission.IsBulk)
 		*stream = (*stream)[1:]
 		if len(*stream) > 0 {
@@ -275,6 +285,13 @@ func (c *loadCluster) runSession(g *loadGateway) {
 func (c *loadCluster) tickSessions() {
 	for _, g := range c.gateways {
 		g.session.Tick(c.now)
+		if c.shedsLoad {
+			g.session.ShedLoad(c.now)
+		}
+		if g.session.GetApplied().Epoch != 0 {
+			report := &voter.Submission{Request: sequencer.Request{ForwardRequest: g.session.NewProgressReport(g.region)}}
+			c.scheduleCycle(c.voters[0], g.link.delay, func() { c.voters[0].core.Forward(report) })
+		}
 		c.runSession(g)
 	}
 	c.scheduleEvent(tickInterval, c.tickSessions)

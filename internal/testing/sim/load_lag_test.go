@@ -10,7 +10,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // writeBurstBesideAnImport returns the first error of 16 MiB of writes on a gateway
@@ -45,5 +44,5 @@ func TestLoadOfAnImportLetsARegionWithAnEqualLinkSaveBulkWrites(t *testing.T) {
 }
 
 func TestLoadOfAnImportLetsARegionWithASlowerLinkSaveBulkWrites(t *testing.T) {
-	knownbug.ExpectFailure(t, "K286", writeBurstBesideAnImport(t, loadPeakRate/4), forward.ErrUnavailable.Error())
+	require.NoError(t, writeBurstBesideAnImport(t, loadPeakRate/4))
 }

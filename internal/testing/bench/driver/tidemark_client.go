@@ -6,11 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/bulk"
 	"github.com/dosmark/tidemark/internal/testing/bench"
 	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
+
+// importTimeout bounds the attempts of one transaction of an import.
+const importTimeout = time.Minute
 
 // tidemarkClient uses the public Go client.
 type tidemarkClient struct {
@@ -31,7 +36,7 @@ func (t *tidemarkClient) Import(ctx context.Context, records []workload.Record) 
 	for index, record := range records {
 		operations[index] = client.NewPut(string(record.Key), record.Value)
 	}
-	cursor, err := t.client.Transact(ctx, client.Transaction{Operations: operations})
+	cursor, err := bulk.SaveWithRetry(ctx, t.client, client.Transaction{Operations: operations}, importTimeout)
 	setVersions(records, cursor)
 	return err
 }
