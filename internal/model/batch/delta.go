@@ -22,6 +22,9 @@ type Delta struct {
 // BaseReader appends the saved value that key has at exactly version. It is safe for concurrent use.
 type BaseReader func(buffer, key []byte, version uint64) ([]byte, error)
 
+// MinDeltaValueSize spares the values whose saving does not pay for a read of the base on every node.
+const MinDeltaValueSize = 2 << 10
+
 // maxDeltaOverhead is what appendStored adds to Delta.Data.
 const maxDeltaOverhead = 1 + binary.MaxVarintLen64
 

@@ -33,6 +33,26 @@ func (d Delta) encodeStored() []byte {
 	return append(binary.AppendUvarint(stored, d.BaseVersion), d.Data...)
 }
 
+// decodeStoredDelta returns the BaseVersion 0, which no value has, if stored is truncated.
+func decodeStoredDelta(stored []byte) Delta {
+	decoder := wire.NewDecoder(stored, 1)
+	baseVersion := decoder.ReadUvarint()
+	return Delta{BaseVersion: baseVersion, Data: stored[decoder.GetOffset():]}
+}
+
+// VisitDeltas calls visit for each delta in packed, the result of Pack for a batch that has deltas.
+func VisitDeltas(packed []byte, visit func(*Mutation, Delta)) error {
+	data, err := decompressPacked(packed)
+	if err != nil {
+		return err
+	}
+	mutations, err := Batch{data: data}.listDeltaMutations()
+	for i := range mutations {
+		visit(&mutations[i], decodeStoredDelta(mutations[i].Value.Data))
+	}
+	return err
+}
+
 // replaceValues returns the encoding of b with version and with replacements, which are in the order of their offsets.
 func (b Batch) replaceValues(version uint32, replacements []replacement, capacity int) []byte {
 	output, copiedEnd := make([]byte, 0, capacity), 0
@@ -124,14 +144,9 @@ func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
 
 // expandValue returns the Data of a compression.StoredValue for a mutation that holds a delta.
 func expandValue(mutation *Mutation, readBase BaseReader) ([]byte, error) {
-	baseVersion, versionSize := binary.Uvarint(mutation.Value.Data[1:])
-	if versionSize <= 0 {
-		return nil, fmt.Errorf("%w: a delta names no base", ErrCorrupt)
-	}
 	buffers := expansionBufferList.Get()
 	defer expansionBufferList.Put(buffers)
-	encoded := Delta{BaseVersion: baseVersion, Data: mutation.Value.Data[1+versionSize:]}
-	value, err := encoded.AppendDecoded(buffers.value[:0], &buffers.base, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
+	value, err := decodeStoredDelta(mutation.Value.Data).AppendDecoded(buffers.value[:0], &buffers.base, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
 	if err != nil {
 		return nil, err
 	}

@@ -106,11 +106,21 @@ func (b Batch) retainPacked(data []byte) {
 	form.getBytes(func() []byte { return data })
 }
 
-func decodePacked(data []byte, readBase BaseReader) (_ Batch, err error) {
-	if isCompressed(data) {
-		if data, err = compression.DecompressMessage(nil, data[HeaderSize:], MaxSize); err != nil {
-			return Batch{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
+func decompressPacked(data []byte) ([]byte, error) {
+	if !isCompressed(data) {
+		return data, nil
+	}
+	data, err := compression.DecompressMessage(nil, data[HeaderSize:], MaxSize)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return data, nil
+}
+
+func decodePacked(packed []byte, readBase BaseReader) (Batch, error) {
+	data, err := decompressPacked(packed)
+	if err != nil {
+		return Batch{}, err
 	}
 	if !isDeltaBatch(data) {
 		return Parse(data)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// minDeltaValueSize spares the values whose saving does not pay for a read of the base on every node.
-	minDeltaValueSize = 2 << 10
 	// A delta has at most 1/maxDeltaDivisor of its value's size. One of 1/goodDeltaDivisor ends the search for a base.
 	maxDeltaDivisor, goodDeltaDivisor = 8, 32
 	// A hot key changes between a client's read and its write. The search therefore covers
@@ -63,7 +62,7 @@ func (r *Request) EncodeValues(saved *store.Reader) {
 
 // encodeValue returns nil if the value of put is best sent as it is. The size of a delta reveals something of its base.
 func (r *Request) encodeValue(saved *store.Reader, put *txn.Operation) *peerpb.EncodedValue {
-	if len(put.Value) >= minDeltaValueSize && r.Rights != nil && r.Rights.CanRead(kv.Range{Key: put.Key}) {
+	if len(put.Value) >= batch.MinDeltaValueSize && r.Rights != nil && r.Rights.CanRead(kv.Range{Key: put.Key}) {
 		if baseVersion, data := findDelta(saved, put); baseVersion != 0 {
 			return &peerpb.EncodedValue{Data: data, BaseVersion: baseVersion, Hash: kv.HashValue(put.Value)}
 		}

@@ -259,6 +259,7 @@ func (a *Archive) beginFile(head *store.Head) error {
 			Span: Span{a.cursor, a.cursor}, priorMaxTime: a.options.Store.GetMaxChangeTime(a.cursor),
 		},
 		saved: a.options.Store.Reader, writer: writer, referenceCursor: a.getReferenceCursor(head),
+		deltas: map[revisionKey]batch.Delta{}, bases: map[revisionKey]chainedValue{},
 		fullSize: a.getFullFileSize(), copyLimit: min(a.maxSize/referenceDivisor, a.reservedSize/2),
 	}
 	return nil

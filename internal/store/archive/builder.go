@@ -38,6 +38,9 @@ type fileBuilder struct {
 	entries      []byte
 	entryOffsets []uint32
 	replaced     [store.PrefetchLength]replacedRecord
+	// deltas has those of the current batch, and bases the file's large values.
+	deltas map[revisionKey]batch.Delta
+	bases  map[revisionKey]chainedValue
 }
 
 // replacedRecord is the state of a key before a change.
@@ -52,10 +55,14 @@ type replacedRecord struct {
 // appendBatch adds the transactions of b after LastCursor: one, and more until the file is full. After an error it has added none.
 func (f *fileBuilder) appendBatch(b batch.Batch) error {
 	entriesSize, entryCount, unixNanoseconds := len(f.entries), len(f.entryOffsets), EncodeTime(b.GetTime())
+	if err := f.loadDeltas(b); err != nil {
+		return err
+	}
 	changes := b.GetChangeSet().Changes
 	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):], unixNanoseconds)
 	if err != nil {
 		f.entries, f.entryOffsets = f.entries[:entriesSize], f.entryOffsets[:entryCount]
+		clear(f.bases) // A value without an entry would never be verified.
 		return err
 	}
 	if entryCount == 0 {
@@ -154,7 +161,11 @@ func (f *fileBuilder) isFull() bool {
 }
 
 func (f *fileBuilder) addEntry(e *entry, storedValue []byte) {
+	storedValue, chainLength := f.encodeValue(e, storedValue)
 	e.valueOffset, e.storedSize = uint64(f.writer.GetSize()), uint64(len(storedValue))
+	if e.valueSize >= batch.MinDeltaValueSize {
+		f.bases[revisionKey{string(e.key), e.Cursor}] = chainedValue{e.valueLocation, chainLength}
+	}
 	f.writer.Append(storedValue)
 	f.entryOffsets = append(f.entryOffsets, uint32(len(f.entries)))
 	if cap(f.entries)-len(f.entries) < minEntriesRoom {

@@ -183,10 +183,13 @@ func (r *fileReader) findEntry(target revision) (found *entry, err error) {
 }
 
 // readValue returns a verified copy of the value of a put.
-func (r *fileReader) readValue(e *entry) ([]byte, error) {
+func (r *fileReader) readValue(e *valueLocation) ([]byte, error) {
 	data, err := r.readRange(e.valueOffset, e.storedSize)
 	if err != nil {
 		return nil, err
+	}
+	if e.isDelta(data) {
+		return r.decodeDelta(e, data)
 	}
 	value, isIntact := e.appendDecoded([]byte{}, data)
 	if !isIntact {

@@ -198,7 +198,7 @@ func (r *pageReader) readChange(file *summary, e *entry) (change Change, err err
 	case file == r.unfinished:
 		change.Value, _, err = r.readFromStore(e.key, e.Cursor)
 	default:
-		change.Value, err = r.current.readValue(e)
+		change.Value, err = r.current.readValue(&e.valueLocation)
 	}
 	return change, err
 }
@@ -252,6 +252,6 @@ func readRecord(reader *fileReader, file *summary, target revision) (value []byt
 	case found.kind == kindLeasedPut:
 		return nil, true, nil
 	}
-	value, err = reader.readValue(found)
+	value, err = reader.readValue(&found.valueLocation)
 	return value, false, err
 }

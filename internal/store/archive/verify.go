@@ -100,7 +100,12 @@ func (a *Archive) findCorruptExtents(ctx context.Context, file *summary, limiter
 	for _, value := range values {
 		var isIntact bool
 		stored := extent{offset: value.valueOffset, size: value.storedSize}
-		decoded, isIntact = value.appendDecoded(decoded[:0], v.readExtent(ctx, stored))
+		data := v.readExtent(ctx, stored)
+		if value.isDelta(data) {
+			isIntact = isIntactDelta(data)
+		} else {
+			decoded, isIntact = value.appendDecoded(decoded[:0], data)
+		}
 		if !isIntact {
 			v.corrupt = append(v.corrupt, stored)
 		}
