@@ -93,6 +93,9 @@ func (p *process) drawTransaction(number int) *txn.Transaction {
 	if s.hasCompression {
 		value = fmt.Appendf(s.drawPhrases(valueSize), "%d", number)
 	}
+	if s.hasDeltas() {
+		value = p.drawEdit(key, number)
+	}
 	current := s.journal.model.getRecord(key, p.store.GetHead().Cursor)
 	transaction := txn.New(txn.NewPut(key, value))
 	switch draw := s.random.IntN(40); {

@@ -67,6 +67,13 @@ const (
 	pathJointHandover
 	pathJointFailover
 
+	// These need DeltaSeedBit.
+	pathDeltaDecoded
+	pathBaseAwaited
+	pathWriterLackedBase
+	pathFollowerLackedBase
+	pathSubscriberLackedBase
+
 	// These need RevertSeedBit.
 	pathReverted
 	pathRevertDetected
@@ -127,6 +134,11 @@ var pathNames = [PathCount]string{
 	pathSnapshotAbandoned:         "snapshot abandoned",
 	pathCrashInDiskCall:           "crash between two disk calls",
 	pathBitFlipped:                "bit flipped",
+	pathDeltaDecoded:              "batch with deltas decoded",
+	pathBaseAwaited:               "voter waited for a base",
+	pathWriterLackedBase:          "writer lacked a base",
+	pathFollowerLackedBase:        "follower lacked a base",
+	pathSubscriberLackedBase:      "subscriber lacked a base",
 	pathReverted:                  "voter reverted with its memory",
 	pathRevertDetected:            "voter halted because it was reverted",
 	pathEpochForked:               "voter learned that an epoch has forked",

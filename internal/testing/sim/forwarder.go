@@ -19,7 +19,12 @@ func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
 	p.session.Features = p.store.GetHead().GetFeatures()
 	r.FingerprintKey = txn.GetFingerprintKey(p.store.GetHead().State)
 	revertCount, now := p.revertCount, p.GetElapsed()
-	sequence := p.session.Submit(r.Request, func(result forward.Result) {
+	submitted := r.Request
+	if p.sim.hasDeltas() {
+		submitted.Rights = allReadRights{}
+		submitted.EncodeValues(p.store.Reader)
+	}
+	sequence := p.session.Submit(submitted, func(result forward.Result) {
 		if p.revertCount != revertCount { // A revert breaks the client's connection.
 			result = forward.Result{Outcome: forward.Unknown, Err: forward.ErrResultMissed}
 		}
@@ -51,7 +56,7 @@ func (p *process) runSession() {
 	if writer := p.sim.findMachine(head.Membership.GetWriter().Address); writer.process != nil {
 		if message := p.session.TakeMessage(p.GetElapsed()); message != nil {
 			p.recordCloseAttempts(message)
-			p.sim.sendMessage(p.machine, writer, func(recipient *process) { recipient.receiveForwardRequest(message) })
+			p.sim.sendMessage(p.machine, writer, func(recipient *process) { recipient.receiveForwardRequest(p, message) })
 		}
 	}
 }

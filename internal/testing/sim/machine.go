@@ -20,6 +20,9 @@ const restartRetryDelay = 500 * time.Millisecond
 // machine is what outlives a process. name is its host name. voterName
 // differs from that after a move.
 type machine struct {
+	// deltaBackoff is that of the subscriptions, or nil until one lacks a base.
+	deltaBackoff *batch.DeltaBackoff
+
 	name, voterName, region string
 	// index is the machine's index in simulation.machines.
 	index int

@@ -117,7 +117,7 @@ func (h replicaHost) SubscribeToPeer(peer *peerpb.Peer, _ tree.Mode, onFailure f
 		}
 		afterIndex := h.store.GetHead().Index
 		h.callPeer(h.sim.findMachine(peer.Address), func(server *process) func() {
-			tail, isComplete := server.readTail(afterIndex)
+			tail, isComplete := server.readTail(afterIndex, h.acceptsDeltas())
 			headIndex := server.store.GetHead().Index
 			return func() {
 				if started.receivedIndex = headIndex; !started.isCanceled && (!h.applyTail(tail) || !isComplete) {

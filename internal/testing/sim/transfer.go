@@ -37,15 +37,15 @@ func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
 				}
 			}, onFailure)
 		}
-		tail, isComplete := server.readTail(ownIndex)
+		tail, isComplete := server.readTail(ownIndex, p.acceptsDeltas())
 		return func() { onDone(p.applyTail(tail) && isComplete) }
 	}, onFailure)
 }
 
 // readTail returns what a stream would send at once. isComplete is false if it reaches a batch that is trimmed.
-func (p *process) readTail(afterIndex uint64) (encodedBatches [][]byte, isComplete bool) {
+func (p *process) readTail(afterIndex uint64, acceptsDeltas bool) (encodedBatches [][]byte, isComplete bool) {
 	for next := afterIndex + 1; next <= p.store.GetHead().Index; {
-		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadGroup(next, false)
+		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadGroup(next, acceptsDeltas)
 		if status.Code(err) == codes.OutOfRange {
 			return encodedBatches, false
 		}
@@ -57,11 +57,18 @@ func (p *process) readTail(afterIndex uint64) (encodedBatches [][]byte, isComple
 
 func (p *process) applyTail(encodedBatches [][]byte) (hasSucceeded bool) {
 	for _, data := range encodedBatches {
-		b, err := batch.Parse(data)
-		p.sim.requireNoError(err, "parse the tail on "+p.name)
-		if b.GetIndex() <= p.store.GetHead().Index {
+		if batch.ReadIndex(data) <= p.store.GetHead().Index {
 			continue // Another subscription was earlier.
 		}
+		b, err := batch.Unpack(data, p.store.AppendVersion)
+		if errors.Is(err, batch.ErrBaseMissing) {
+			p.sim.countPath(pathSubscriberLackedBase)
+			p.deltaBackoff = new(batch.DeltaBackoff)
+			p.deltaBackoff.RecordMissingBase(batch.ReadIndex(data))
+			return false
+		}
+		p.sim.requireNoError(err, "parse the tail on "+p.name)
+		p.sim.checkDecodedBatch(b)
 		if err := p.store.Apply(b); err != nil {
 			p.requireDiskFault(err)
 			return false

@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // retryDelay separates two attempts to catch up.
@@ -16,6 +17,9 @@ const retryDelay = time.Second
 
 // voterState is one core, and the part of voter.Voter that carries out its output.
 type voterState struct {
+	// deltaSenders is nil, or has one element for each address that the voter has shipped to.
+	deltaSenders map[string]*voter.DeltaSender
+
 	core *voter.Core
 	disk *voter.Disk
 	// wakeTime is that of the earliest scheduled cycle.
@@ -95,10 +99,18 @@ func (p *process) syncStore() (hasSucceeded bool) {
 	return true
 }
 
-func (p *process) receiveForwardRequest(request *peerpb.ForwardRequest) {
+func (p *process) receiveForwardRequest(sender *process, request *peerpb.ForwardRequest) {
+	if p.sim.hasDeltas() {
+		p.receiveEncodedRequest(sender, request)
+	} else {
+		p.submitToCore(p.prepareRequest(request))
+	}
+}
+
+func (p *process) submitToCore(request sequencer.Request) {
 	// Any request may be bulk. The choice draws no random number, and is the same for a duplicate.
 	isBulk := request.GetLastSequence()%4 == 0
-	p.voter.core.Forward(&voter.Submission{Request: p.prepareRequest(request), Size: request.SizeVT(), IsBulk: isBulk})
+	p.voter.core.Forward(&voter.Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk})
 }
 
 func (p *process) flushCore() {
@@ -146,12 +158,15 @@ func (p *process) flushCore() {
 	}
 	for _, envelope := range output.Messages {
 		s.checkMessage(p, envelope.Message)
-		batchSize := 0
+		batchSize, receive := 0, func(recipient *process) { recipient.receiveConsensusMessage(envelope.Message) }
 		if shipped, isAppend := envelope.Message.(*consensus.Append); isAppend {
 			batchSize = shipped.Batch.GetSize()
 			v.contacts.recordShipment(shipped)
+			if s.hasDeltas() {
+				receive = p.packAppend(envelope.Address, shipped)
+			}
 		}
-		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, batchSize, func(recipient *process) { recipient.receiveConsensusMessage(envelope.Message) })
+		s.sendOverLink(link{p.machine, s.findMachine(envelope.Address)}, batchSize, receive)
 	}
 	for _, refusal := range output.Refusals {
 		p.sendRefusal(refusal)
