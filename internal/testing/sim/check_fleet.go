@@ -44,6 +44,8 @@ type confirmation struct {
 	deadline time.Duration
 	// hadPrefixBound is true if the prefix had a bound at the start.
 	hadPrefixBound bool
+	// key, unless it is empty, selects the mirrors that count.
+	key string
 }
 
 func (s *simulation) startFleetChecker(seed uint64) {
@@ -83,9 +85,11 @@ func (p *process) startConfirmation() {
 		if result.Err != nil {
 			return
 		}
+		key, keys := p.sim.drawConfirmedKey()
+		target := roster.Target{Index: result.ReportIndex, Cursor: result.Cursor, AcceptsExpired: true, Keys: keys}
 		p.fleet.confirmations = append(p.fleet.confirmations, &confirmation{
-			Confirmation: roster.NewConfirmation(roster.Target{Index: result.ReportIndex, Cursor: result.Cursor, AcceptsExpired: true}, p.getPositions(), p.GetElapsed()),
-			index:        result.ReportIndex, deadline: p.sim.now + confirmationTimeout,
+			Confirmation: roster.NewConfirmation(target, p.getPositions(), p.GetElapsed()), key: key,
+			index: result.ReportIndex, deadline: p.sim.now + confirmationTimeout,
 			hadPrefixBound: len(roster.GetSettings(p.store.GetHead().State).PrefixBounds) > 0,
 		})
 	})
@@ -106,6 +110,7 @@ func (p *process) reviewConfirmation(c *confirmation) (hasEnded bool) {
 	s.result.Fleet.FencedConfirmationCount += min(len(result.Fenced), 1)
 	s.result.Fleet.ExpiredConfirmationCount += min(result.ExpiredCount, 1)
 	s.fleet.confirmedIndex = max(s.fleet.confirmedIndex, c.index)
+	s.recordMirrorConfirmation(c.key, c.index)
 	if c.hadPrefixBound && len(settings.PrefixBounds) > 0 {
 		s.fleet.prefixIndex = max(s.fleet.prefixIndex, c.index)
 	}

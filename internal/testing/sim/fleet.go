@@ -74,6 +74,7 @@ func (p *process) startFleetMember() error {
 	f.serving = servingstate.NewMachine(servingstate.Sources{Clock: p, Liveness: p.liveness, Member: f.Member})
 	p.fleet, f.aggregator = f, roster.NewAggregator(entry.MemberId)
 	s.addFleetMachine(p.machine)
+	p.startMirrorServer()
 	p.store.SetStateObserver(p.observeStateChanges)
 	if p.isVoter() {
 		p.scheduleStep(fleetHeartbeatInterval, p.runFleetWriter)
@@ -128,6 +129,7 @@ func (p *process) stepFleet() {
 	if _, isRegistered := f.GetLocation(head); isRegistered {
 		f.aggregator.SetPosition(head.Position, p.GetElapsed())
 	}
+	p.stepMirrorServer()
 	if report := f.aggregator.TakeReport(p.GetElapsed()); report != nil {
 		p.sendReport(report)
 	}

@@ -46,6 +46,8 @@ type process struct {
 
 	// fleet is nil unless the seed has FleetSeedBit.
 	fleet *fleetMember
+	// mirrorServer is nil unless the seed has MirrorSeedBit.
+	mirrorServer *mirrorServer
 	// voter is nil on a replica.
 	voter *voterState
 	// catchUpSource is nil until a voter first catches up.

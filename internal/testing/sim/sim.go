@@ -26,6 +26,7 @@ type Result struct {
 	Fingerprint uint64
 	Coverage    Coverage
 	Fleet       FleetCoverage
+	Mirrors     MirrorCoverage
 	Transitions TransitionCoverage
 	// LongestWriteOutage is the longest time between two saved writes under lasting faults.
 	LongestWriteOutage time.Duration
@@ -51,6 +52,7 @@ type simulation struct {
 	reverts  revertInjector
 	changes  voterChanges
 	fleet    fleetChecker
+	mirrors  mirrorChecker
 	// attempts holds every request that was submitted, by its tag in the journal.
 	attempts     attemptTable
 	requestCount int
@@ -110,6 +112,9 @@ func (s *simulation) runRandomFaults() {
 	if s.seed&RevertSeedBit != 0 {
 		s.scheduleReverts()
 	}
+	if s.seed&MirrorSeedBit != 0 {
+		s.startMirrors()
+	}
 	s.startCluster()
 	s.scheduleRequests()
 	s.scheduleFaults()
@@ -119,6 +124,7 @@ func (s *simulation) runRandomFaults() {
 	s.runUntil(s.scenario.faultDuration)
 	s.checkRecovery()
 	s.checkFleetRecovery()
+	s.checkMirrorRecovery()
 	if hasLastingFaults {
 		s.checkLastingFaults()
 	}
