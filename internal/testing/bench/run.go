@@ -45,6 +45,7 @@ type Settings struct {
 	// HeavyCertificates is own, shared or many. Empty means own.
 	HeavyCertificates string `json:",omitempty"`
 	FleetOptions
+	MirrorOptions
 	// NetworkOptions describes the emulated network. It is nil for nodes that are already running.
 	NetworkOptions *packetnet.Options `json:",omitempty"`
 	// DarkPath holds the two regions whose path the scenario main-dark interrupts.

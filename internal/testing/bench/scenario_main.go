@@ -41,6 +41,11 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	if err := run.Import(ctx); err != nil {
 		return err
 	}
+	mirrors := mirrorFleet{run: run}
+	defer mirrors.stopWorkers()
+	if err := mirrors.startMirrors(ctx); err != nil {
+		return err
+	}
 	deepest, err := run.connectDeepest(ctx)
 	for _, gateway := range deepest {
 		defer gateway.Client.Close()
@@ -73,9 +78,15 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	if err != nil {
 		return err
 	}
+	if err := mirrors.addUsageFigures(); err != nil {
+		return err
+	}
 	load.Stop()
 
 	if err := run.FinishObservers(ctx, observers); err != nil {
+		return err
+	}
+	if err := mirrors.finishMirrors(load.MeasuredFrom); err != nil {
 		return err
 	}
 	if err := fleet.verifyJoiners(ctx); err != nil {

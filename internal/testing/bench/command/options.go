@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/topology"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -50,6 +51,7 @@ type options struct {
 	caseNames                       []string
 	scale                           float64
 	fleet                           bench.FleetOptions
+	mirrors                         bench.MirrorOptions
 	network                         packetnet.Options
 	isPlaintext, savesProfiles      bool
 	lossPercents                    []float64
@@ -77,6 +79,9 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.peerTimeout, "peer-timeout", 5*time.Minute, "time after which a run of etcd or nats is reported as failed")
 	flags.IntVar(&o.watcherCount, "watchers", 0, "watchers on each replica in the fleet scenario, or in all in watch-fanout")
 	flags.StringToIntVar(&o.replicaCounts, "replicas", nil, "replicas that the main and confirm scenarios add to a local cluster, such as ap-south=100,eu-west=20")
+	flags.IntVar(&o.mirrors.MirrorCount, "mirrors", 0, "mirrors in the main job, each with its own certificate and connection; on etcd, clients that list and watch")
+	flags.IntVar(&o.mirrors.MirrorPrefixCount, "mirror-prefixes", 0, "services whose keys each mirror holds, of 40,000 (default: 2 to 10)")
+	flags.StringSliceVar(&o.mirrors.MirrorRegions, "mirror-regions", nil, "regions that have the mirrors (default: all)")
 	flags.StringSliceVar(&o.caseNames, "cases", nil, "cases of the fairness scenario (default: all of "+strings.Join(heavy.ListCaseNames(), ", ")+")")
 	flags.StringVar(&o.heavyCertificates, "heavy-certificates", "", "of the fairness scenario's heavy client: own (default), shared with the other clients of its node, or many, one for each connection")
 	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of the fairness scenario (default 1)")
@@ -121,6 +126,11 @@ func (o options) buildPlan(scenarioPatterns []string) (_ *plan, err error) {
 	for _, region := range o.darkPath {
 		if err := o.topology.CheckRegion(region); err != nil {
 			return nil, fmt.Errorf("--dark-path: %w", err)
+		}
+	}
+	for _, region := range o.mirrors.MirrorRegions {
+		if err := o.topology.CheckRegion(region); err != nil {
+			return nil, fmt.Errorf("--mirror-regions: %w", err)
 		}
 	}
 	plan := &plan{options: o}
@@ -174,6 +184,10 @@ func (o *options) validateFlags() error {
 		return errors.New("--tls-region-certs needs --tls-ca, --tls-cert and --tls-key")
 	case o.manifestPath != "" && (o.network.String() != "" || o.lossPercents != nil):
 		return errors.New("the flags of the emulated network, such as --loss, do not apply to a --cluster")
+	case o.mirrors.MirrorCount < 0 || o.mirrors.MirrorCount > 0 && slices.Contains(o.systemNames, "nats"):
+		return fmt.Errorf("--mirrors is %d; expected at least 0, and 0 for nats", o.mirrors.MirrorCount)
+	case o.mirrors.MirrorPrefixCount < 0 || o.mirrors.MirrorPrefixCount > client.MaxMirrorPrefixCount:
+		return fmt.Errorf("--mirror-prefixes is %d; expected 1 to %d", o.mirrors.MirrorPrefixCount, client.MaxMirrorPrefixCount)
 	case o.watchesSample && slices.Contains(o.systemNames, "nats"):
 		return errors.New("--watch-sample does not support nats")
 	case o.failedNodeNames != nil && (o.manifestPath == "" || o.startTime.IsZero()):

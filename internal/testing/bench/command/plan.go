@@ -54,7 +54,7 @@ func (p *plan) executeRuns(ctx context.Context, output io.Writer) error {
 func (p *plan) executeRates(ctx context.Context, output io.Writer, scenario bench.Scenario, system bench.System, network *packetnet.Options, seed uint64) error {
 	for _, rate := range scenario.Rates {
 		settings := bench.Settings{
-			FleetOptions: p.fleet, WatcherCount: p.watcherCount, ReplicaCounts: p.replicaCounts,
+			FleetOptions: p.fleet, MirrorOptions: p.mirrors, WatcherCount: p.watcherCount, ReplicaCounts: p.replicaCounts,
 			CaseNames: p.caseNames, Scale: p.scale, HeavyCertificates: p.heavyCertificates,
 			Dataset: scenario.Dataset, Rate: rate, Duration: scenario.Duration,
 			JoinInterval: p.joinInterval, SettleTimeout: p.settleTimeout, Topology: p.topology, Directory: p.directory,

@@ -43,6 +43,6 @@ func NewRoot() *cobra.Command {
 		},
 	}
 	options.addFlags(root.Flags())
-	root.AddCommand(append(newResultCommands(), newHardwareCommand(), newHeavyClientCommand())...)
+	root.AddCommand(append(newResultCommands(), newHardwareCommand(), newHeavyClientCommand(), newMirrorWorkerCommand())...)
 	return root
 }

@@ -32,7 +32,9 @@ func NewZipf(keyCount int) *Zipf {
 // DrawKeyIndex returns a random key index. The frequent keys are scattered over the index range,
 // so that they are not adjacent in an imported journal.
 func (z *Zipf) DrawKeyIndex(random *rand.Rand) uint32 {
-	keyCount := len(z.cumulativeWeights)
-	rank := sort.SearchFloat64s(z.cumulativeWeights, random.Float64()*z.cumulativeWeights[keyCount-1])
-	return uint32(uint64(rank) * scatterPrime % uint64(keyCount))
+	return z.getKeyIndex(sort.SearchFloat64s(z.cumulativeWeights, random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1]))
+}
+
+func (z *Zipf) getKeyIndex(rank int) uint32 {
+	return uint32(uint64(rank) * scatterPrime % uint64(len(z.cumulativeWeights)))
 }
