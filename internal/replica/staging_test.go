@@ -63,9 +63,11 @@ func TestReturningRegionServesOnlyCompleteStates(t *testing.T) {
 }
 
 func TestStagingStartsOverIfTheJournalIsTrimmedPastItsIndex(t *testing.T) {
-	r := startReturningRegion(t, shortRetention, 1, 8<<20)
-	getStagedCursor := func() uint64 { return r.replicas[0].getHead().CopyTarget.StagedCursor }
-	r.waitUntil("an index is staged", func() bool { return getStagedCursor() != 0 })
+	retention := shortRetention
+	retention.MaxChanges = 50 // The source's pin yields at twice that.
+	r := startReturningRegion(t, retention, 1, 8<<20)
+	replica := r.replicas[0]
+	r.waitUntil("an index is staged", func() bool { return replica.getHead().CopyTarget.StagedCursor != 0 })
 	r.putKeys(largeKeyCount, largeValueSize/4)
 	r.waitForSwitch()
 }

@@ -4,11 +4,15 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
 const (
 	// readPinInterval is the least time for which RetainCursor holds.
 	readPinInterval = 30 * time.Second
+	// subscriberPinInterval is the same for ReadSubscribedBatches.
+	subscriberPinInterval = 5 * time.Second
 	// readPinFactor is how far a read may stretch MaxChanges and MaxAge. With the
 	// defaults it gives a list 200 s at 20,000 writes/s, as pinRetentionFactor does for MaxBytes.
 	readPinFactor = 4
@@ -25,10 +29,24 @@ type readPin struct {
 
 // RetainCursor keeps the state at cursor for the next step of a long read. It yields at a multiple of the retention limits (I10).
 func (s *state) RetainCursor(cursor uint64) {
-	number := s.options.Clock.GetElapsed() / readPinInterval
-	s.readPin.mutex.Lock()
-	defer s.readPin.mutex.Unlock()
-	if interval, endTime := &s.readPin.intervals[number%2], (number+2)*readPinInterval; interval.endTime != endTime || cursor < interval.cursor {
+	s.readPin.addCursor(cursor, s.options.Clock.GetElapsed(), readPinInterval)
+}
+
+// ReadSubscribedBatches is ReadBatches for another node. While that keeps reading a backlog, as during an
+// import, the backlog is retained within the same limits as for RetainCursor.
+func (r *journalReader) ReadSubscribedBatches(afterIndex uint64, maxBytes int) ([]batch.Batch, error) {
+	batches, err := r.ReadBatches(afterIndex, maxBytes)
+	if len(batches) > 0 && afterIndex+uint64(len(batches)) < r.GetHead().Index {
+		r.subscriberPin.addCursor(batches[0].GetPreviousCursor(), r.options.Clock.GetElapsed(), subscriberPinInterval)
+	}
+	return batches, err
+}
+
+func (p *readPin) addCursor(cursor uint64, now, duration time.Duration) {
+	number := now / duration
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if interval, endTime := &p.intervals[number%2], (number+2)*duration; interval.endTime != endTime || cursor < interval.cursor {
 		interval.endTime, interval.cursor = endTime, cursor
 	}
 }

@@ -23,11 +23,12 @@ type state struct {
 	head    atomic.Pointer[Head]
 	changed syncutil.Signal
 	// batchSignals is a ring that is addressed by batch index.
-	batchSignals [32]syncutil.Signal
-	readPin      readPin
-	archivePin   archivePin
-	valueCache   valueCache
-	deltaCache   deltaCache
+	batchSignals  [32]syncutil.Signal
+	readPin       readPin
+	subscriberPin readPin
+	archivePin    archivePin
+	valueCache    valueCache
+	deltaCache    deltaCache
 	// closed is set under the mutex of every role that writes.
 	closed atomic.Bool
 

@@ -88,7 +88,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 		return age >= retention.MinAge
 	case localAge < retention.MinAge && (!oldest.isReplayed || age <= retention.MaxAge): // An earlier process has served a replayed batch.
 		return false
-	case oldest.position.Cursor > t.readPin.getCursor(now):
+	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now)):
 		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)
 	case oldest.position.Index > pinnedIndex:
 		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)

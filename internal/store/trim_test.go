@@ -142,3 +142,29 @@ func TestRestartDoesNotUndoAPurge(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfASubscriberIsRetainedWhileItReads(t *testing.T) {
+	f := newFixture(t, newModel(1))
+	applyPuts := func(count int) {
+		for range count {
+			require.NoError(t, f.Apply(f.model.appendPut("key/0", "value")))
+		}
+		f.maintainUntilIdle()
+	}
+	applyPuts(10)
+	for afterIndex := range uint64(20) { // The backlog grows to 100 changes, where the limit is 40.
+		batches, err := f.ReadSubscribedBatches(afterIndex, 0)
+		require.NoError(t, err)
+		require.Len(t, batches, 1)
+		f.clock.Advance(2 * time.Second)
+		applyPuts(3)
+	}
+	f.clock.Advance(10 * time.Second)
+	f.maintainUntilIdle()
+	require.Equal(t, f.GetHead().Index-20, f.GetHead().TrimIndex, "a subscriber that has stopped retains nothing")
+
+	_, err := f.ReadSubscribedBatches(f.GetHead().TrimIndex, 0)
+	require.NoError(t, err)
+	applyPuts(200)
+	require.InDelta(t, 80, f.GetHead().Index-f.GetHead().TrimIndex, 1, "the pin yields at four times the limit")
+}

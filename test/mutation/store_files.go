@@ -14,4 +14,29 @@ var storeFileMutations = []mutation{
 		[]edit{{"store/chunk/key_decoder.go", "bytes.Compare(keys.firstKey, d.lastKey) <= 0", "false"}},
 		"store/chunk.TestParallelDecodingRejectsChunksWhoseKeysOverlap",
 	},
+	{
+		"staging: compact and remove files while an index is staged",
+		[]edit{{"store/plan.go", "if p.staged != nil {", "if false {"}, {"store/checkpoint.go", "candidate.liveBytes == 0 && p.staged == nil", "candidate.liveBytes == 0"}},
+		"store.TestStagedIndexIsInvisibleUntilItIsCommittedWithAllValues",
+	},
+	{
+		"staging: let a required checkpoint remove the staged values",
+		[]edit{{"store/checkpoint.go", "candidate.liveBytes == 0 && p.staged == nil", "candidate.liveBytes == 0"}},
+		"store.TestRequiredCheckpointKeepsTheValuesOfAStagedIndex",
+	},
+	{
+		"staging: commit an index that is no longer staged",
+		[]edit{{"store/install.go", "isStaged && snapshot.Index != s.staged", "false"}},
+		"store.TestNewerStagedIndexKeepsTheValuesOfTheEarlierOne",
+	},
+	{
+		"staging: stay stale although the node refuses reads",
+		[]edit{{"replica/staging.go", "missingCount > 0 && n.servesAllKeys() &&", "missingCount > 0 &&"}},
+		"replica.TestReplicaThatRefusesReadsSwitchesAtOnce",
+	},
+	{
+		"copy: store a value that neither end has verified",
+		[]edit{{"store/fill.go", "err := f.values.verifyStored(record.Value, &expected.Revision);", "err := error(nil);"}},
+		"replica/snapshot.TestCopyRefusesACorruptValueAndItsSourceFindsIt",
+	},
 }

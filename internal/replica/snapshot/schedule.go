@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -110,19 +111,22 @@ func (s *Schedule) AssignPartition(now time.Duration) (Assignment, bool) {
 	if len(s.partitions) == 0 {
 		return Assignment{}, false
 	}
-	offset := s.random.IntN(len(s.partitions))
 	sources, preferredTier, hasCompleteSource := s.listUsableSources(now)
+	otherRelay := s.findOtherRelay()
 	for _, source := range sources {
 		// Voters that each lack some values must still be able to complete each other.
 		ignoresRanges := source.status.IsVoter && !hasCompleteSource
 		isPreferred := source.getTier(s.self.Region) <= preferredTier
-		for index := range s.partitions {
-			partition := s.partitions[(offset+index)%len(s.partitions)]
+		isShared := source.status.IsVoter && otherRelay != nil
+		for partition := range s.orderPartitions(isShared, otherRelay) {
 			if now >= partition.retryAt {
 				partition.lackedBy = nil
 			}
-			if partition.state == partitionPending && (isPreferred || len(partition.lackedBy) > 0) &&
-				source.mayHavePartition(partition) && (ignoresRanges || source.offersPartition(partition)) {
+			isNeeded := partition.state == partitionPending && (isPreferred || len(partition.lackedBy) > 0)
+			if !isNeeded || isShared && otherRelay.mayHavePartition(partition) && otherRelay.offersPartition(partition) {
+				continue
+			}
+			if source.mayHavePartition(partition) && (ignoresRanges || source.offersPartition(partition)) {
 				partition.state = partitionRequesting
 				source.activeCount++
 				return Assignment{Partition: partition, Peer: source.peer, source: source}, true
@@ -130,6 +134,39 @@ func (s *Schedule) AssignPartition(now time.Duration) (Assignment, bool) {
 		}
 	}
 	return Assignment{}, false
+}
+
+// findOtherRelay returns nil unless exactly one source is a replica directly below a voter.
+func (s *Schedule) findOtherRelay() (relay *source) {
+	for _, source := range s.sources {
+		if source.status.HasData() && !source.status.IsVoter && len(source.status.Path) == 1 {
+			if relay != nil {
+				return nil
+			}
+			relay = source
+		}
+	}
+	return relay
+}
+
+// orderPartitions starts at a random partition. But if the region's two relays share a copy
+// from the voters, they start at opposite ends, so that only the partitions where they meet cross twice.
+func (s *Schedule) orderPartitions(isShared bool, otherRelay *source) iter.Seq[*Partition] {
+	count := len(s.partitions)
+	offset, step := s.random.IntN(count), 1
+	switch {
+	case isShared && s.self.Address < otherRelay.peer.Address:
+		offset = 0
+	case isShared:
+		offset, step = 2*count-1, -1
+	}
+	return func(yield func(*Partition) bool) {
+		for index := range count {
+			if !yield(s.partitions[(offset+step*index)%count]) {
+				return
+			}
+		}
+	}
 }
 
 // LimitRequest returns the first of references, as many as the assignment's next request may hold.

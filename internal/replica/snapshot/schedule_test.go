@@ -143,3 +143,36 @@ func TestFiftyJoinersShareOneSource(t *testing.T) {
 		}
 	}
 }
+
+// In this model a partition takes five rounds from the voter, and one from the other relay.
+func TestTwoRelaysTakeEachPartitionAcrossRegionsOnce(t *testing.T) {
+	const partitionCount = 400
+	type transfer struct {
+		schedule   *Schedule
+		assignment Assignment
+	}
+	random, voter := rand.New(rand.NewPCG(1, 1)), newCompleteStatus("voter", "remote", true)
+	schedules := []*Schedule{newTestSchedule("a", partitionCount, random), newTestSchedule("b", partitionCount, random)}
+	transfersByEnd, remoteCount := map[int][]transfer{}, 0
+	for round := 0; !schedules[0].IsDone() || !schedules[1].IsDone(); round++ {
+		require.Less(t, round, 2*partitionCount)
+		for _, ended := range transfersByEnd[round] {
+			ended.schedule.FinishPartition(ended.assignment, OutcomeCopied, 0)
+		}
+		for index, schedule := range schedules {
+			other := newCompleteStatus(schedules[1-index].self.Address, testRegion, false)
+			other.Head.Cursor, other.StagedCursor = 0, voter.Head.Cursor
+			other.Path, other.MissingRanges = []*peerpb.Peer{voter.Peer}, schedules[1-index].GetMissingRanges()
+			runProbeRound(schedule, []*peerpb.NodeStatus{voter, other})
+			for assignment, isAssigned := schedule.AssignPartition(0); isAssigned; assignment, isAssigned = schedule.AssignPartition(0) {
+				schedule.ObserveResponse(assignment, &peerpb.ReadValuesResponse{}, time.Millisecond)
+				endRound := round + 1
+				if assignment.Peer == voter.Peer {
+					endRound, remoteCount = round+5, remoteCount+1
+				}
+				transfersByEnd[endRound] = append(transfersByEnd[endRound], transfer{schedule, assignment})
+			}
+		}
+	}
+	require.LessOrEqual(t, remoteCount, partitionCount+2*copyWorkerCount)
+}

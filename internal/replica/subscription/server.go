@@ -130,7 +130,7 @@ func (s *Server) ReadGroup(first uint64, acceptsDeltas bool) (*peerpb.BatchGroup
 	if len(group.Batches) > 0 {
 		return group, nil
 	}
-	batches, err := s.Reader.ReadBatches(first-1, maxGroupSize)
+	batches, err := s.Reader.ReadSubscribedBatches(first-1, maxGroupSize)
 	if errors.Is(err, store.ErrTrimmed) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	}
