@@ -13,17 +13,21 @@ OVERLOAD_TESTS := WithinAMemoryCap|TestIdleConnectionsLeaveAVoterItsDescriptors
 GENERATED_FILES = $(shell find api internal -name '*.pb*.go')
 
 .NOTPARALLEL:
-.PHONY: build build-race build-tests test test-parallel test-quiet test-processes test-race lint generate check-generated
+.PHONY: build build-race build-tests test test-models test-parallel test-quiet test-processes test-race lint generate check-generated
 
 build:
 	go build -o bin/ ./cmd/...
 
 # The numbers are the cores that each group needs to run beside the others.
 test:
-	@scripts/run-side-by-side test-parallel:14 test-processes:12 test-quiet:6
+	@scripts/run-side-by-side test-models:6 test-parallel:8 test-processes:12 test-quiet:6
+
+# These have no time bounds, and would take every core from the tests that do.
+test-models:
+	@go test -timeout 30m $(filter $(SEQUENTIAL_PACKAGES),$(PARALLEL_PACKAGES))
 
 test-parallel:
-	@go test -timeout 30m $(PARALLEL_PACKAGES)
+	@go test -timeout 30m -p 4 -parallel 4 $(RACE_PACKAGES)
 
 test-quiet:
 	go test -p 1 $(filter-out ./test,$(QUIET_PACKAGES))
