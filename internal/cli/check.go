@@ -30,7 +30,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Run a workload and check every answer against the promises",
-		Long: `Send writes, reads and watches to every endpoint, record all requests and responses,
+		Long: `Send writes, reads and watches to every endpoint, read mirrors of the keys, record it all,
 and check the record against each promise. Nodes may fail meanwhile, if they recover
 before the end. The run writes only under a new prefix inside tidemark-check/, and
 deletes those keys if all checks pass. The exit status is 1 if a promise was violated.`,
@@ -42,6 +42,7 @@ deletes those keys if all checks pass. The exit status is 1 if a promise was vio
 	flags.DurationVar(&o.recoveryTimeout, "recovery-timeout", time.Minute, "time for all nodes to catch up after the workload")
 	flags.IntVar(&o.workload.WriterCount, "writers", 100, "`number` of clients that write random keys")
 	flags.IntVar(&o.workload.CounterClientCount, "counter-clients", 20, "`number` of clients that race on ten counters")
+	flags.IntVar(&o.workload.MirrorCount, "mirrors", 12, "`number` of mirrors, each of a few of the keys")
 	flags.IntVar(&o.workload.ValueSize, "value-size", 256, "size of each value in `bytes`")
 	flags.Uint64Var(&o.workload.Seed, "seed", 0, "seed of the workload and the faults (default: random)")
 	flags.BoolVar(&o.workload.IsExclusive, "exclusive", false, "nobody else writes, so also check that no cursor is skipped; leaves out locks and increments")

@@ -280,6 +280,7 @@ func TestRestoredClusterReplacesTheStateAndItsLeases(t *testing.T) {
 	first.endStream(errUnavailable)
 	restored = pinned.waitForStream()
 	restored.sendResponse(newRestoredSnapshot(restored, 1000))
+	require.Contains(t, pinned.state.GetStaleReason(pinned.now), ErrClusterChanged.Error())
 	pinned.now += testLease
 	pinned.requireError("allow/a", ErrClusterChanged)
 }

@@ -101,9 +101,11 @@ func (m *Machine) retireStreams(now time.Duration) {
 // recordFailure schedules the next attempt after s has failed, and explains the reads that then fail or are stale.
 func (m *Machine) recordFailure(s *stream, err error, now time.Duration) {
 	hasCommittedStream := slices.ContainsFunc(m.streams, func(other *stream) bool { return other.position != nil })
+	if !hasCommittedStream {
+		// The next node will not report a stale period that the mirror misses meanwhile.
+		m.state.staleReason = fmt.Sprint("the mirror has no stream: ", err)
+	}
 	if s.position != nil && !hasCommittedStream {
-		// The next node will not report a stale period that this one has missed.
-		m.state.staleReason = fmt.Sprint("the mirror has lost its stream: ", err)
 		m.nextAttemptTime = now + drawDuration(m.options.Random, maxReconnectDelay)
 	}
 	if len(m.streams) == 0 {

@@ -1,4 +1,5 @@
-// A mirror with one stream at a time. It copies every value again for each stream, and takes no deltas.
+// A mirror after docs/subscribe-protocol.md, with one stream at a time.
+// It copies every value again for each stream, and takes no deltas.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ChannelCredentials, Client, type ClientDuplexStream, type ServiceError, status } from "@grpc/grpc-js";
 import {
@@ -125,6 +126,10 @@ export class Mirror {
         }
         liveTime = response.staleReason === "" ? readClock() : liveTime;
         if (response.denial !== "") {
+          if (applied !== undefined) {
+            // A node that lacks the withdrawal must not accept the next stream.
+            this.state.position = { cursor: applied.cursor, index: response.denialIndex };
+          }
           this.surrenderLease(`permission denied: ${response.denial}`);
         } else if (response.moveReason !== "" || readClock() - liveTime > staleTimeoutMs) {
           return; // The lease is not surrendered, so it covers the reads until the next stream has its own.

@@ -59,6 +59,7 @@ export interface SubscribeResponse {
   acknowledge: boolean;
   moveReason: string;
   denial: string;
+  denialIndex: string;
 }
 
 const protoPath = fileURLToPath(new URL("../../../api/tidemark.proto", import.meta.url));
