@@ -129,3 +129,70 @@ So it is a regression, and the suspects are the third congestion controller and 
 quieter and did not run the unchanged build. Both us-west voters share one path, while the quorum runs through eu-west, so nothing slows the writer when that path falls behind.
 
 [K286](bugs/K286-slow-region-refuses-writes.md) traces how such a lag becomes a refusal.
+
+## Following the measured capacity
+
+The sections above describe the earlier design. This one replaces its fixed sizes and rates.
+
+### Problem
+With records of 15 KiB, throughput fell from 8,000 to 4,100 writes/s as the offered load rose, on idle cores. Four constants met there:
+
+| Constant | Effect |
+|---|---|
+| A client is bulk from 8 MiB pending | 50 MB/s for 270 ms is 13.5 MB, so an ordinary client became bulk. Its pending bytes then stayed above the threshold |
+| The pacer starts at 12 MB/s, cuts 10% at each queue of 6 ms, and regrows from 0.1% | A busy processor causes such a queue several times a second, so the rate stayed at its floor |
+| The bulk window is at least 4.5 MiB, and live writes have none | A backlog was in flight, where no write can be refused |
+| A client may hold 128 MiB | At 9 MB/s that is 15 s, so 13% of the accepted writes ended as unknown |
+
+### Design
+**Each node has a window for each class** (`forward.sendWindow`), in the manner of FAST TCP. Each result moves it toward the measured rate times the base latency plus a tolerated queue.
+Only latency is measured, so processor time counts like bytes. That matters because a delta shrinks an edit's bytes fifty-fold, and not its cost.
+
+- The tolerated queue is 150 ms at 50 MB/s, and inversely proportional to the root of the rate. Nodes that share a queue then converge on equal rates.
+- The base latency shows only without a queue. Every 5 s of the journal's uptime, all nodes with a standing queue drain it together.
+- A client is bulk while it has more pending than the live window plus the bulk bytes that are in no queue. That threshold grows with its throughput.
+
+**The backlog waits on the node, in a fair queue, and is refused there** after 500 ms. A burst or an import builds a backlog too, and did not fail before. So a node refuses early only while its pending bytes keep growing.
+The queue now charges a client when an item is served. With the earlier finish tags, refused writes would have counted, and the heavier of two clients would have starved.
+
+**The pacer has no floor and no initial rate.** It sets no limit until a queue has lasted for 300 ms, and then starts from the delivery rate. A shorter queue lowers the rate only while it lasts.
+Bulk writes get at least 1.5 times the heaviest node's live rate. A delay that pacing does not shorten within a second becomes the base.
+
+**Regions** (K286). Voters and relays report their applied index every 100 ms, on a stream of their own. A second instance of the pacer follows the best node of the region that is furthest behind.
+
+### What was tried
+All figures are from `sim.TestOverload*`, `TestImport*` and `TestPeak*`, which are deterministic.
+
+| Attempt | Result |
+|---|---|
+| Pacing only bulk writes for a slow region | At three times that region's rate the others never became bulk, and it got 3% of an equal share. It now limits all writes if two or more of its nodes keep falling behind: 79-96% |
+| A pacer that starts at the live rate plus 12 MB/s, and grows by 8% | After a step to 250 MB/s beside a light client, p99 was still 480 ms in the third second, with refusals. Without an initial limit it is 9 ms |
+| Lowering the capacity at every queue | An import beside delays of up to 40 ms in a third of the syncs got 43 of 125 MB/s. Requiring 300 ms, with the change above, gave 74, and growth that accelerates by a factor gave 83 |
+| That growth without a bound | A region's tolerance hid the queue until the rate was 2.5 times its capacity, and 5 s then saved 74%. The capacity now stays within 1.2 times the recent delivery rate |
+| Progress reports on the live stream | A report that waits behind a write looks like a lag. After a narrow link had ended, the rate stayed at 7 of 125 MB/s |
+| A region's lag relative to the best region | Measurements of different ages showed a lag whenever a common queue ended. It is now the time since the writer applied the batch |
+| A probe of fixed length, with 90% of the pipe | 90-96% of the capacity, and under an archive's throttle 75%. A probe now lasts until the queue is empty, with 95%: 97-100%, measured together with the change of the pacer's start |
+| Refusing every write that has waited for 10 s | A real import on a starved machine failed, although its writes had 5 s left. The limit now follows the latency |
+
+Rejected on paper:
+
+- **A fixed total latency instead of a base.** The nearest region would take the queue's whole allowance, and the farthest would starve.
+- **Refusing on arrival.** It would save the encoding of about half of the excess, or about 0.6 cores at 60,000 writes/s. By the age of the queue it oscillates, and by size it needs a rate for each client.
+- **Replacing the archive's throttle.** Its input is a backlog on disk of minutes, not a latency, and it must also bound light clients. It stays as one more limit at the writer, and the nodes' windows follow it like any other.
+- **Removing the writer's window.** Nodes of format 3 have no window for live writes, and hundreds of nodes can each start with 8 MiB.
+
+So this removes four constants and the half window, but not a mechanism. The product has about 690 lines more.
+
+### Costs
+- The first second of an import is not paced, and delays other writes by up to the node's tolerated queue.
+- Beside a paced import, the other writes' p99 in simulation is 44-50 ms, and was about 40. On a link of 10 MB/s it is 63 ms, and was 360.
+- A route that becomes over 150 ms longer passes for a queue for up to 10 s. A node that forwards 50 MB/s refuses some writes meanwhile.
+
+### Replaced tests
+| Removed | Successor |
+|---|---|
+| `TestWindowHoldsBulkWritesFirstAndOpensWhenBatchesAreApplied` | `TestWindowHoldsAllWritesAndOpensWhenBatchesAreApplied`; the half window is gone |
+| `TestPacerSetsNoLimitWhileNoOtherClientWrites` | `TestPacerLimitsOnlyAfterALastingQueueAndWhileOthersWrite` |
+| `TestBulkWindowMeasuresTheLatencyAnewOnlyAfterItWasEmpty` | The probe, in `sim.TestOverloadOfAThrottledWriterLeavesNoWriteUnknown` |
+
+The earlier `sim.TestLoad*` tests are unchanged. Their gateways do not call `ShedLoad`, so `TestLoadWaitsInFrontOfTheJournalOnANarrowLink` still requires every write of a twofold overload to be saved.
