@@ -142,7 +142,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 
 	n.forwarder = forward.New(forward.Options{
 		Store: n.store.Reader, Network: n.newMemberNetwork(), Clock: n.clock, Logger: n.logger,
-		GetExpectedWriter: n.replica.GetSeedWriter,
+		GetExpectedWriter: n.replica.GetSeedWriter, FeedsRegion: n.feedsRegion,
 	})
 	n.roster = n.buildRosterAgent(entry)
 	n.history = history.NewFetcher(n.store.Reader, n.newMemberNetwork(), n.identity.Address)

@@ -137,3 +137,9 @@ func OpenReplica(settings *config.Replica, environment Environment) (*Node, erro
 	}
 	return n, nil
 }
+
+// feedsRegion reports whether the journal enters the node's region through it.
+func (n *Node) feedsRegion() bool {
+	_, isRelay := n.replica.GetParents()
+	return isRelay || n.voter != nil
+}

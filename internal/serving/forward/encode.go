@@ -38,7 +38,7 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	if encoded := request.encoded; len(encoded.values) > 0 {
 		write.Kind, write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: encoded.transaction}, encoded.values
 	}
-	return &pendingRequest{Request: request, write: write, callback: callback, size: plainSize}
+	return &pendingRequest{Request: request, write: write, callback: callback, size: plainSize, mayBeDeferred: mayBeDeferred(request.Transaction)}
 }
 
 // newCloseRequest returns a new message, because a sender may still be encoding write.

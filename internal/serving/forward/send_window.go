@@ -2,7 +2,10 @@ package forward
 
 import (
 	"math"
+	"slices"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/model/txn"
 )
 
 const (
@@ -89,6 +92,9 @@ func (w *sendWindow) setInFlight(pending *pendingRequest, isInFlight bool) {
 
 // recordSend keeps the record of an earlier send, because a result may answer any copy.
 func (w *sendWindow) recordSend(pending *pendingRequest, now time.Duration) {
+	if pending.mayBeDeferred && pending.class == liveClass {
+		return // It waits at the writer and not on the path, so it must neither fill nor shrink the other clients' window (I12).
+	}
 	if w.isDraining {
 		w.isDraining, w.probeEndTime = false, now+probeDuration
 	}
@@ -126,6 +132,17 @@ func (w *sendWindow) recordResult(pending *pendingRequest, path *pathState, now 
 	w.size = max(w.size+windowGain*weight*(desiredSize-w.size), minWindowSize)
 	w.pipeSize += weight * (rate*baseLatency.Seconds() - w.pipeSize)
 	w.hasStandingQueue = queueDelay > toleratedDelay/2
+}
+
+// mayBeDeferred reports whether the writer may have to read ranges or values for transaction, which later writes then pass.
+func mayBeDeferred(transaction *txn.Transaction) bool {
+	return slices.ContainsFunc(transaction.GetConditions(), func(condition *txn.Condition) bool {
+		return len(condition.End) > 0 || condition.Field == txn.Field_FIELD_VALUE
+	}) || slices.ContainsFunc(transaction.GetThen(), needsRead) || slices.ContainsFunc(transaction.GetElse(), needsRead)
+}
+
+func needsRead(operation *txn.Operation) bool {
+	return len(operation.End) > 0 || operation.KeepValue || operation.Kind == txn.Kind_KIND_INCREMENT || operation.Nested != nil && mayBeDeferred(operation.Nested)
 }
 
 // isOverdue reports whether pending may be lost. One that waits behind requests whose results still arrive is not.

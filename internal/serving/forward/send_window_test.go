@@ -1,11 +1,14 @@
 package forward
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -60,6 +63,19 @@ func TestBulkWritesInFlightFollowWhatWasSavedRecently(t *testing.T) {
 	session.ResendAll()
 	_, size = takeAllMessages(session, bulkClass)
 	require.Greater(t, size, initialWindowSize)
+}
+
+func TestTransactionsThatWaitForScansLeaveTheLiveWindowOpen(t *testing.T) {
+	session, scan := NewSession(1), txn.New(txn.NewPut([]byte("key"), make([]byte, importValueSize)))
+	scan.Conditions = []*txn.Condition{txn.NewUnchangedCondition(kv.Range{Key: []byte("a"), End: []byte("z")}, 1, 0)}
+	for index := range 2 * initialWindowSize / importValueSize {
+		session.Submit(Request{Transaction: scan, Client: identity.Client{Name: strconv.Itoa(index % 4)}}, func(Result) {}, 0)
+	}
+	takeAllMessages(session, liveClass)
+	sequence := session.Submit(Request{Transaction: put}, func(Result) {}, 0)
+	messages, _ := takeAllMessages(session, liveClass)
+	require.Len(t, messages, 1)
+	require.Equal(t, sequence, messages[0].Writes[0].Sequence)
 }
 
 func TestWriteBehindArrivingResultsIsNotResent(t *testing.T) {

@@ -84,8 +84,9 @@ type pendingRequest struct {
 	sendTime  time.Duration
 	isQueued  bool
 	// isInFlight is true while the request counts toward its sendWindow.
-	isInFlight bool
-	flight     flightRecord
+	isInFlight    bool
+	flight        flightRecord
+	mayBeDeferred bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
 	// isAnswered is true once the caller has its result.
