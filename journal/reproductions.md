@@ -1,44 +1,35 @@
-# The original cases, run on the fixed code
+# The testers' reproductions, after the redesigns
 
-Independent model testers showed K6, K7, K20, K28 and K44-K148 on f9fbdff with 135 cases on real processes. Each has a control without the trigger.
+Independent model testers left 149 cases for the bugs up to K374, which run real processes. Format version 4 removed features that some of them need, so all were run again on 9fe1fb5.
 
-## Results
+136 passed unchanged. The two cases of K368 failed, and pass with [its fix](bugs/K368-host-name-with-several-addresses.md). [K369](bugs/K369-proxy-gets-http1.md) fails, and is still open.
+The other ten cannot finish their setup:
 
-| Run | Commit | Result |
+| Case | Needs | Replacement |
 |---|---|---|
-| The cases, 9 at a time on 11 cores of a busy machine | b336c5a | 134 of 135 pass. K136's `--outbound` case showed [K359](bugs/K359-no-leader-is-late-after-a-change-of-upstream.md) |
-| The controls, 10 at a time on those cores | b336c5a | 135 of 135 pass |
-| The scripts of K35 to K39, on 9 cores | 854e9e2 | 36 of 37 pass. The large deletes changed the writer in one of four rounds, which is K37 |
-| F1, three times on 6 cores | 5d4468e | All pass, with stale notices within 0.46, 0.78 and 1.63 s. The CPUs allowed 2,900 to 5,700 of the 20,000 writes/s, and only the third run had joiners' watches open at the fault |
-| F2, on 6 cores | 5d4468e | It passes: 4,118 saved increments, all in the journal |
-| F3, on 6 cores | 5d4468e | The first run was stopped at a memory limit of 50 GiB, with 27 of 30 GB copied. The second joined in 120 s under 20,000 writes/s, with every record right |
+| K20 | `--start-cursor` beside a right clock | `backup.TestStartCursorFlagReplacesOnlyAClockThatIsBehind` |
+| K50, K51 | A client's write under a migrated prefix | `migration.TestOtherClientsCannotWriteUnderThePrefixUntilTheMigrationIsFinished` |
+| K64, K65, K66 | This release beside nodes in format version 1 | `test.TestOldFormatIsRefusedWhileItRunsAndConvertsAfterAFullStop` |
+| K72 | The same | That test. A copy that starts from 0.3.0 passes |
+| K79, K146 | `--serve-stale` | `config.TestServeStaleIsRefusedWithTheUpgradeStep`, `test.TestReplicaThatStartsCutOffAnswersNoRead` |
+| K148 | A topology file that has moved | A copy with the new path passes |
 
-An earlier run, on 021e275 with 13 at a time on 8 cores, missed two time bounds. K136's `no leader` took 2.02 s in one of eight trials, which K230 then fixed, and K148's copy took 7.2 s instead of 5.
+Each case ran once, although seven depend on timing and are meant to pass five times.
 
-On 021e275, voters with 30 GB were ready 25 s after their start. An empty voter joined them in 279 s under 20,000 writes/s, with one snapshot and no refused write, and its 2,019,388 records were right.
+## The history checker
+It records every API under overlapping faults, and shares no code with `tidemark check`. Both sets of runs were on a busy machine, without `--serve-stale`.
 
-## Adapted cases
+| Voters | Seeds | Result |
+|---|---|---|
+| Three or five, on 504ecb8 | 7101 to 7112 | No violation |
+| Six, by a copy of the checker | 7201 to 7206 | Three have no violation. 7203, 7205 and 7206 break only rules of timing, such as a watch that is silent for 2.0 to 3.7 s |
 
-117 cases pass unchanged. A model that wrote none of the fixes adapted the others to documented changes. They still fail on f9fbdff, except where noted.
+The machine's load average was near 100 during the second set, which can explain those three. They were not repeated on a quiet machine.
 
-| Case | Adaptation |
-|---|---|
-| K7 | Damage the last frame that has a write, since a confirm record now follows it |
-| K49-K51, K73 | No `--state-file`. Comparisons omit the progress key |
-| K52 | A new cluster for each trial. The half with a native TTL is removed, since a TTL now runs during an outage |
-| K53 | Renew the lease until the case ends |
-| K63 | `member-timeout 0s`, so that the lagging replica does not expire |
-| K64-K66, K72 | Upgrade through 0.2.0, with a permissions file on each node. K72 then cannot fail on f9fbdff |
-| K75, K76 | `admin revoke --wait-fleet=false`. K76 now accepts no refusal of `force-quorum` |
-| K77 | `restore --reviewer`, followed by the approval |
-| K102 | Every backend is a replica |
-| K142 | A disk delay of 100 ms, since 175 ms makes the voters stale. It fails with the old client against the new nodes |
-| F1-F3 | `fleet remove replicas-before-restore` after the seeded start |
+## Simulator seeds
+| Test | Seeds | Result |
+|---|---|---|
+| `TestRevertSeeds` | 770000000 to 770001499, 770002000 to 770003499 | Two failures: [K472](bugs/K472-replica-trusts-a-reverted-clock.md) and [K473](bugs/K473-voter-installs-snapshots-for-ever.md). No lost write and no second journal |
+| `TestVoterChangeSeeds` | 770001500 to 770001999 | No failure |
 
-## A tester's record
-
-An independent model tester's recorder ran 26 times on 27dc5a9, with 1,309 faults, 83,796 saved writes and 198,838 reads. Its checker detected all 50 falsified records. It covers denials, backups and upgrades,
-but not migration, import and export, limits, erasure from disk, metrics or most of the CLI's output. It found no lost write and no refused write that appeared. Besides K164 and bugs of 0.2.0, two runs reported a violation:
-
-- Two reads preceded a cursor that was confirmed through the gateway's metadata. Two voters still ran 0.2.0, which ignores that metadata. That the confirmation used one of them is an inference.
-- In a restored cluster under disk faults, one voter denied four calls as if the review of access were still pending. It had probably returned on a disk from before the approval. This was not traced.
+These ran on three builds, from f9f4af7 to about 19d8d9c.

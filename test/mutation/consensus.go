@@ -61,7 +61,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"revert: ignore an echo of a forgotten report",
-		[]edit{{"voter/consensus/echo.go", "echo.Timestamp > m.self.report.Timestamp", "false"}},
+		[]edit{{"voter/consensus/echo.go", "echo.Timestamp > m.self.report.Timestamp || m.reporter.sentTimestamps.omitsTimestamp(echo.Timestamp)", "false"}},
 		"voter/consensus.TestRevertedMachineHaltsWhenAPeerRemembersMore",
 	},
 	{

@@ -274,6 +274,18 @@ func TestVotersOfFormatVersion3StayInTheQuorumAndLive(t *testing.T) {
 		require.NotNil(t, c.findWriter(writerName))
 		require.Empty(t, c.getMachine("C").GetStaleReason())
 	}
+
+	// Without the followers' watermarks, only their acknowledgements can tell C that a batch is saved.
+	routeWithoutHashes, watermark := c.route, c.getMachine("A").log.watermark
+	c.route = func(p packet) routing {
+		if report, isReport := p.message.(*Report); isReport && p.isFrom("AB") {
+			report.Watermark, report.Base = watermark, watermark
+		}
+		return routeWithoutHashes(p)
+	}
+	proposed := c.proposeBatch("C")
+	c.advanceTime(4 * ReportInterval)
+	require.GreaterOrEqual(t, c.getMachine("C").log.watermark.Index, proposed.GetIndex())
 }
 
 func TestRevertedWriterDoesNotDecideItsFork(t *testing.T) {
