@@ -46,6 +46,7 @@ func OpenVoter(settings *config.Voter, environment Environment) (*Node, error) {
 	slot := settings.Voters[settings.GetSlotIndex()]
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
 	n.spelledDirectory = spelledDirectory
+	n.minFreeBytes = settings.History.MinFreeBytes
 	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, VerifyArchive: n.verifyArchive, GetVoterProofTime: n.getProofTime})
 	if err == nil {
 		err = n.openArchive(settings.History)
