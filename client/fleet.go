@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // ErrUnconfirmed means that some node may still answer reads from before a cursor.
@@ -95,7 +96,7 @@ func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (
 		response, err := s.writeConnection.stub.WaitFleet(ctx, &api.WaitFleetRequest{
 			Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
 			Keys: request.Keys, Prefixes: request.Prefixes,
-		})
+		}, rpc.KeepSilentCall{})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err
 	})

@@ -231,3 +231,19 @@ func TestLongWaitForTheFleetIsNotRepeated(t *testing.T) {
 	close(node.confirmed)
 	require.NoError(t, waits.Wait())
 }
+
+// A node of the previous release sends no heartbeats. A new wait would count a silent member's staleness bound from its own start.
+func TestLongWaitOnANodeWithoutHeartbeatsContinues(t *testing.T) {
+	t.Parallel()
+	node := &slowFleetNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{}), confirmed: make(chan struct{})}
+	c, ctx := connectClient(t, startServerWithoutHeartbeats(t, node)), newContext(t, testTimeout)
+	var wait errgroup.Group
+	wait.Go(func() error {
+		_, err := c.WaitFleet(ctx, 1)
+		return err
+	})
+	require.Eventually(t, func() bool { return node.callCount.Load() == 2 }, testTimeout, heartbeatInterval)
+	require.Never(t, func() bool { return node.waitingCount.Load() < 2 }, 200*time.Millisecond, 50*time.Millisecond)
+	close(node.confirmed)
+	require.NoError(t, wait.Wait())
+}
