@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -50,8 +49,7 @@ func (s *Server) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
 // serveRequests returns when the stream fails, or when every submitted write is
 // answered after the client has closed its side, the service has stopped or a write was declined.
 func (w *writeStream) serveRequests() error {
-	heartbeats := time.NewTicker(service.HeartbeatInterval)
-	defer heartbeats.Stop()
+	defer w.service.StartHeartbeats(w.stream.Context(), w.resultsReady.Notify)()
 	requests, stopped := server.StartReceiving(w.stream), w.service.GetStopChannel()
 	err := w.sendResults()
 	for err == nil && (requests != nil || w.answeredCount < w.submittedCount) {
@@ -69,8 +67,6 @@ func (w *writeStream) serveRequests() error {
 		case <-stopped:
 			requests, stopped = nil, nil
 		case <-w.resultsReady:
-			err = w.sendResults()
-		case <-heartbeats.C:
 			err = w.sendResults()
 		case <-w.stream.Context().Done():
 			err = w.stream.Context().Err()

@@ -65,9 +65,8 @@ func (d *dispatcher) notifyAllLocked() {
 
 // dispatchChanges runs until ctx ends. It follows the store only while there are watches.
 func (d *dispatcher) dispatchChanges(ctx context.Context) {
-	// One timer for all watches lets gRPC send their heartbeats together.
-	heartbeats := time.NewTicker(HeartbeatInterval)
-	defer heartbeats.Stop()
+	cacheExpiry := time.NewTicker(HeartbeatInterval)
+	defer cacheExpiry.Stop()
 	livenessChanged := d.liveness.GetChangeChannel()
 	for {
 		storeChanged := d.store.GetChangeChannel()
@@ -77,9 +76,8 @@ func (d *dispatcher) dispatchChanges(ctx context.Context) {
 		select {
 		case <-storeChanged:
 		case <-d.hasWork:
-		case <-heartbeats.C:
+		case <-cacheExpiry.C:
 			d.events.expireEntries()
-			d.notifyAll()
 		case <-livenessChanged:
 			livenessChanged = d.liveness.GetChangeChannel()
 			d.notifyAll()

@@ -10,11 +10,14 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
+	"github.com/dosmark/tidemark/internal/serving/mirroring"
 )
 
 func TestNewGenerationOfTheMachineNeedsANewBarrier(t *testing.T) {
 	manual := &clock.Manual{}
+	var hasForgottenLeases bool
 	s := &Service{
+		mirrors:   mirroring.NewHub(mirroring.Options{Clock: manual, Notify: func() { hasForgottenLeases = true }}),
 		serving:   newServingMachine(Options{Clock: manual, Liveness: liveness.NewTracker(manual)}),
 		vmCounter: make(vmgeneration.Counter, vmgeneration.GenerationOffset+8),
 	}
@@ -24,6 +27,7 @@ func TestNewGenerationOfTheMachineNeedsANewBarrier(t *testing.T) {
 
 	s.vmCounter[vmgeneration.GenerationOffset]++
 	require.ErrorIs(t, s.GetServingState().Refusal, servingstate.ErrStarting)
+	require.True(t, hasForgottenLeases)
 	s.serving.ObserveBarrier(time.Second)
 	require.NoError(t, s.GetServingState().Refusal)
 }

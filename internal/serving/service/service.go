@@ -87,6 +87,7 @@ type Service struct {
 	cursorWaiters cursorWaiters
 	events        *eventCache
 	dispatcher    dispatcher
+	heartbeats    [heartbeatTimerCount]heartbeatGroup
 	mirrors       *mirroring.Hub
 	// mirrorsChanged wakes runMirrors.
 	mirrorsChanged syncutil.Wakeup

@@ -16,12 +16,8 @@ import (
 	"github.com/dosmark/tidemark/internal/store"
 )
 
-const (
-	// HeartbeatInterval is the longest time between two notifications of a watch.
-	HeartbeatInterval = 500 * time.Millisecond
-	// keySizePerWatch is the size of the keys whose copies in the index take as much memory as one more watch.
-	keySizePerWatch = 512
-)
+// keySizePerWatch is the size of the keys whose copies in the index take as much memory as one more watch.
+const keySizePerWatch = 512
 
 // ErrTransactionTrimmed ends a watch within a transaction that a new watch can take from an archive.
 var ErrTransactionTrimmed = fmt.Errorf("%w: it has trimmed the rest of a transaction", ErrUnavailable)
@@ -44,13 +40,14 @@ type WatchOptions struct {
 // the store, so a watch that is never polled costs nothing further (I10).
 // One goroutine at a time may call its methods.
 type Watch struct {
-	ctx     context.Context
-	service *Service
-	grant   admission.Grant
-	format  *EventFormat
-	access  auth.Access
-	keys    kv.Range
-	onReady func()
+	ctx            context.Context
+	service        *Service
+	grant          admission.Grant
+	format         *EventFormat
+	access         auth.Access
+	keys           kv.Range
+	onReady        func()
+	stopHeartbeats func()
 	// cursor is the cursor through which every change has been delivered.
 	cursor uint64
 	// isPartial is true if the transaction at cursor + 1 is delivered up to position.
@@ -161,6 +158,7 @@ func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady f
 	}
 	watch.grant = grant
 	s.dispatcher.addWatch(watch)
+	watch.stopHeartbeats = s.StartHeartbeats(ctx, onReady)
 	if startsAtTrimCursor {
 		watch.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
 			return watch.fetchTrimmedEvents(ctx, options.FirstCursor)
@@ -180,6 +178,7 @@ func (s *Service) GetFirstWatchCursor() uint64 {
 // Close ends the watch. It must be called once.
 func (w *Watch) Close() {
 	w.service.dispatcher.removeWatch(w)
+	w.stopHeartbeats()
 	w.grant.Release()
 	if w.IsFetching() {
 		w.fetch.cancel()
