@@ -34,7 +34,7 @@ func TestTopicIndexFindsEveryPrefixOfAKey(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawText := func() (text string) {
 		for range random.IntN(6) {
-			text += string("\x00ab\xff"[random.IntN(4):][:1])
+			text += "\x00ab\xff"[random.IntN(4):][:1]
 		}
 		return text
 	}
