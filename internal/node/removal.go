@@ -26,6 +26,7 @@ func (n *Node) runService(ctx context.Context) {
 		return
 	}
 	n.logger.Info("node stops serving", "reason", errRemoved)
+	n.service.MoveMirrors(ctx, errRemoved.Error())
 	stopService(errRemoved)
 	tasks.Wait()
 	tasks.Go(func() { n.replica.Leave(ctx) })

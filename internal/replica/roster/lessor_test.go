@@ -235,6 +235,7 @@ func TestProgressOfMirrorsReachesTheRecipientThroughAParent(t *testing.T) {
 		child.SetLessorPosition(position, 0)
 		parent.ObserveChild(child.TakeReport(0), 0)
 		report := parent.TakeReport(0)
+		position.MemberId = 3
 		require.Equal(t, []*peerpb.LessorPosition{position}, report.LessorPositions)
 		require.Equal(t, []Location{"waiter"}, parent.TakeRecipients(report, 0))
 	}

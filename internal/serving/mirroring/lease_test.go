@@ -1,6 +1,7 @@
 package mirroring
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -144,6 +146,21 @@ func TestRestoredProcessReportsNothingUntilUnknownLeasesHaveEnded(t *testing.T) 
 	n.hub.ForgetLeases()
 	require.Nil(t, n.advanceTime(roster.MaxLeaseDuration))
 	require.NotNil(t, n.advanceTime(time.Second))
+}
+
+// Without the generation counter, nothing calls ForgetLeases.
+func TestUndetectedRestoreStillCountsALaterLease(t *testing.T) {
+	n := startTestNode(t)
+	restored := NewHub(n.hub.options)
+	m := n.startMirror("")
+	n.hub = restored
+	n.putValues("key", "deny")
+	require.True(t, m.isLeased())
+	var err error
+	if len(n.listLagging()) == 0 {
+		err = errors.New("the node has confirmed a write that a leased mirror lacks")
+	}
+	knownbug.ExpectFailure(t, "K521", err, "a leased mirror lacks")
 }
 
 func TestOverflowMergesTheLatestLaggingPrefixes(t *testing.T) {
