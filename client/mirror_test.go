@@ -233,7 +233,7 @@ func TestMirrorReadsAllocateNothing(t *testing.T) {
 	require.Equal(t, 3*runCount, recordCount)
 }
 
-// BenchmarkMirrorGet reads uniformly random keys of a mirror with 1% of 2M records, in 400 prefixes.
+// BenchmarkMirrorGet reads a mirror with 1% of 2M records, in 400 prefixes.
 func BenchmarkMirrorGet(b *testing.B) {
 	const prefixCount, keysPerPrefix = 400, 50
 	f := newMirrorFixture(b)
@@ -254,12 +254,23 @@ func BenchmarkMirrorGet(b *testing.B) {
 	mirror := f.openMirror(options)
 	_, err := mirror.WaitForCursor(f.ctx, f.client.GetCursor())
 	require.NoError(b, err)
-	for name, keys := range map[string][]string{"present": present, "absent": absent} {
+	random := mathrand.New(mathrand.NewPCG(1, 1))
+	zipf := mathrand.NewZipf(random, 1.01, 1, uint64(len(present)-1))
+	for name, drawKey := range map[string]func() string{
+		"zipf":    func() string { return present[zipf.Uint64()] },
+		"uniform": func() string { return present[random.IntN(len(present))] },
+		"absent":  func() string { return absent[random.IntN(len(absent))] },
+	} {
+		// Consecutive copies are prefetched, as the key of a request that a service has just parsed is in the cache.
+		keys := make([]string, 1<<18)
+		for index := range keys {
+			keys[index] = strings.Clone(drawKey())
+		}
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
-			for b.Loop() {
-				result, err := mirror.Get(keys[mathrand.IntN(len(keys))])
-				if err != nil || (result.Version != 0) != (name == "present") {
+			for index := 0; b.Loop(); index++ {
+				result, err := mirror.Get(keys[index%(1<<18)])
+				if err != nil || (result.Version == 0) != (name == "absent") {
 					b.Fatal(result, err)
 				}
 			}

@@ -97,7 +97,7 @@ var mirrorClientMutations = []mutation{
 	},
 	{
 		"mirror client: change a published trie node",
-		[]edit{{"mirror/recordset/trie.go", "n.builderID == builderID", "true"}},
+		[]edit{{"mirror/recordset/trie.go", "b.builderID == builderID", "true"}},
 		"mirror/recordset.TestEveryVersionEqualsItsMap",
 	},
 }

@@ -32,7 +32,7 @@ func (r *Record) getSize() int64 { return int64(len(r.Key) + len(r.Value) + reco
 
 // Set is immutable, and safe for concurrent reads. The zero value is empty.
 type Set struct {
-	root *trieNode
+	root trieNode
 	keys *btree.Set[string]
 	// Size estimates the heap bytes of the records.
 	Size int64

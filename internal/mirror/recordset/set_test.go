@@ -67,7 +67,7 @@ func TestEveryVersionEqualsItsMap(t *testing.T) {
 
 func TestKeysWithOneHashShareALeaf(t *testing.T) {
 	const hash = 42
-	var root *trieNode
+	var root trieNode
 	var records []*Record
 	for index := range 3 * maxLeafLength {
 		records = append(records, &Record{Key: fmt.Sprint(index)})
@@ -77,7 +77,7 @@ func TestKeysWithOneHashShareALeaf(t *testing.T) {
 		require.Same(t, record, root.findRecord(hash, record.Key))
 		root = root.deleteEntry(2, 0, trieEntry{hash, record})
 	}
-	require.Nil(t, root)
+	require.True(t, root.isEmpty())
 }
 
 func getAllocatedBytes() uint64 {

@@ -15,113 +15,101 @@ type trieEntry struct {
 	record *Record
 }
 
-// trieNode is a leaf if it has entries, and otherwise has at least one child. nil is the empty trie.
+// trieNode has a branch, or is a leaf with entries, which are never changed in place. The zero value is the empty trie.
+// A branch holds its children by value, so that a lookup has no cache miss for the leaf itself.
 type trieNode struct {
+	branch  *trieBranch
 	entries []trieEntry
-	// builderID names the only Builder that may change the node in place.
-	builderID uint64
-	children  [fanout]*trieNode
 }
 
-func (n *trieNode) isLeaf() bool { return len(n.entries) > 0 }
+type trieBranch struct {
+	children [fanout]trieNode
+	// builderID names the only Builder that may change the branch in place.
+	builderID uint64
+}
 
-func (n *trieNode) findRecord(hash uint64, key string) *Record {
-	for path := hash; n != nil; n, path = n.children[path%fanout], path/fanout {
-		if !n.isLeaf() {
-			continue
+func (n trieNode) isEmpty() bool { return n.branch == nil && len(n.entries) == 0 }
+
+func (n trieNode) findRecord(hash uint64, key string) *Record {
+	for path := hash; n.branch != nil; path /= fanout {
+		n = n.branch.children[path%fanout]
+	}
+	for _, entry := range n.entries {
+		if entry.hash == hash && entry.record.Key == key {
+			return entry.record
 		}
-		for _, entry := range n.entries {
-			if entry.hash == hash && entry.record.Key == key {
-				return entry.record
-			}
-		}
-		break
 	}
 	return nil
 }
 
-// editNode returns n if the builder owns it, and otherwise a copy that it owns.
-func (n *trieNode) editNode(builderID uint64) *trieNode {
-	if n.builderID == builderID {
-		return n
+// editBranch returns b if the builder owns it, and otherwise a copy that it owns.
+func (b *trieBranch) editBranch(builderID uint64) *trieBranch {
+	if b.builderID == builderID {
+		return b
 	}
-	return &trieNode{entries: slices.Clone(n.entries), builderID: builderID, children: n.children}
+	return &trieBranch{b.children, builderID}
 }
 
 // putEntry returns the node that replaces n. shift is the number of hash bits that lead to n.
-func (n *trieNode) putEntry(builderID uint64, shift int, added trieEntry) *trieNode {
-	if n == nil {
-		return &trieNode{entries: []trieEntry{added}, builderID: builderID}
+func (n trieNode) putEntry(builderID uint64, shift int, added trieEntry) trieNode {
+	if n.branch != nil {
+		branch := n.branch.editBranch(builderID)
+		branch.putInChild(shift, added)
+		return trieNode{branch: branch}
 	}
-	n = n.editNode(builderID)
-	if !n.isLeaf() {
-		n.putInChild(shift, added)
-		return n
-	}
-	index := slices.IndexFunc(n.entries, func(entry trieEntry) bool { return entry.hash == added.hash && entry.record.Key == added.record.Key })
-	switch {
-	case index >= 0:
-		n.entries[index] = added
-	case len(n.entries) < maxLeafLength || shift == hashBitCount:
-		n.entries = append(n.entries, added)
-	default:
-		for _, entry := range n.entries {
-			n.putInChild(shift, entry)
+	entries := append(make([]trieEntry, 0, len(n.entries)+1), added)
+	for _, entry := range n.entries {
+		if entry.hash != added.hash || entry.record.Key != added.record.Key {
+			entries = append(entries, entry)
 		}
-		n.putInChild(shift, added)
-		n.entries = nil
 	}
-	return n
+	if len(entries) <= maxLeafLength || shift == hashBitCount {
+		return trieNode{entries: entries}
+	}
+	branch := &trieBranch{builderID: builderID}
+	for _, entry := range entries {
+		branch.putInChild(shift, entry)
+	}
+	return trieNode{branch: branch}
 }
 
-func (n *trieNode) putInChild(shift int, added trieEntry) {
-	index := added.hash >> shift % fanout
-	n.children[index] = n.children[index].putEntry(n.builderID, shift+bitsPerLevel, added)
+func (b *trieBranch) putInChild(shift int, added trieEntry) {
+	child := &b.children[added.hash>>shift%fanout]
+	*child = child.putEntry(b.builderID, shift+bitsPerLevel, added)
 }
 
 // deleteEntry returns the node that replaces n, which must hold deleted.
-func (n *trieNode) deleteEntry(builderID uint64, shift int, deleted trieEntry) *trieNode {
-	n = n.editNode(builderID)
-	if n.isLeaf() {
-		n.entries = slices.DeleteFunc(n.entries, func(entry trieEntry) bool { return entry == deleted })
-	} else {
-		index := deleted.hash >> shift % fanout
-		n.children[index] = n.children[index].deleteEntry(builderID, shift+bitsPerLevel, deleted)
+func (n trieNode) deleteEntry(builderID uint64, shift int, deleted trieEntry) trieNode {
+	if n.branch == nil {
+		return trieNode{entries: slices.DeleteFunc(slices.Clone(n.entries), func(entry trieEntry) bool { return entry == deleted })}
 	}
-	if !n.isLeaf() && n.children == [fanout]*trieNode{} {
-		return nil
+	branch := n.branch.editBranch(builderID)
+	child := &branch.children[deleted.hash>>shift%fanout]
+	*child = child.deleteEntry(builderID, shift+bitsPerLevel, deleted)
+	if !slices.ContainsFunc(branch.children[:], func(child trieNode) bool { return !child.isEmpty() }) {
+		return trieNode{}
 	}
-	return n
+	return trieNode{branch: branch}
 }
 
 // visitRecords returns false once visit has.
-func (n *trieNode) visitRecords(visit func(*Record) bool) bool {
-	if n == nil {
-		return true
+func (n trieNode) visitRecords(visit func(*Record) bool) bool {
+	if n.branch != nil {
+		return !slices.ContainsFunc(n.branch.children[:], func(child trieNode) bool { return !child.visitRecords(visit) })
 	}
-	for _, entry := range n.entries {
-		if !visit(entry.record) {
-			return false
-		}
-	}
-	for _, child := range n.children {
-		if !child.visitRecords(visit) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(n.entries, func(entry trieEntry) bool { return !visit(entry.record) })
 }
 
 // visitDifferences visits the records of the nodes that left and right do not share. It returns false once a visitor has.
-func visitDifferences(left, right *trieNode, visitLeft, visitRight func(*Record) bool) bool {
-	if left == right {
+func visitDifferences(left, right trieNode, visitLeft, visitRight func(*Record) bool) bool {
+	if left.branch == right.branch && slices.Equal(left.entries, right.entries) {
 		return true
 	}
-	if left == nil || right == nil || left.isLeaf() || right.isLeaf() {
+	if left.branch == nil || right.branch == nil {
 		return left.visitRecords(visitLeft) && right.visitRecords(visitRight)
 	}
 	for index := range fanout {
-		if !visitDifferences(left.children[index], right.children[index], visitLeft, visitRight) {
+		if !visitDifferences(left.branch.children[index], right.branch.children[index], visitLeft, visitRight) {
 			return false
 		}
 	}
