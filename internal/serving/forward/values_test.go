@@ -11,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
@@ -78,4 +79,23 @@ func TestWriterOfFormatVersion3ReceivesPlainValues(t *testing.T) {
 	write := encodeTransaction(saved.Reader, buildCompressibleTransaction()).Writes[0]
 	require.Empty(t, write.EncodedValues)
 	require.True(t, proto.Equal(buildCompressibleTransaction(), write.GetTransaction()))
+}
+
+func TestLargestPushOfEncodedValuesFitsAMessageAfterOtherWrites(t *testing.T) {
+	cluster, session := newTestCluster(t), NewSession(1)
+	session.SkipTo(cluster.store.GetHead().Position)
+	for _, putCount := range []int{maxMessageSize / 100, kv.MaxPushOperationCount} {
+		request := Request{Transaction: &txn.Transaction{IsPush: true}}
+		for i := range putCount {
+			request.Transaction.Then = append(request.Transaction.Then, txn.NewPut(fmt.Appendf(nil, "%05d", i), make([]byte, 64)))
+		}
+		request.EncodeValues(cluster.store.Reader)
+		require.Len(t, request.encoded.values, putCount)
+		session.Submit(request, nil, 0)
+	}
+	for message := session.TakeMessage(0); message != nil; message = session.TakeMessage(0) {
+		data, err := message.MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, new(peerpb.ForwardRequest).UnmarshalOwned(data))
+	}
 }
