@@ -17,7 +17,7 @@ const minProgressDelay, maxProgressDelay = 10 * time.Millisecond, 250 * time.Mil
 
 // MirrorUpdate is one step of Mirror.Watch.
 type MirrorUpdate struct {
-	// View is the state after Events. Its reads fail if Refusal is set.
+	// View is the state after Events. Its reads fail as those of the Mirror did at that time.
 	View
 	// Events holds, in key order, the net change of each key since the previous update. In the first update it holds every
 	// record. A deletion has the Cursor of View. The end of a TTL is an event once the key's deletion is saved.

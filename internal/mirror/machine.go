@@ -57,6 +57,8 @@ type Machine struct {
 	hasRecords bool
 	// minIndex is the batch that has withdrawn a grant. A node that lacks it would still grant access.
 	minIndex uint64
+	// denialTime is when the mirror last heard that it lacks a grant. A node with an earlier safe time may lack that withdrawal.
+	denialTime time.Duration
 	// orphanedLeaseEnd is the end of the leases of streams that have ended without a surrender. Their nodes still count them.
 	orphanedLeaseEnd time.Duration
 
@@ -73,7 +75,7 @@ type Machine struct {
 // NewMachine returns a machine that does nothing until its first Tick.
 func NewMachine(options Options) *Machine {
 	return &Machine{
-		options: options, isChanged: true, orphanedLeaseEnd: never,
+		options: options, isChanged: true, denialTime: never, orphanedLeaseEnd: never,
 		addresses: addressBook{random: options.Random, endpoints: slices.Clone(options.Endpoints)},
 		state:     State{prefixes: newPrefixSet(options.Prefixes), staleReason: "the mirror has no snapshot yet", safeTime: never, leaseError: errNoRenewal},
 	}
@@ -197,7 +199,10 @@ func (m *Machine) applyCommit(s *stream, response *api.SubscribeResponse, now ti
 	m.isChanged, m.lastAddress = true, s.address.hostPort
 	if s.position.Index >= state.Index {
 		state.Records, state.Index, state.Cursor = s.committed, s.position.Index, s.position.Cursor
-		state.bounds, state.ttlClock, state.refusal, state.leaseError = s.bounds, s.ttlClock, nil, errNoRenewal
+		state.bounds, state.ttlClock, state.leaseError = s.bounds, s.ttlClock, errNoRenewal
+		if state.safeTime >= m.denialTime {
+			state.refusal = nil
+		}
 		m.hasRecords = m.hasRecords || isSnapshot
 	}
 	return nil
@@ -239,8 +244,11 @@ func (m *Machine) failStream(s *stream, err error, now time.Duration) {
 	m.recordFailure(s, err, now)
 }
 
-// refuseReads fails every read with err until a new stream has a commit.
+// refuseReads fails every read with err until a new stream has a commit, which after a denial must prove a later safe time.
 func (m *Machine) refuseReads(err error, now time.Duration) {
+	if errors.Is(err, ErrPermissionDenied) {
+		m.denialTime = now
+	}
 	m.state.refusal, m.state.staleReason, m.orphanedLeaseEnd = err, err.Error(), never
 	m.surrenderStreams(now, func(*stream) bool { return true })
 	m.addresses.endSearch()

@@ -86,16 +86,15 @@ func (s *State) GetRefusal(now time.Duration) error {
 
 // GetWholeRefusal is GetRefusal for a read of all keys, so it also applies every staleness bound.
 func (s *State) GetWholeRefusal(now time.Duration) error {
-	if err := s.GetRefusal(now); err != nil {
-		return err
-	}
 	const isPrefix = true
-	return s.checkBounds("", isPrefix, now)
+	return s.checkRead("", isPrefix, now)
 }
 
-func (s *State) checkBounds(key string, isPrefix bool, now time.Duration) error {
-	if now < s.boundsEnd {
-		return nil
+// checkRead applies GetRefusal, and the staleness bounds that cover key.
+func (s *State) checkRead(key string, isPrefix bool, now time.Duration) error {
+	err := s.GetRefusal(now)
+	if err != nil || now < s.boundsEnd {
+		return err
 	}
 	for _, bound := range s.bounds {
 		isCovered := strings.HasPrefix(key, bound.prefix) || isPrefix && strings.HasPrefix(bound.prefix, key)
@@ -109,7 +108,7 @@ func (s *State) checkBounds(key string, isPrefix bool, now time.Duration) error 
 // GetRecord returns nil if key is absent at now, and otherwise also the time that remains of its TTL, or 0.
 func (s *State) GetRecord(key string, now time.Duration) (_ *recordset.Record, remainingTTL time.Duration, err error) {
 	const isPrefix = false
-	if err := s.checkBounds(key, isPrefix, now); err != nil {
+	if err := s.checkRead(key, isPrefix, now); err != nil {
 		return nil, 0, err
 	}
 	record := s.Records.GetRecord(key)
@@ -125,7 +124,7 @@ func (s *State) ScanPrefix(prefix string, now time.Duration, visit func(_ *recor
 		return fmt.Errorf("some keys with prefix %q are %w", strings.Clone(prefix), ErrNotMirrored)
 	}
 	const isPrefix = true
-	err := s.checkBounds(prefix, isPrefix, now)
+	err := s.checkRead(prefix, isPrefix, now)
 	if err != nil {
 		return err
 	}

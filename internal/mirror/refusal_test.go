@@ -1,0 +1,51 @@
+package mirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// K560: the View of a MirrorUpdate calls GetRecord and ScanPrefix without GetRefusal.
+func TestRefusingStateShowsNoRecordAndNoAbsence(t *testing.T) {
+	const maxMemory = 1000
+	for expected, refuseReads := range map[error]func(*testStream){
+		ErrLeaseExpired:     func(s *testStream) { s.mirror.advanceTime(testLease) },
+		ErrPermissionDenied: func(s *testStream) { s.sendResponse(&api.SubscribeResponse{Denial: "no grant for deny/"}) },
+		ErrMemoryLimit: func(s *testStream) {
+			s.sendResponse(s.newCommit(11, &api.MirrorRecord{Key: []byte("allow/b"), Value: make([]byte, maxMemory), Version: 11}))
+		},
+	} {
+		m, first := startTestMirror(t, Options{MaxMemory: maxMemory})
+		refuseReads(first)
+		_, _, err := m.state.GetRecord("deny/a", m.now)
+		require.ErrorIs(t, err, expected)
+		err = m.state.ScanPrefix("deny/", m.now, func(*recordset.Record, time.Duration) bool { return true })
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+// K561: a status has no denial_index, so a node that lacks the withdrawal accepts the next stream.
+func TestDenialEndsOnlyWithALaterSafeTime(t *testing.T) {
+	m, first := startTestMirror(t, Options{AllowStale: true})
+	first.endStream(errUnavailable)
+	m.waitForStream().endStream(status.Error(codes.PermissionDenied, "no grant for deny/"))
+	denialTime := m.now
+
+	lagging := m.waitForStream()
+	snapshot := lagging.newSnapshot(10, newUnchanged("allow/a", 2), newUnchanged("deny/a", 3))
+	snapshot.Renewal.SafeTimeAgeMs = new(uint64((m.now - denialTime).Milliseconds() + 1))
+	lagging.sendResponse(snapshot)
+	m.requireError("allow/a", ErrPermissionDenied)
+	lagging.renewFor(time.Second, markStale)
+	m.requireError("allow/a", ErrPermissionDenied)
+
+	lagging.sendResponse(lagging.newCommit(12))
+	m.requireVersion("allow/a", 2)
+}
