@@ -63,3 +63,13 @@ wait 5 s in every confirmation. A jump of the cluster's uptime would reveal most
 Watches already shared one timer, which woke all of them in one burst. Each write stream had its own, and a Go client has one beside its watches.
 Now the streams of a connection are notified together, and each 512 connections have their own timer. The interval stays 500 ms, because released clients mark a watch
 stale after 1.5 s or less. A watch on its own connection therefore still costs two messages a second.
+
+## Cost on the node
+
+The goal is 10,000 mirrors on one replica for 2 cores and 1 GB, and 0.4 cores when idle. **The CPU goal is missed.** One short run of `main --mirrors 10000 --mirror-regions ap-south`
+at the peak, on 32 cores, took that replica from 1.1 to 5.15 cores and from 473 to 1,167 MB. The mirrors' p99 was 706 ms, at 33,000 deliveries a second. The idle cost has no valid figure yet.
+
+In that run a node shortened the heartbeats' interval to as little as 100 ms when its proof aged, so a lagging node multiplied its own load. The least
+interval is now 500 ms, unless a staleness bound needs less. That change has not been measured.
+
+Three more suspects have not been profiled: the hub's one mutex, the four goroutines that each heartbeat passes, and `gcpacer`, which assumes a heap without pointers.

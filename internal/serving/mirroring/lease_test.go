@@ -49,6 +49,7 @@ func TestLeaseCountsFromTheHeartbeatLessTheAgeOfTheSafeTime(t *testing.T) {
 	m.receiveAll()
 	require.Equal(t, safeTime+roster.MaxLeaseDuration, m.leaseDeadline)
 	require.EqualValues(t, []uint64{1500, 450}, []uint64{m.latest.Renewal.GetSafeTimeAgeMs(), uint64(m.latest.Renewal.LiveMs)})
+	require.EqualValues(t, 500, m.latest.Renewal.RenewAfterMs, "a lagging node must not multiply its own load")
 }
 
 func TestNoLeaseWithoutARowAmongTheLessors(t *testing.T) {

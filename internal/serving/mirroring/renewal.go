@@ -12,11 +12,11 @@ import (
 const (
 	// maxLiveAge is the bound of I9, less an allowance for the rates of clocks.
 	maxLiveAge = 1950 * time.Millisecond
-	// A mirror renews renewalAllowance before it would be stale, within these limits.
+	// A mirror renews renewalAllowance before it would be stale. Only a staleness bound selects less than staleRenewalInterval.
 	minRenewalInterval = 100 * time.Millisecond
 	maxRenewalInterval = time.Second
 	renewalAllowance   = 300 * time.Millisecond
-	// staleRenewalInterval keeps the load of a failover at twice the usual one.
+	// staleRenewalInterval keeps the heartbeats at twice their usual rate on a node that is stale, or lags because it is overloaded.
 	staleRenewalInterval = maxRenewalInterval / 2
 	// leaseDriftDivisor allows for a mirror's clock that is 1% slow, beside a node's that is 1% fast.
 	leaseDriftDivisor = 48
@@ -64,7 +64,7 @@ func (s *Subscription) grantRenewal(end *step, now time.Duration) *api.Renewal {
 func countMilliseconds(duration time.Duration) uint32 { return uint32(max(duration, 0).Milliseconds()) }
 
 func (s *Subscription) getRenewalInterval(end *step, age time.Duration) time.Duration {
-	interval := min(maxLiveAge-age-renewalAllowance, maxRenewalInterval)
+	interval := min(max(maxLiveAge-age-renewalAllowance, staleRenewalInterval), maxRenewalInterval)
 	for _, bound := range s.selectBounds(end).Bounds {
 		interval = min(interval, (time.Duration(bound.MaxStalenessMs)*time.Millisecond-age)/2)
 	}
