@@ -183,6 +183,19 @@ Rejected on paper:
 
 So this removes four constants and the half window, but not a mechanism. The product has about 690 lines more.
 
+### On real processes
+[The figures](../docs/performance.md#large-records-and-overload) are worse than the simulation's. No write is unknown, refusals come within 0.8 s, and a saved write's p99 falls from 5-9 s to 2 s.
+But at three times the limit the saved rate is 52-84% of the best, and below cfa861c's in two of three pairs. One region still had as little as 5% of its share for 3 s.
+
+- The regions' pacer was active in 44-55% of the intervals, and the other one in 30-35%, although no client was light. cfa861c reaches its rate by letting a region fall seconds behind, so some of the loss is intended. How much is not known.
+- The emulated network was up to 77 ms late, which the transport takes for a queue. A path's capacity therefore varies within a run.
+- **A guess that was not confirmed:** that the transport's bulk class limits the distant regions. With bulk writes on the journal's connection, the last step saved 7,642, 4,811 and 12,073 writes/s, and the least region had 17, 14 and 33%. That is within the noise, so it was not kept.
+- With six voters and 15,000 to 45,000 offered, 9fad3d6 with progress reports saved 3,400 to 8,500 writes/s.
+- `transfer --bandwidth 1000 --records 300000` imported at 84, 77 and 48 MB/s in that build, and the other writes' p99 was 525, 396 and 492 ms. Earlier runs on another machine had 31-33 MB/s and 169-230 ms.
+  So a short import is faster, and delays others more. Its first second is not paced, and it lasts only 4 to 6 s.
+
+The next steps are a run on separate machines, a window that does not take a region's lag for its own queue, and an initial limit for large writes.
+
 ### Costs
 - The first second of an import is not paced, and delays other writes by up to the node's tolerated queue.
 - Beside a paced import, the other writes' p99 in simulation is 44-50 ms, and was about 40. On a link of 10 MB/s it is 63 ms, and was 360.

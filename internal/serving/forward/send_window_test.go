@@ -78,6 +78,18 @@ func TestTransactionsThatWaitForScansLeaveTheLiveWindowOpen(t *testing.T) {
 	require.Equal(t, sequence, messages[0].Writes[0].Sequence)
 }
 
+func TestBarriersPassABacklogOfSmallWrites(t *testing.T) {
+	const count = 10
+	session := NewSession(1)
+	for range count {
+		session.Submit(Request{Transaction: put, Client: identity.Client{Name: "writer"}}, nil, 0)
+		session.Submit(Request{}, nil, 0)
+	}
+	for _, write := range session.TakeMessage(1).Writes[:count] {
+		require.True(t, write.GetBarrier())
+	}
+}
+
 func TestWriteBehindArrivingResultsIsNotResent(t *testing.T) {
 	interval := resendIntervals[liveClass]
 	pending := &pendingRequest{sendTime: 2}

@@ -18,6 +18,7 @@ const (
 	// toward maxMessageSize. Their fields can take 2 bytes each, and must stay within wire.CheckFields.
 	minElementSize = 64
 	// writeOverhead is added to the size of each write in its client's share, because a small write costs more processor time than bytes.
+	// Barriers have none, since the reads of all clients share their one turn.
 	writeOverhead = 1 << 10
 
 	// SendTimeout is how long a request waits for a connection to the writer. It outlasts a failover.
@@ -397,7 +398,11 @@ func (s *Session) enqueueRequest(pending *pendingRequest) {
 	if !pending.isQueued {
 		pending.isQueued = true
 		s.windows[pending.class].setInFlight(pending, false)
-		s.sendQueues[pending.class].PushItem(pending.getSizeAccount(), pending.write.Sequence, pending.size+writeOverhead)
+		cost := pending.size
+		if pending.Transaction != nil {
+			cost += writeOverhead
+		}
+		s.sendQueues[pending.class].PushItem(pending.getSizeAccount(), pending.write.Sequence, cost)
 	}
 }
 
