@@ -49,3 +49,18 @@ func TestDenialEndsOnlyWithALaterSafeTime(t *testing.T) {
 	lagging.sendResponse(lagging.newCommit(12))
 	m.requireVersion("allow/a", 2)
 }
+
+// K562: a restored cluster denies every mirror until its review is approved.
+func TestRefusalNamesTheLatestLastingCause(t *testing.T) {
+	m, first := startTestMirror(t, Options{Endpoints: []string{"r1:1"}, ClusterID: testCluster})
+	first.endStream(errUnavailable)
+	m.waitForStream().endStream(status.Error(codes.PermissionDenied, "the cluster admits only its reviewer"))
+	m.waitForStream().endStream(errUnavailable)
+	m.requireError("allow/a", ErrPermissionDenied)
+
+	restored := m.waitForStream()
+	snapshot := restored.newSnapshot(1000)
+	snapshot.Snapshot.ClusterId = "restored"
+	restored.sendResponse(snapshot)
+	m.requireError("allow/a", ErrClusterChanged)
+}

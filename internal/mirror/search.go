@@ -115,5 +115,8 @@ func (m *Machine) recordFailure(s *stream, err error, now time.Duration) {
 	if !IsTemporary(err) && (len(m.addresses.round) > 0 || len(m.streams) > 0) {
 		err = errors.New(err.Error())
 	}
+	if m.state.refusal != nil && !IsTemporary(err) {
+		m.state.refusal = err
+	}
 	m.state.leaseError, m.isChanged = fmt.Errorf("%w: %w", ErrLeaseExpired, err), true
 }
