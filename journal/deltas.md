@@ -67,8 +67,18 @@ In the first pair the host also withheld cores. The benchmark reported no figure
 The writer used to decompress a forwarded message, compress each value, and compress the batch. Now the forwarding node compresses the values, and the writer only decodes LZ4 and compresses the batch.
 A small forwarded message no longer gets Zstandard. A large one, as of an import, still does.
 
-`main` at 5,000 writes/s of 1 KiB, with three voters on four cores, three alternating runs: the writer's median fell from 0.56 to 0.50 cores, and that of a replica with clients rose from 0.31 to 0.33.
-The host withheld 6 to 15 cores, and the ranges overlap, also with incompressible values. So this shows neither a gain nor a loss.
+`main --records 50000 --duration 7s --join-interval 0`, with values of 1 KiB, on the 32-core machine, alternating as above:
+
+| | Before | Encoded once |
+|---|---|---|
+| 20,000/s of JSON: the writer's cores | 3.06, 2.90, 2.98 | 2.79, 2.77, 2.71 |
+| Cores of a replica with clients | 1.27, 1.25, 1.27 | 1.27, 1.26, 1.25 |
+| p99 over the floor, ms | 43, 16, 15 | 19, 14, 14 |
+| MB/s between regions | 171, 176, 177 | 181, 182, 182 |
+| 10,000/s, incompressible: the writer's cores | 2.71, 2.63, 2.60 | 2.59, 2.60, 2.64 |
+| p50; p99 over the floor, ms | 5.9, 5.3, 5.1; 13, 11, 9 | 5.0, 5.1, 5.3; 12, 10, 13 |
+
+It saves 7% of the writer, and costs 3% more bytes between regions. The profile had promised up to 23%, of which the compression of the batch remains.
 
 ## The archive
 

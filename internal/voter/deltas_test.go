@@ -98,13 +98,17 @@ func TestVoterThatLacksTheBaseReceivesTheWholeValue(t *testing.T) {
 	}
 }
 
+// handOverTo returns once every store has the successor's epoch.
 func (c *testCluster) handOverTo(successor *testNode) {
 	testnode.WaitUntil(c.t, successor.config.Name+" is the writer", func() bool {
-		writer, _ := c.splitRoles()
-		if writer != successor {
-			_, _, _ = writer.voter.HandOver(successor.config.Name) // The successor may not qualify yet.
+		isComplete := true
+		for _, n := range c.nodes {
+			if n.store.GetHead().Membership.GetWriter().Name != successor.config.Name {
+				isComplete = false
+				_, _, _ = n.voter.HandOver(successor.config.Name) // It fails unless n is the writer and the successor qualifies.
+			}
 		}
-		return writer == successor
+		return isComplete
 	})
 }
 
