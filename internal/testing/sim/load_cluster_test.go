@@ -235,10 +235,10 @@ func (c *loadCluster) dispatchWriterOutput(output voter.Output) {
 		}
 	}
 	for _, submission := range output.Completed {
-		require.NoError(c.t, submission.Err)
-		if submission.ProgressRegion != "" {
+		if submission.ProgressRegion != "" { // A report of progress continues after the writer has stepped down.
 			continue
 		}
+		require.NoError(c.t, submission.Err)
 		stream := c.gateways[submission.Session].getStream(submission.IsBulk)
 		*stream = (*stream)[1:]
 		if len(*stream) > 0 {
