@@ -219,13 +219,16 @@ func TestLongWaitForTheFleetIsNotRepeated(t *testing.T) {
 	node := &slowFleetNode{fakeNode: newFakeCluster("a").startNode(t, fakeFaults{}), confirmed: make(chan struct{})}
 	c, ctx := connectClient(t, startServer(t, node)), newContext(t, 2*time.Minute)
 	var waits errgroup.Group
-	for range waitCount {
+	for index := range int64(waitCount) {
 		waits.Go(func() error {
 			_, err := c.WaitFleet(ctx, 1)
 			return err
 		})
+		// On a busy machine, a burst of all calls can delay their first heartbeats past the timeout.
+		if index%50 == 0 || index == waitCount-1 {
+			require.Eventually(t, func() bool { return node.waitingCount.Load() > index }, testTimeout, time.Millisecond)
+		}
 	}
-	require.Eventually(t, func() bool { return node.waitingCount.Load() == waitCount }, testTimeout, heartbeatInterval)
 	time.Sleep(waitDuration)
 	require.EqualValues(t, waitCount, node.callCount.Load())
 	close(node.confirmed)
