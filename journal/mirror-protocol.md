@@ -72,4 +72,5 @@ at the peak, on 32 cores, took that replica from 1.1 to 5.15 cores and from 473 
 In that run a node shortened the heartbeats' interval to as little as 100 ms when its proof aged, so a lagging node multiplied its own load. The least
 interval is now 500 ms, unless a staleness bound needs less. That change has not been measured.
 
-Three more suspects have not been profiled: the hub's one mutex, the four goroutines that each heartbeat passes, and `gcpacer`, which assumes a heap without pointers.
+A profile of 800 mirrors on three busy cores puts 43% of the replica's time in gRPC's writer, most of it one system call for each message, and 7% in `TakeResponse`.
+So fewer messages would gain more than a faster hub. Two suspects need a profile on many cores: the hub's one mutex, and `gcpacer`, which assumes a heap without pointers.
