@@ -1,0 +1,96 @@
+# Toward one event loop for each node
+
+## Problem
+With six voters at 20,000 writes/s, the writer used 3.0 cores, other voters 1.3-1.7 and relays 1.2. The targets are 1.0, 0.6 and 0.6.
+At a tenth of that load a follower still used 1.1-1.4 cores, so most of the cost is fixed for each batch. For one batch a follower received the batch and five
+reports, and sent five reports. Each report had a TLS record, a repair, acknowledgements, and five goroutines on its way.
+
+The plan was one loop that owns the sockets, the timers, the core and the apply. **That loop is not built.** The steps below remove events
+instead, largest first. Batches, feeds and forwarded writes still pass through gRPC.
+
+## Measuring
+- `tidemark-bench main` times each region's deepest replica, given `--replicas` or a `--cluster`, and reports each node's context switches.
+- `tidemark_write_stage_duration_seconds` has five stages inside a node. A hop between nodes is not among them, since that needs two clocks.
+- `scripts/count-system-calls` counts each node's system calls. Six voters saturate four cores at 500 writes/s, and a saturated node merges its wake-ups.
+  So four cores give counts and profiles, but no usable times.
+
+## Each step
+`main --records 20000 --join-interval 0 --loss 0.1 --duration 5s` on a quiet 32-core machine, with six voters. Each row adds to the one above, and ran three
+times, alternately with the others. Cores and bytes are medians, and times are the worst replica's over the floor, in every run. Values were still compressed on the writer.
+
+| At 20,000 writes/s | Writer | Voter beside it | Busiest other voter | Relay | MB/s between regions | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|---|
+| Before (febcaaa) | 3.00 | 1.34 | 1.70 | 1.19 | 184 | 12.6, 7.5, 6.8 | 53, 19, 20 |
+| One send for each write to TLS; a repair leaves with its data | 3.00 | 1.33 | 1.65 | 1.20 | 187 | 8.7, 7.5, 6.8 | 22, 20, 14 |
+| **Reports as datagrams, and fewer late ones** | 2.89 | 1.16 | 1.49 | 1.25 | 176 | 7.3, 6.8, 6.2 | 16, 15, 12 |
+| A batch every 2 ms | 2.53 | 0.90 | 1.25 | 1.21 | 163 | 7.6, 7.1, 7.0 | 16, 15, 13 |
+| A busy forwarder gathers for 1 ms | 2.35 | 0.89 | 1.23 | 1.17 | 162 | 7.7, 7.4, 7.3 | 13, 20, 14 |
+| Not taken: it gathers for 2 ms. This row also has a repair every 4 ms | 2.07 | 0.85 | 1.16 | 1.08 | 154 | 8.9, 7.9, 8.0 | 20, 14, 15 |
+| Not taken: a batch every 4 ms | 1.63 | 0.59 | 0.90 | 0.94 | 145 | 11.1, 10.5, 10.3 | 20, 17, 16 |
+
+The host withheld 0.2-1.2 cores in the first run of each row. The second row has no gain beyond the noise. It stays because a batch above 16 KiB
+spans two TLS records, and the repair would otherwise follow the first record instead of the batch's end.
+
+| At 2,000 writes/s | Writer | Other voters | MB/s between regions | Parity's share | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| Reports on the stream, a batch every 1 ms, a repair every 2 ms | 1.76 | 1.13-1.39 | 56 | 30% | 5.7, 5.1, 5.1 | 14, 10, 10 |
+| Datagrams, 2 ms and 4 ms | 1.31 | 0.66-0.81 | 33 | 13% | 6.2, 5.8, 5.8 | 12, 11, 10 |
+
+The longer intervals cost about 1 ms at the median, whose target they therefore miss by more. They are worth taking, because the p99 is the main figure and did not rise,
+but **the product stops at the bold row.** A batch every 2 ms changes the simulator's schedules, and one seed then met a catch-up that never ends: a snapshot's pin
+stretches the limits on bytes and changes, but not the minimum age, so the source had always trimmed the tail.
+
+## Reports as datagrams
+A report supersedes its predecessors, so under load the next one repairs a loss as soon as parity would. It is now one datagram of the report stream's session.
+
+- **Keys and roles.** The session already had an AES-GCM key for each direction from the TLS exporter, a counter as nonce, and a replay window. A report is encrypted
+  with those. The receiver takes datagrams only after the stream has passed its checks, applies the stream's check to each, and drops them once the connection is closed.
+  A second handshake, as in QUIC or Noise, would have needed its own revocation and rotation.
+- **The stream stays.** It carries every change of role, vote or health, a report every 40 ms, and the last report before a pause of 10 ms. So elections,
+  the detection of blocked UDP and the TCP fallback are those of an idle cluster, and no second copy of them exists.
+- **Upgrade.** The receiver asks for datagrams in the stream's header. cfa861c does not, so it gets none, and no format version is involved.
+- **Late acknowledgements.** With voters placed 2+2+2, us-west and eu-west hear from each other 70 ms after their quorums. Each report says whether the recipient's
+  acknowledgements arrive 12 batches late, and those then travel every 10 ms. Stopping them would make the failure of a nearer voter cost up to 40 ms more.
+- The cycle sends the datagrams itself. The socket's reader does not run the cycle, because one slow cycle would stall the acknowledgements of every session in its shard.
+
+## Where the bytes go
+At 2,000 writes/s, by calculation from the message sizes, with the parity measured:
+
+| Of 33 MB/s | MB/s |
+|---|---|
+| Eleven feeds: three into each region without voters, and one into us-west and eu-west | 15 |
+| Four copies to the followers | 5.5 |
+| Parity | 4.4 |
+| Reports | 3 |
+| Forwarded writes | 1.5 |
+| Headers, acknowledgements and status | 3.5 |
+
+The target of 20 needs fewer feeds. Three suffice without failures. The other eight hide a failed voter or a dark path without a round trip
+([two paths](two-paths.md)), which I11 requires, so they stay. Smaller values, as deltas, shrink all fifteen copies.
+
+## The tree and an idle leaf
+Neither has changed. A relay feeds four children and the other relay: five copies of the journal before any client, joiner or pull. Three children would make that four.
+A leaf makes about 585 context switches a second at 1 write/s, and the target is 100. In one run on a busy machine, a common phase for its periodic tasks brought that to about 450.
+
+## The remaining distance
+A follower still makes about 9,000 context switches a second, **at every batch interval.** The Go runtime wakes a spare thread whenever a socket or a goroutine becomes ready, so
+the count follows the time for which a node is busy, and not its messages. A profile of a follower with datagram reports, on four cores:
+
+| Part | Share |
+|---|---|
+| The scheduler and the monitor thread | 26% |
+| gRPC, for batches and the reports of the voter in the same region | 15% |
+| The core's cycles, about nine for each batch | 12% |
+| Sending datagrams; receiving them | 11%; 11% |
+| The log, of which half is the sync and the check of its path | 5% |
+
+The roofline is 0.145 cores for a follower, and 0.2-0.39 for the writer. The next steps, by expected gain:
+
+1. A goroutine that blocks in `epoll_wait` itself, reads every peer's socket and runs the cycle. It is the only form that wakes one thread for each event. It needs
+   batches and feeds outside gRPC, and cycles of bounded length on the writer.
+2. Sessions between the voters of one region, so that their reports are datagrams too. Today only TCP must be open there.
+3. One stream in place of a leaf's two status streams and the announcements.
+
+## Wrong guesses
+- That removing a report's goroutines would remove context switches. It saved 12% of a follower's CPU time, and the switches stayed.
+- That fewer system calls for each send would show. One send for each write gained nothing measurable, as `recvmmsg` had not.
