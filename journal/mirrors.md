@@ -60,4 +60,11 @@ T20's read is `go test ./client -run '^$' -bench MirrorGet`, with 20,000 keys in
 |---|---|---|
 | A separate node for each leaf | 334 to 495 ns | 348 to 462 ns |
 
-A profile showed cache misses in the trie as the largest part, so each branch now holds its leaves by value.
+A profile showed cache misses in the trie as the largest part, so each branch now holds its leaves by value. **T20's 200 ns is not shown:** the new trie has no figure from a quiet machine.
+The benchmark has changed since too. It now has a Zipf case, and reads its keys from consecutive memory.
+
+## A retry storm
+
+`TestWriterSyncFailsBesideMirrors -full` opens 5,000 mirrors at once. On three shared cores with all twelve nodes, only 118 had opened after 30 s. In the code, a mirror whose node was
+stale or slow tried every other address at intervals of 100 ms, and abandoned each attempt after 3 s. The pause now doubles with each attempt, up to 8 s, and the timeouts double after each
+timeout, up to four times. A second run on the same cores was stopped after 4 minutes without a result, so that test has not passed at full size.

@@ -9,11 +9,10 @@ import (
 const (
 	// maxDiscoveredAttempts is the number of discovered nodes that one round tries.
 	maxDiscoveredAttempts = 3
-	// The mean pause after a round doubles from minRoundDelay. It stays within maxUnconnectedDelay while the mirror
-	// has no stream. Otherwise it reaches maxSearchDelay, because in a long outage every mirror of every node searches.
-	minRoundDelay       = 100 * time.Millisecond
-	maxUnconnectedDelay = time.Second
-	maxSearchDelay      = 8 * time.Second
+	// The mean pause after an attempt doubles between these bounds, because in an outage or an overload every mirror of every node searches.
+	minAttemptDelay, maxAttemptDelay = 100 * time.Millisecond, 8 * time.Second
+	// maxRoundDelay bounds the mean pause after a round of a mirror that has no stream at all.
+	maxRoundDelay = time.Second
 )
 
 // address is one of the configured endpoints, or a node that one of them has named.
@@ -29,8 +28,8 @@ type addressBook struct {
 	// reachesDiscovered is true once a discovered node has responded. Behind a load balancer none may be reachable.
 	reachesDiscovered bool
 	// round holds the remaining addresses of the current round.
-	round      []address
-	roundCount int
+	round        []address
+	attemptDelay time.Duration
 }
 
 // takeAddress returns the next address. The node at avoided comes last in a new round.
@@ -60,7 +59,6 @@ func (b *addressBook) startRound(avoided string) {
 	if b.reachesDiscovered {
 		b.round = slices.Concat(discovered, endpoints)
 	}
-	b.roundCount++
 }
 
 // chooseSpreadTarget returns a random discovered node, and false if that is the one at current.
@@ -73,23 +71,26 @@ func (b *addressBook) chooseSpreadTarget(current string) (_ address, isOther boo
 	return address{target, true}, target != current
 }
 
-// drawRetryDelay returns the pause before the next address.
-func (b *addressBook) drawRetryDelay(hasStream bool) time.Duration {
-	const maxDoublingCount = 10
-	mean := minRoundDelay
-	if len(b.round) == 0 {
-		mean <<= min(b.roundCount, maxDoublingCount)
-	} else if hasStream && b.roundCount > 1 {
-		mean = maxUnconnectedDelay
+// drawAttemptDelay returns the pause after the start of an attempt.
+func (b *addressBook) drawAttemptDelay() time.Duration {
+	b.attemptDelay = min(max(2*b.attemptDelay, minAttemptDelay), maxAttemptDelay)
+	return addJitter(b.random, b.attemptDelay)
+}
+
+// drawFailureDelay returns the longest pause after a failure that has left no stream.
+func (b *addressBook) drawFailureDelay() time.Duration {
+	if len(b.round) > 0 {
+		return addJitter(b.random, minAttemptDelay)
 	}
-	if mean = min(mean, maxSearchDelay); !hasStream {
-		mean = min(mean, maxUnconnectedDelay)
-	}
-	return mean/2 + drawDuration(b.random, mean)
+	return addJitter(b.random, maxRoundDelay)
 }
 
 // endSearch makes the next address begin a first round.
-func (b *addressBook) endSearch() { b.round, b.roundCount = nil, 0 }
+func (b *addressBook) endSearch() { b.round, b.attemptDelay = nil, 0 }
+
+func addJitter(random *rand.Rand, mean time.Duration) time.Duration {
+	return mean/2 + drawDuration(random, mean)
+}
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))

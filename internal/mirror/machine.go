@@ -67,6 +67,8 @@ type Machine struct {
 	lastStreamID    StreamID
 	addresses       addressBook
 	nextAttemptTime time.Duration
+	// timeoutCount counts the streams that have timed out since one was healthy.
+	timeoutCount int
 	// lastAddress is that of the latest stream with a commit.
 	lastAddress string
 	isClosed    bool
@@ -85,8 +87,9 @@ func NewMachine(options Options) *Machine {
 func (m *Machine) Tick(now time.Duration) {
 	m.countSilence(now)
 	for _, s := range slices.Clone(m.streams) {
-		if now >= s.responseTime+silenceTimeout {
-			m.failStream(s, fmt.Errorf("no response for %v", silenceTimeout), now)
+		if timeout := s.getSilenceTimeout(); now >= s.responseTime+timeout {
+			m.timeoutCount++
+			m.failStream(s, fmt.Errorf("no response for %v", timeout), now)
 		}
 	}
 	m.isChanged = m.isChanged || now >= m.getStateDeadline()
@@ -100,7 +103,7 @@ func (m *Machine) GetDeadline() time.Duration {
 	}
 	deadline := min(m.getStateDeadline(), m.getAttemptTime())
 	for _, s := range m.streams {
-		if deadline = min(deadline, s.responseTime+silenceTimeout); s.hasResponded {
+		if deadline = min(deadline, s.responseTime+s.getSilenceTimeout()); s.hasResponded {
 			deadline = min(deadline, s.nextHeartbeatTime)
 		}
 	}
@@ -180,7 +183,9 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 	}
 	m.isChanged = m.isChanged || s.staleReason != response.StaleReason
 	s.staleReason, s.mustAcknowledge = response.StaleReason, s.mustAcknowledge || response.Acknowledge
-	if s.isHealthy(now, !m.options.AllowStale) || isCopying && s.staleReason == "" {
+	if s.isHealthy(now, !m.options.AllowStale) {
+		s.healthyTime, s.timeoutFactor = now, 1
+	} else if isCopying && s.staleReason == "" {
 		s.healthyTime = now
 	}
 	m.applyRouting(s, response, isFirst, now)
@@ -252,7 +257,7 @@ func (m *Machine) refuseReads(err error, now time.Duration) {
 	m.state.refusal, m.state.staleReason, m.orphanedLeaseEnd = err, err.Error(), never
 	m.surrenderStreams(now, func(*stream) bool { return true })
 	m.addresses.endSearch()
-	m.nextAttemptTime = now + refusalRetryDelay/2 + drawDuration(m.options.Random, refusalRetryDelay)
+	m.nextAttemptTime = now + addJitter(m.options.Random, refusalRetryDelay)
 }
 
 // surrenderStreams closes the selected streams. It first publishes a State without their leases, because a node may confirm as soon as it has the surrender.

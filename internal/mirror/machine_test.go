@@ -338,7 +338,23 @@ func TestSearchSlowsDownWhileEveryNodeIsStale(t *testing.T) {
 		}
 	}
 	require.False(t, first.isClosed)
-	require.InDelta(t, 36, len(m.streams), 16)
+	require.InDelta(t, 22, len(m.streams), 10)
+}
+
+func TestMirrorWaitsLongerForOverloadedNodes(t *testing.T) {
+	const responseDelay = 5 * time.Second
+	m := newTestMirror(t, Options{})
+	for isAnswered := false; !isAnswered; {
+		m.advanceTime(10 * time.Millisecond)
+		require.Less(t, len(m.streams), 10)
+		for _, s := range m.streams {
+			if !s.isClosed && m.now-time.Duration(s.heartbeatTime) >= responseDelay {
+				s.sendResponse(s.newSnapshot(10))
+				isAnswered = true
+			}
+		}
+	}
+	require.EqualValues(t, 10, m.state.Cursor)
 }
 
 func TestMirrorsSpreadFromOneAddress(t *testing.T) {

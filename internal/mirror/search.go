@@ -31,7 +31,7 @@ func (m *Machine) openStream(target address, now time.Duration) {
 	m.lastStreamID++
 	s := &stream{
 		id: m.lastStreamID, address: target, responseTime: now, liveUntil: never, leaseEnd: never, healthyTime: never,
-		searchJitter: drawDuration(m.options.Random, maxSearchJitter),
+		searchJitter: drawDuration(m.options.Random, maxSearchJitter), timeoutFactor: 1 << min(m.timeoutCount, maxTimeoutDoublingCount),
 	}
 	start := &api.SubscribeStart{AllowStale: m.options.AllowStale, AcceptDeltas: true, ClusterId: m.state.ClusterID, LineageId: m.lineageID, HasRecords: m.hasRecords}
 	for _, prefix := range m.state.prefixes {
@@ -45,7 +45,7 @@ func (m *Machine) openStream(target address, now time.Duration) {
 	}
 	request := &api.SubscribeRequest{Start: start}
 	s.addHeartbeat(request, now)
-	m.nextAttemptTime = now + m.addresses.drawRetryDelay(len(m.streams) > 0)
+	m.nextAttemptTime = now + m.addresses.drawAttemptDelay()
 	m.streams = append(m.streams, s)
 	m.options.Host.OpenStream(s.id, target.hostPort, request)
 }
@@ -79,7 +79,7 @@ func (m *Machine) retireStreams(now time.Duration) {
 	index := slices.IndexFunc(m.streams, func(s *stream) bool { return now < s.getSearchTime() && s.isHealthy(now, !m.options.AllowStale) })
 	if index >= 0 {
 		m.addresses.endSearch()
-		m.nextAttemptTime = now
+		m.nextAttemptTime, m.timeoutCount = now, 0
 	}
 	if len(m.streams) < 2 {
 		return
@@ -107,9 +107,8 @@ func (m *Machine) recordFailure(s *stream, err error, now time.Duration) {
 	}
 	if s.position != nil && !hasCommittedStream {
 		m.nextAttemptTime = now + drawDuration(m.options.Random, maxReconnectDelay)
-	}
-	if len(m.streams) == 0 {
-		m.nextAttemptTime = min(m.nextAttemptTime, now+maxReconnectDelay)
+	} else if len(m.streams) == 0 {
+		m.nextAttemptTime = min(m.nextAttemptTime, now+m.addresses.drawFailureDelay())
 	}
 	// One endpoint of another cluster or release must not fail a mirror that the next endpoint can serve.
 	if !IsTemporary(err) && (len(m.addresses.round) > 0 || len(m.streams) > 0) {

@@ -14,6 +14,9 @@ const (
 	silenceTimeout = 3 * time.Second
 	// hedgeDelay is the wait for a stream's first response, after which another node is tried beside it.
 	hedgeDelay = time.Second
+	// maxTimeoutDoublingCount limits the growth of both after streams that have timed out. Otherwise
+	// the mirrors of overloaded nodes would abandon each attempt just before its answer.
+	maxTimeoutDoublingCount = 2
 	// staleTimeout is how long a stream may be unhealthy before the mirror looks for another. It exceeds a writer failover.
 	staleTimeout = 2500 * time.Millisecond
 	// leaseMargin is the part of a lease in which the mirror looks for another stream.
@@ -50,6 +53,8 @@ type stream struct {
 	// healthyTime is the latest response at which the stream was healthy, or its node was live during a snapshot.
 	healthyTime  time.Duration
 	searchJitter time.Duration
+	// timeoutFactor multiplies hedgeDelay, and silenceTimeout until the stream is healthy.
+	timeoutFactor time.Duration
 	// isMoving is true if the node has asked the mirror to move, and isSpreading during the one attempt to leave an endpoint's node.
 	isMoving, isSpreading bool
 }
@@ -103,13 +108,15 @@ func (s *stream) isHealthy(now time.Duration, needsLease bool) bool {
 	return s.staleReason == "" && now < s.liveUntil && (!needsLease || now < s.leaseEnd-leaseMargin)
 }
 
+func (s *stream) getSilenceTimeout() time.Duration { return s.timeoutFactor * silenceTimeout }
+
 // getSearchTime returns the time from which the mirror should look for another stream, unless a response arrives.
 func (s *stream) getSearchTime() time.Duration {
 	switch {
 	case s.isMoving || s.isSpreading:
 		return never
 	case !s.hasResponded:
-		return s.responseTime + hedgeDelay + s.searchJitter
+		return s.responseTime + s.timeoutFactor*hedgeDelay + s.searchJitter
 	case s.leaseEnd == never || s.isInSnapshot:
 		return s.healthyTime + staleTimeout + s.searchJitter
 	default:
