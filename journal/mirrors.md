@@ -59,9 +59,10 @@ T20's read is `go test ./client -run '^$' -bench MirrorGet`, with 20,000 keys in
 | Trie | Uniform keys, present | Uniform keys, absent |
 |---|---|---|
 | A separate node for each leaf | 334 to 495 ns | 348 to 462 ns |
+| Leaves in their branches | 276 to 433 ns | 310 to 374 ns |
 
-A profile showed cache misses in the trie as the largest part, so each branch now holds its leaves by value. **T20's 200 ns is not shown:** the new trie has no figure from a quiet machine.
-The benchmark has changed since too. It now has a Zipf case, and reads its keys from consecutive memory.
+A profile showed cache misses in the trie as the largest part, so each branch now holds its leaves by value. The ranges of six runs overlap, and the second row reads its keys from
+consecutive memory, so that change shows no gain by itself. **T20's 200 ns is missed:** Zipf keys take 231 to 313 ns.
 
 ## A retry storm
 
