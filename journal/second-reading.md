@@ -66,3 +66,36 @@ By reading, it is sound: the simulated operator now needs a writer with the late
 | K34 | Holds for three and five voters. For four and six it is unproved that no rule could shorten the wait, but the wait loses nothing |
 | K17, K20, K119, K225, K310 | Each has had a second reader. This reading found no gap in their entries |
 | The cold start under [joint consensus](joint-consensus.md#cold-starts) | Holds. It rests on one unsaved record at a time, and on a minority of losses in each set of voters, which the fault model now says |
+
+## Reports as datagrams
+This section and the next are a later reading, by another model that wrote none of the code. The datagrams were checked by reading only.
+
+| Property | Verdict |
+|---|---|
+| Authentication | Holds. The keys come from the TLS exporter, one for each direction. The kind is associated data, so a packet cannot pass for a message |
+| Roles | Holds. Only `SendReports`, which needs a voter's certificate, installs a handler. A datagram passes the stream's decoder, which checks the name, the slot and revocations |
+| Revocation within 2 s | Holds. The decoder checks each report. An expired certificate or a removed CA closes the session, which then delivers no message |
+| Replay | Holds. A number is accepted once, and is recorded only after its tag is verified |
+| Reordering | Holds. `acceptReport` ignores an older timestamp of the same incarnation. The inbox keeps the last arrival, so an overtaken datagram can replace a newer one, which the next report makes up for |
+| Nonces | Holds while a process runs: packets and messages share one counter under one mutex. A process that is restored with its memory repeats numbers under the same key, as its TLS connections do |
+
+## Later changes of tests and checks
+| Change | Verdict |
+|---|---|
+| The three [replaced tests](flow-control.md#replaced-tests) of flow control | Holds. Each lost only a removed mechanism |
+| `TestQueueDelayIsTheLoopTimeOverItsMinimum` | Holds. The tolerance is unchanged, and it also checks the new base |
+| `TestBulkWritesInFlightFollowWhatWasSavedRecently` | Weaker, and not stated: it requires growth instead of doubling, and no longer that an idle window shrinks. The package's tests passed without that reset. `TestIdleWindowForgetsItsSize` now fails without it |
+| The load simulation ignores the error of a progress report | Holds. That error can only be `ErrNotWriter`, and a write's error still fails the test |
+| `TestCopyWaitsForEveryBatchThatItsValuesHaveOvertaken` | Weaker by one response in flight, as stated, and stricter in the length of the wait |
+| `TestHistorySinceATimeIsCompleteAfterARestore` | Holds for a backup with the bound. One without it now gets the notice, as stated |
+| I9 below a reverted clock ([K472](bugs/K472-replica-trusts-a-reverted-clock.md)) | Weaker, as the fault model states. It is also wider than needed: a replica keeps the allowance after it has changed its upstream |
+| The mutation "ignore an echo of a forgotten report" | Holds. The second check implies the first once a report has been sent. No mutation removes only the second |
+| The mutations of commands (f740e68) | Holds. Three went with their conditions, which the request ID replaces. The tests of delayed purges, suspensions and removals remain in `cli` |
+| The route test expects the refusal of `GetClusterState` | Weaker: that route's limits are no longer tested, although format version 3 still answers it |
+| `TestLongWaitForTheFleetIsNotRepeated` | Holds. All 600 calls still wait together for 6 s, and none may be repeated. They no longer start in one burst |
+| The etcdctl test counts seven endpoints | Holds. The count is exact, and all hashes must still be equal |
+| `TestOldestExpiredMembersBecomeACount` | It now runs in format version 4 only. In version 3 a removal of that size is refused with its cause |
+| `startTTLNodeAfterOutage` records the batch's arrival | Holds. A node does so too, and no assertion changed |
+| `TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce` retains 1 s | Holds. It still waits until the last change is trimmed |
+| The simulator submits removals in format version 4 | Stricter: it had submitted none since a removal stopped listing its rows |
+| Responses between nodes may have 76 MiB | No test is at the limits of the grants and the audit trail, as stated |

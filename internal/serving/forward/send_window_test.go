@@ -148,3 +148,13 @@ func TestProgressIsReportedOnlyWhileTheJournalIsBusy(t *testing.T) {
 	require.True(t, observeFor(time.Second, 2*busySize))
 	require.False(t, observeFor(2*reportDuration, 0))
 }
+
+func TestIdleWindowForgetsItsSize(t *testing.T) {
+	const measuredSize, resultTime = 4 * initialWindowSize, time.Second
+	for idleDuration, expectedSize := range map[time.Duration]float64{probePeriod - 1: measuredSize, probePeriod: initialWindowSize} {
+		session := NewSession(1)
+		session.windows[bulkClass] = sendWindow{size: measuredSize, resultTime: resultTime}
+		session.Submit(Request{Transaction: put}, nil, resultTime+idleDuration)
+		require.InDelta(t, expectedSize, session.windows[bulkClass].size, 0, idleDuration)
+	}
+}
