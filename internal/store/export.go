@@ -22,7 +22,7 @@ const chunkSize = 256 << 10
 // live index while batches are applied, by reading each key at the cut.
 //
 // Until Close it pins the history after the cut, so that the receiver can
-// continue with the tail. The pin yields at twice the retention limits (I10),
+// continue with the tail. The pin yields at twice the retention limits and four times MinAge (I10),
 // and ReadChunk then fails with ErrTrimmed.
 type Export struct {
 	// Head is the cut.

@@ -13,6 +13,9 @@ import (
 // pinRetentionFactor is how far a snapshot's pin may stretch the retention limits.
 const pinRetentionFactor = 2
 
+// pinAgeFactor stretches MinAge likewise. Writes that reach the limits within MinAge would otherwise void the pin.
+const pinAgeFactor = 4
+
 const purgeSetting = "history-purge-cursor"
 
 // NewPurgeRow returns the setting that makes every store and every archive drop the changes through cursor.
@@ -91,7 +94,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now)):
 		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)
 	case oldest.position.Index > pinnedIndex:
-		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)
+		return localAge >= pinAgeFactor*retention.MinAge && exceedsLimits(pinRetentionFactor, pinRetentionFactor)
 	default:
 		// A watch may start with the change at the compact cursor, so that one stays.
 		isCompacted := oldest.position.Cursor < newest.compactCursor
