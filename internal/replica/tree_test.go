@@ -89,6 +89,24 @@ func TestTreeSurvivesLossOfBothRelays(t *testing.T) {
 	c.requireConverged(replicas...)
 }
 
+// A replica that is promoted keeps its children at first.
+func TestNoReplicaKeepsSendingMoreThanFourCopiesOfTheJournal(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, store.Retention{})
+	defer c.startLoad(100)()
+	replicas := c.startTree(14)
+	for range 2 {
+		c.waitUntil("each relay has at most three children beside the other relay", func() bool {
+			relays := filterNodes(replicas, tree.IsRelay)
+			return len(relays) == tree.RelayCount && slices.MaxFunc(relays, compareChildCounts).GetStatus().ChildCount <= 3
+		})
+		relay := filterNodes(replicas, tree.IsRelay)[0]
+		relay.stop()
+		replicas = removeNodes(replicas, relay)
+		c.waitForTree(replicas)
+	}
+}
+
 func TestLeavingNodeHandsOverItsChildren(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, store.Retention{})

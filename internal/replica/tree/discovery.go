@@ -45,6 +45,8 @@ const (
 	reasonNoParent
 	reasonSlowParent
 	reasonExcessRelay
+	// reasonExcessChild follows the parent's promotion to a relay, or concurrent searches.
+	reasonExcessChild
 	reasonRebalance
 )
 
@@ -86,6 +88,8 @@ func (s *Selector) getMoveReason() moveReason {
 		return reasonNoParent
 	case now-parent.currentAt > lateParentTimeout || !parent.IsLive() && now-parent.liveAt > staleLinkTimeout:
 		return reasonSlowParent
+	case s.local.IsLive && s.local.IsComplete && !hasRoomFor(parent.NodeStatus, s.self.Address):
+		return reasonExcessChild
 	case len(parent.Path) > 1 && now >= s.discovery.nextRebalanceAt && s.isFit():
 		return reasonRebalance
 	}
@@ -128,7 +132,7 @@ func (s *Selector) getCriteria() parentCriteria {
 		criteria.requiresLive, criteria.minIndex = true, s.applied.recentIndex
 	}
 	switch s.discovery.reason {
-	case reasonSlowParent:
+	case reasonSlowParent, reasonExcessChild:
 		criteria.excludedRoot = s.primary.peer.Address
 	case reasonRebalance:
 		criteria.maxDepth = len(s.primary.Path) - 1

@@ -16,8 +16,10 @@ import "time"
 const (
 	// RelayCount is the number of working relays that a region aims for.
 	RelayCount = 2
-	// MaxChildren bounds a replica's egress. Four levels hold 170 replicas in a region.
+	// MaxChildren bounds a replica's egress. Four levels hold 128 replicas in a region.
 	MaxChildren = 4
+	// MaxRelayChildren leaves one of a relay's streams to the other relay. A relay accepts MaxChildren, and the excess moves away.
+	MaxRelayChildren = MaxChildren - (RelayCount - 1)
 
 	// TickInterval is how often a Host calls Selector.Tick.
 	TickInterval = 100 * time.Millisecond

@@ -75,7 +75,7 @@ func (s *search) observeResult(status *peerpb.NodeStatus) {
 	if s.maxDepth == 0 || len(status.Path) < s.maxDepth {
 		s.unexpanded = append(s.unexpanded, status)
 	}
-	if len(status.Children) >= MaxChildren && !peerpb.ContainsAddress(status.Children, s.self.Address) {
+	if !hasRoomFor(status, s.self.Address) {
 		return
 	}
 	s.hasSeenCapacity = s.hasSeenCapacity || isRooted
@@ -83,6 +83,15 @@ func (s *search) observeResult(status *peerpb.NodeStatus) {
 	if s.isEligible(status) {
 		s.candidates = append(s.candidates, status)
 	}
+}
+
+// hasRoomFor reports whether the replica at address is within the limit on the node's children, or would be as its newest one.
+func hasRoomFor(status *peerpb.NodeStatus, address string) bool {
+	limit := MaxChildren
+	if IsRelay(status) {
+		limit = MaxRelayChildren
+	}
+	return len(status.Children) < limit || peerpb.ContainsAddress(status.Children[:limit], address)
 }
 
 // isPending reports whether a probe has yet to return. If not, a step without a result ends the search.
