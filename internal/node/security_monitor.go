@@ -37,7 +37,7 @@ func (n *Node) monitorSecurity(ctx context.Context) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	queries.Go(func() { n.queryOwnRevocation(ctx) })
-	for clock.Sleep(ctx, securityInterval) {
+	for clock.SleepUntilTick(ctx, securityInterval) {
 		previous := n.securityStatus.Load()
 		status := &securityStatus{
 			reloadError:   errors.Join(n.credentials.Reload(n.checkRenewedIdentity), n.permissions.ReloadFile()),

@@ -41,7 +41,7 @@ func (n *Node) saveTTLSample(sample ttlclock.Sample) error {
 func (n *Node) sampleTTLClock(ctx context.Context) {
 	saved, isFailing := n.ttlClock.GetSample(), false
 	for isRunning := true; isRunning; {
-		isRunning = clock.Sleep(ctx, ttlClockInterval)
+		isRunning = clock.SleepUntilTick(ctx, ttlClockInterval)
 		provenAt := n.getProofTime() // The head must not be older than the proof.
 		head := n.store.GetHead()
 		n.ttlClock.ObserveProof(provenAt, head)

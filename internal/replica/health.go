@@ -11,14 +11,14 @@ import (
 const (
 	// diskFault names the store's disk to the liveness tracker.
 	diskFault         = "store disk"
-	diskCheckInterval = 250 * time.Millisecond
+	diskCheckInterval = 200 * time.Millisecond
 	// addressCheckInterval separates the probes of a replica's own address, until one succeeds.
 	addressCheckInterval = 5 * time.Second
 )
 
 // monitorDisk marks the node stale from the store's first failed write, long before its memory is full and batches stop.
 func (n *Replicator) monitorDisk(ctx context.Context) {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, diskCheckInterval) {
+	for ; ctx.Err() == nil; clock.SleepUntilTick(ctx, diskCheckInterval) {
 		if err := n.options.Store.GetDiskError(); err != nil {
 			n.options.Liveness.SetFault(diskFault, "storage failure: "+n.self.Name+" cannot store batches: "+err.Error())
 		} else {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/subscription"
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -37,10 +38,11 @@ func (n *Replicator) followJournal(ctx context.Context) {
 		Host: host, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), Logger: n.options.Logger,
 	})
 	host.runStep(selector.Tick)
-	for ticks, leaving := time.Tick(tree.TickInterval), n.leaving; ctx.Err() == nil; {
+	for ticks, leaving := time.After(clock.GetTickDelay(tree.TickInterval)), n.leaving; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
+			ticks = time.After(clock.GetTickDelay(tree.TickInterval))
 			host.runStep(selector.Tick)
 		case <-leaving:
 			leaving = nil

@@ -35,7 +35,7 @@ func (n *Replicator) monitorCluster(ctx context.Context) {
 	var detector lineage.Detector
 	var wasReplaced bool
 	var staleCheckTime time.Duration
-	for ; ctx.Err() == nil; clock.Sleep(ctx, replacementCheckInterval) {
+	for ; ctx.Err() == nil; clock.SleepUntilTick(ctx, replacementCheckInterval) {
 		upstream, now := n.view.Load().Upstream, n.options.Clock.GetElapsed()
 		isLive, isEmpty := n.options.Liveness.GetState().Live, n.options.Store.GetHead().ClusterID.IsZero()
 		lacksUpstream := !isEmpty && (upstream == nil || upstream.IsLeaving)

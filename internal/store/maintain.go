@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 const (
@@ -102,7 +103,7 @@ func (m *maintainer) takeStepCount() int {
 func (m *maintainer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		more, err := m.Maintain()
-		interval, wake := maintenanceInterval, m.buffers.flushNeeded
+		interval, wake := clock.GetTickDelay(maintenanceInterval), m.buffers.flushNeeded
 		if err != nil {
 			m.options.Logger.Error("store maintenance failed and will be retried", "error", err)
 			m.diskFailure.Store(&diskFailure{err: err, failedAt: m.options.Clock.GetElapsed()})

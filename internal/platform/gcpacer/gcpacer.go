@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/dosmark/tidemark/internal/platform/clock"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	// pollInterval is how long a percent can outlast the live heap that it was computed for.
 	// runtime.AddCleanup is no substitute: a busy process can run a cleanup a whole cycle late.
 	pollInterval = 50 * time.Millisecond
+	// After idleTimeout without a cycle, the poll shares the wake-ups of the node's other periodic tasks.
+	idleTimeout, idlePollInterval = 10 * time.Second, 100 * time.Millisecond
 )
 
 // Start makes each garbage collection begin after about headroomBytes of allocation, for the life of the process. It
@@ -49,13 +53,21 @@ type pacer struct {
 func (p *pacer) adjustAfterEachCycle() {
 	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	var adjustedCycleCount uint64
-	for range time.Tick(pollInterval) {
+	for {
+		time.Sleep(clock.GetTickDelay(p.getPollInterval()))
 		metrics.Read(samples)
 		if cycleCount := samples[0].Value.Uint64(); cycleCount != adjustedCycleCount {
 			adjustedCycleCount = cycleCount
 			p.adjustPercent()
 		}
 	}
+}
+
+func (p *pacer) getPollInterval() time.Duration {
+	if time.Since(p.sampledAt) > idleTimeout {
+		return idlePollInterval
+	}
+	return pollInterval
 }
 
 func (p *pacer) adjustPercent() {

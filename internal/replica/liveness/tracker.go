@@ -168,7 +168,7 @@ func (t *Tracker) CheckTimeouts() {
 
 // Run calls CheckTimeouts periodically, and when a timeout is due, until ctx ends.
 func (t *Tracker) Run(ctx context.Context) {
-	for clock.Sleep(ctx, t.getCheckDelay()) {
+	for clock.Sleep(ctx, min(t.getCheckDelay(), clock.GetTickDelay(checkInterval))) {
 		t.CheckTimeouts()
 	}
 }

@@ -97,7 +97,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 
 // Run follows the CPU limit of the process, and passes the budget that one pool has released to the waiters of another, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	for clock.Sleep(ctx, time.Second) {
+	for clock.SleepUntilTick(ctx, time.Second) {
 		c.applyCPUCount()
 		for _, pool := range c.pools {
 			pool.retryWaiters()
