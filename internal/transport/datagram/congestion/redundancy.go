@@ -8,8 +8,10 @@ const (
 	parityPerLoss  = 10
 	maxParityRatio = 0.5
 	// These bound the time for which a loss delays a stream that is too slow to earn repairs by the ratio.
-	repairInterval          = 2 * time.Millisecond
-	congestedRepairInterval = 20 * time.Millisecond
+	// Below rareLossRate the delay reaches under 1% of the writes, and the repairs would be a third of such a stream.
+	repairInterval                       = 2 * time.Millisecond
+	rareLossRepairInterval, rareLossRate = 4 * time.Millisecond, 0.003
+	congestedRepairInterval              = 20 * time.Millisecond
 
 	// An outage loses at least minOutageLossCount packets, and half of those that one acknowledgement accounts for.
 	// Unlike an overflow, it also stops the acknowledgements.
@@ -29,7 +31,12 @@ func (p *Path) GetParity(class Class, now time.Duration) (ratio float64, interva
 	if class == Bulk || p.isCongested(now) {
 		return minParityRatio, congestedRepairInterval
 	}
-	return min(minParityRatio+parityPerLoss*p.journal.loss.getRandomRate(), maxParityRatio), repairInterval
+	lossRate := p.journal.loss.getRandomRate()
+	ratio = min(minParityRatio+parityPerLoss*lossRate, maxParityRatio)
+	if lossRate < rareLossRate {
+		return ratio, rareLossRepairInterval
+	}
+	return ratio, repairInterval
 }
 
 func (p *Path) detectOutage(f Feedback, now time.Duration) {
