@@ -18,8 +18,8 @@ import (
 
 const (
 	// batchInterval is the least time between two batches that are not full.
-	// Every replica pays a fixed cost for each batch; a write waits half of it on average.
-	batchInterval = time.Millisecond
+	// Every replica pays a fixed cost for each batch; a write waits half of it on average. See journal/event-loop.md.
+	batchInterval = 2 * time.Millisecond
 	// heartbeatInterval is the most time between two batches. Applying them is how nodes know that they are live (I9).
 	heartbeatInterval = 100 * time.Millisecond
 	// maxUptimeStep exceeds the time between two cycles of a working writer. A longer gap is a pause,

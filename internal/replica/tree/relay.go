@@ -28,7 +28,7 @@ const (
 	sourceTimeout = 500 * time.Millisecond
 	// pairingDelay is how long a new relay needs to get its own feed.
 	pairingDelay = time.Second
-	// minBacklogLength batches take at least 256 ms to write.
+	// minBacklogLength batches take half a second to write, unless they are full.
 	minBacklogLength = 256
 )
 

@@ -31,7 +31,7 @@ const (
 var gatherLimits = [...]struct {
 	count   int
 	timeout time.Duration
-}{liveClass: {64, 500 * time.Microsecond}, bulkClass: {256, 5 * time.Millisecond}}
+}{liveClass: {64, time.Millisecond}, bulkClass: {256, 5 * time.Millisecond}}
 
 var errStopped = fmt.Errorf("%w: the node is stopping", ErrUnavailable)
 
@@ -182,8 +182,7 @@ func (f *Forwarder) endGathering(class writeClass) {
 // Run reads results from the store and keeps the connections to the writer, until ctx ends.
 func (f *Forwarder) Run(ctx context.Context) {
 	connections := newConnectionSet(f)
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	ticks := time.After(clock.GetTickDelay(tickInterval))
 	var activity activityMeter
 	for ctx.Err() == nil {
 		wake := f.activated.GetChannel()
@@ -194,7 +193,8 @@ func (f *Forwarder) Run(ctx context.Context) {
 		}
 		select {
 		case <-wake:
-		case <-ticker.C:
+		case <-ticks:
+			ticks = time.After(clock.GetTickDelay(tickInterval))
 			f.updateSession(func(session *Session) {
 				session.Tick(f.options.Clock.GetElapsed())
 				session.ShedLoad(f.options.Clock.GetElapsed())
