@@ -131,7 +131,8 @@ func (i *receiveBatch) receivePacket(descriptor int) bool {
 		i.buffer = make([]byte, 0, min(2*cap(i.buffer)+maxPacketSize, 8*maxPacketSize))
 	}
 	free := i.buffer[len(i.buffer):cap(i.buffer)]
-	size, controlSize, _, address, err := unix.Recvmsg(descriptor, free, i.control[:], 0)
+	// unix.Recvmsg would call getsockopt for each packet, to decode the address.
+	size, controlSize, _, address, err := syscall.Recvmsg(descriptor, free, i.control[:], 0)
 	if err != nil {
 		return false
 	}
@@ -146,11 +147,11 @@ func (i *receiveBatch) receivePacket(descriptor int) bool {
 	return true
 }
 
-func decodeSocketAddress(address unix.Sockaddr) netip.AddrPort {
+func decodeSocketAddress(address syscall.Sockaddr) netip.AddrPort {
 	switch address := address.(type) {
-	case *unix.SockaddrInet4:
+	case *syscall.SockaddrInet4:
 		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
-	case *unix.SockaddrInet6:
+	case *syscall.SockaddrInet6:
 		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr).Unmap(), uint16(address.Port))
 	}
 	return netip.AddrPort{}
