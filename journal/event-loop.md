@@ -22,13 +22,13 @@ times, alternately with the others. Cores and bytes are medians, and times are t
 |---|---|---|---|---|---|---|---|
 | Before (febcaaa) | 3.00 | 1.34 | 1.70 | 1.19 | 184 | 12.6, 7.5, 6.8 | 53, 19, 20 |
 | One send for each write to TLS; a repair leaves with its data | 3.00 | 1.33 | 1.65 | 1.20 | 187 | 8.7, 7.5, 6.8 | 22, 20, 14 |
-| **Reports as datagrams, and fewer late ones** | 2.89 | 1.16 | 1.49 | 1.25 | 176 | 7.3, 6.8, 6.2 | 16, 15, 12 |
+| Reports as datagrams, and fewer late ones | 2.89 | 1.16 | 1.49 | 1.25 | 176 | 7.3, 6.8, 6.2 | 16, 15, 12 |
 | A batch every 2 ms | 2.53 | 0.90 | 1.25 | 1.21 | 163 | 7.6, 7.1, 7.0 | 16, 15, 13 |
-| A busy forwarder gathers for 1 ms | 2.35 | 0.89 | 1.23 | 1.17 | 162 | 7.7, 7.4, 7.3 | 13, 20, 14 |
+| **A busy forwarder gathers for 1 ms** | 2.35 | 0.89 | 1.23 | 1.17 | 162 | 7.7, 7.4, 7.3 | 13, 20, 14 |
 | Not taken: it gathers for 2 ms. This row also has a repair every 4 ms | 2.07 | 0.85 | 1.16 | 1.08 | 154 | 8.9, 7.9, 8.0 | 20, 14, 15 |
 | Not taken: a batch every 4 ms | 1.63 | 0.59 | 0.90 | 0.94 | 145 | 11.1, 10.5, 10.3 | 20, 17, 16 |
 
-The host withheld 0.2-1.2 cores in the first run of each row. The second row has no gain beyond the noise. It stays because a batch above 16 KiB
+The host withheld 0.2-1.2 cores in the first run of each row. The second row has no gain beyond the noise. It stays because a batch of 2 ms
 spans two TLS records, and the repair would otherwise follow the first record instead of the batch's end.
 
 | At 2,000 writes/s | Writer | Other voters | MB/s between regions | Parity's share | p50, ms | p99, ms |
@@ -36,9 +36,7 @@ spans two TLS records, and the repair would otherwise follow the first record in
 | Reports on the stream, a batch every 1 ms, a repair every 2 ms | 1.76 | 1.13-1.39 | 56 | 30% | 5.7, 5.1, 5.1 | 14, 10, 10 |
 | Datagrams, 2 ms and 4 ms | 1.31 | 0.66-0.81 | 33 | 13% | 6.2, 5.8, 5.8 | 12, 11, 10 |
 
-The longer intervals cost about 1 ms at the median, whose target they therefore miss by more. They are worth taking, because the p99 is the main figure and did not rise,
-but **the product stops at the bold row.** A batch every 2 ms changes the simulator's schedules, and one seed then met a catch-up that never ends: a snapshot's pin
-stretches the limits on bytes and changes, but not the minimum age, so the source had always trimmed the tail.
+The longer intervals cost about 1 ms at the median, whose target they therefore miss by more. They were taken because the p99 is the main figure, it did not rise, and a join needs the freed cores.
 
 ## Reports as datagrams
 A report supersedes its predecessors, so under load the next one repairs a loss as soon as parity would. It is now one datagram of the report stream's session.
@@ -68,9 +66,14 @@ At 2,000 writes/s, by calculation from the message sizes, with the parity measur
 The target of 20 needs fewer feeds. Three suffice without failures. The other eight hide a failed voter or a dark path without a round trip
 ([two paths](two-paths.md)), which I11 requires, so they stay. Smaller values, as deltas, shrink all fifteen copies.
 
-## The tree and an idle leaf
-Neither has changed. A relay feeds four children and the other relay: five copies of the journal before any client, joiner or pull. Three children would make that four.
-A leaf makes about 585 context switches a second at 1 write/s, and the target is 100. In one run on a busy machine, a common phase for its periodic tasks brought that to about 450.
+## The tree
+A relay fed four children and the other relay: five copies before any client, joiner or pull. It now keeps three children, so no replica pushes more than four copies.
+Four levels hold 128 replicas instead of 170. While a parent is late, its children's pulls still add up to four copies to their backup parents. Bytes were not measured on separate machines.
+
+## An idle leaf
+A dozen periodic tasks had separate phases, and each wake-up costs about five context switches. Most now wait for multiples of their interval on one clock.
+At 1 write/s on a busy machine, in one run each, a leaf went from 585 switches a second to about 450, before the forwarder's timer joined the others. The target is 100. What remains is ten heartbeat batches a second, their announcements,
+and the status reports of two upstreams.
 
 ## The remaining distance
 A follower still makes about 9,000 context switches a second, **at every batch interval.** The Go runtime wakes a spare thread whenever a socket or a goroutine becomes ready, so
