@@ -84,3 +84,13 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Signatures on batches](batch-signatures.md)
 - [Identities that services already have](identities.md)
 - [A voter that is reverted with its memory](reverted-voter.md)
+- [Reads beyond the page cache](cold-reads.md)
+- [Trading space for writes](compaction.md)
+- [Deltas between nodes](deltas.md)
+- [Toward one event loop for each node](event-loop.md)
+- [The node's side of mirrors](mirror-protocol.md)
+- [The client's side of mirrors](mirrors.md)
+- [Parallel joins](parallel-joins.md)
+- [A second reading of the redesigns' tests and remainders](second-reading.md)
+- [What the redesign deleted](simplification.md)
+- [A region that returns](staged-index.md)

@@ -362,7 +362,39 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K361](K361-revert-counts-deleted-keys.md): `revert` counts keys that were created and deleted again
 - [K362](K362-purge-removes-an-unread-history-file.md): after any purge, a read error removes the oldest history file for good
 - [K363](K363-archives-fall-behind.md): under large overwrites, saved changes reach no voter's archive
+- [K364](K364-key-absent-after-an-outage.md): after an outage, a node reports a key as absent with most of its TTL left
+- [K365](K365-http-reads-are-cacheable.md): a caching proxy answers a linearizable read with a revoked rule
+- [K366](K366-replica-read-grant-is-ignored.md): a replica's grant accepts a `read` list that restricts nothing
+- [K367](K367-false-upgrade-advice.md): a new cluster that waits for a voter advises `admin upgrade`
+- [K368](K368-host-name-with-several-addresses.md): one host name with several addresses never fails over
+- [K369](K369-proxy-gets-http1.md): with TLS, a proxy that offers both HTTP versions cannot make gRPC calls
+- [K370](K370-watch-keeps-an-expired-certificate.md): `tidemark watch` keeps an expired certificate
+- [K371](K371-connection-age-moves-client.md): `--max-connection-age` moves a client to its fallback endpoint
+- [K372](K372-one-lost-keepalive-probe.md): one lost keepalive probe resets an idle gateway watch
+- [K373](K373-import-through-nginx.md): an import fails through nginx's default `grpc_pass`
+- [K374](K374-unusable-advertised-address.md): `--advertise :7460` is accepted
 - [K375](K375-lagging-watch-is-live.md): a watch that is far behind is not marked stale
+- [K376](K376-wait-fleet-accepts-expired-nodes.md): `--wait-fleet` exits with status 0 while a cut-off replica serves the old rule
+- [K380](K380-reverted-node-takes-earlier-result.md): a reverted node reports an earlier request's result
+- [K381](K381-reverted-writer-makes-follower-live.md): a reverted writer makes a stale follower live
 - [K410](K410-large-delete-outruns-the-archive.md): a delete of two million keys can be trimmed before any voter archives it
 - [K411](K411-unfinished-file-is-not-copied.md): a new voter waited up to 10 minutes for the newest history
+- [K460](K460-voters-deny-each-other-the-secret.md): with TLS, voters deny each other the refusal secret
+- [K461](K461-nonce-breaks-the-rolling-upgrade.md): an upgraded node cannot write through a writer of 0.3.0
 - [K470](K470-finish-unlocks-a-changed-copy.md): `migrate-etcd --finish` unlocks a copy that changed after its comparison
+- [K471](K471-diverged-voter-halts-a-healthy-writer.md): a diverged voter halts a healthy writer
+- [K472](K472-replica-trusts-a-reverted-clock.md): a replica is live on the word of a voter whose clock was reverted
+- [K473](K473-voter-installs-snapshots-for-ever.md): a simulated voter installs one snapshot after another
+- [K480](K480-nested-client-ca-signs-for-any-role.md): a clients' CA two levels below the cluster's CA signs for any role
+- [K481](K481-workloads-share-the-empty-name.md): SPIFFE certificates with the unit `client` share the empty name
+- [K482](K482-show-and-apply-change-a-binary-prefix.md): `show` and `apply` change a prefix that is not UTF-8
+- [K483](K483-manager-displaces-the-audit-trail.md): a manager displaces the audit trail, and exhausts the limits on grants
+- [K490](K490-reverted-node-refuses-saved-write.md): a reverted node refuses a write that it has forwarded
+- [K491](K491-restored-node-answers-an-earlier-call.md): a node with the generation counter answers a call from before its restore
+- [K520](K520-wait-fleet-restarts-on-an-older-node.md): the Go client restarts a confirmation on a node of the previous release
+- [K521](K521-restored-lessor-forgets-leases.md): a node that is restored with its memory forgets its later leases
+- [K540](K540-voter-change-reports.md): wrong reports about a change of the voters
+- [K541](K541-pin-adds-nothing-under-a-burst.md): a snapshot's pin added nothing when writes reached the retention limits within the minimum age
+- [K560](K560-watch-view-ignores-a-refusal.md): the view of a mirror's watch ignores a refusal
+- [K561](K561-denied-mirror-answers-from-a-cut-off-node.md): a denied mirror answers again from a node that is cut off
+- [K562](K562-mirror-reports-an-ended-denial.md): a mirror reports a denial that has ended
