@@ -398,3 +398,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K560](K560-watch-view-ignores-a-refusal.md): the view of a mirror's watch ignores a refusal
 - [K561](K561-denied-mirror-answers-from-a-cut-off-node.md): a denied mirror answers again from a node that is cut off
 - [K562](K562-mirror-reports-an-ended-denial.md): a mirror reports a denial that has ended
+- [K570](K570-one-replica-slows-all-writes.md): one replica's key can slow all writes
+- [K571](K571-manager-displaces-other-managers-entries.md): a manager displaces other managers' audit entries
+- [K572](K572-manager-exhausts-other-managers-limits.md): a manager uses up other managers' limits on grants
