@@ -126,6 +126,9 @@ func (n *Node) saveRosterRequest(ctx context.Context, request roster.Request) (r
 	if errors.Is(result.Err, forward.ErrUnavailable) {
 		result.Err = fmt.Errorf("%w: %w", roster.ErrUnreachable, result.Err)
 	}
+	if errors.Is(result.Err, forward.ErrWriterChanged) {
+		result.Err = fmt.Errorf("%w: %w", roster.ErrFailover, result.Err)
+	}
 	if result.Outcome == forward.Refused {
 		return 0, fmt.Errorf("%w: %w", roster.ErrRefused, result.Err)
 	}

@@ -53,6 +53,9 @@ func (s adminServer) saveUpdate(ctx context.Context, update *peerpb.StateUpdate)
 		return status.Error(codes.PermissionDenied, err.Error())
 	}
 	_, err = s.agent.options.SaveRequest(ctx, Request{StateUpdate: update, Client: caller})
+	if errors.Is(err, ErrFailover) || errors.Is(err, ErrUnreachable) { // The CLI repeats the call through an election.
+		return status.Error(codes.Unavailable, err.Error())
+	}
 	return convertSaveError(err)
 }
 

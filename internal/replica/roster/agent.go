@@ -39,6 +39,8 @@ type Request struct {
 var (
 	// ErrRefused is wrapped by the error of a Request that will never be saved.
 	ErrRefused = errors.New("the change was refused")
+	// ErrFailover accompanies ErrRefused if the writer changed before the change was saved.
+	ErrFailover = errors.New("failover")
 	// ErrUnreachable is wrapped by the error of a Request that no writer has answered.
 	ErrUnreachable = errors.New("no writer has answered")
 )
