@@ -81,6 +81,11 @@ func newEtcdWatchRequest(s requestShape) *pb.WatchRequest {
 	}}}
 }
 
+func newSubscribeRequest(s requestShape) *api.SubscribeRequest {
+	const maxTotalPrefixSize = 1 << 20
+	return &api.SubscribeRequest{Start: &api.SubscribeStart{Prefixes: s.listReadKeys()[:min(s.listLength, maxTotalPrefixSize/len(s.readKey))]}}
+}
+
 func newGetBatch(s requestShape) *api.GetBatch {
 	return &api.GetBatch{Keys: bytes.Repeat(s.getReadKey(), s.listLength), KeySizes: slices.Repeat([]uint32{uint32(len(s.getReadKey()))}, s.listLength)}
 }
@@ -116,6 +121,7 @@ func buildRequests(s requestShape) map[string]proto.Message {
 		api.Tidemark_ExportRequestIDs_FullMethodName: nil,
 		api.Tidemark_GetStatus_FullMethodName:        nil,
 		api.Tidemark_Watch_FullMethodName:            &api.WatchRequest{Prefix: s.getReadKey()},
+		api.Tidemark_Subscribe_FullMethodName:        newSubscribeRequest(s),
 		api.Tidemark_StreamGets_FullMethodName:       newGetBatch(s),
 		api.Tidemark_StreamWrites_FullMethodName:     &api.WriteBatch{Writes: []*api.TransactRequest{newTransactRequest(s)}},
 
