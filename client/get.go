@@ -145,6 +145,11 @@ func (c *Client) retryGet(ctx context.Context, key string) (GetResult, error) {
 	case <-ctx.Done():
 		return GetResult{}, c.addConnectionError(context.Cause(ctx))
 	}
+	return c.getInSlot(ctx, key)
+}
+
+// getInSlot is retryGet for a caller that has taken a slot.
+func (c *Client) getInSlot(ctx context.Context, key string) (GetResult, error) {
 	releaseSlot := sync.OnceFunc(func() { <-c.getRetrySlots })
 	defer releaseSlot()
 	defer time.AfterFunc(getRetrySlotTimeout, releaseSlot).Stop()
@@ -152,19 +157,44 @@ func (c *Client) retryGet(ctx context.Context, key string) (GetResult, error) {
 }
 
 // retryGets gives each get its own call, and so its own result or error. It never blocks, since that would delay a stream.
+// A get has no goroutine until it has a slot, because one failure can leave tens of thousands waiting.
 func (c *Client) retryGets(gets []pendingGet) {
+	var starts []func()
 	for _, get := range gets {
 		if get.isBlocking {
 			get.callback(GetResult{}, errCallerMustRetry)
-			continue
+		} else {
+			starts = append(starts, c.queueGetRetry(get))
 		}
-		c.getRetryCount.Add(1)
-		c.workers.Go(func() {
-			result, err := c.retryGet(get.ctx, get.key)
-			if c.getRetryCount.Add(-1) == maxPendingGetRetries-1 {
-				c.getRetriesShrank.Broadcast()
-			}
-			get.callback(result, err)
-		})
+	}
+	if len(starts) == 0 {
+		return
+	}
+	c.workers.Go(func() {
+		for _, startRetry := range starts {
+			c.getRetrySlots <- struct{}{}
+			startRetry()
+		}
+	})
+}
+
+// queueGetRetry fails get if its context ends before startRetry is called. That function takes over a slot from its caller.
+func (c *Client) queueGetRetry(get pendingGet) (startRetry func()) {
+	c.getRetryCount.Add(1)
+	c.workers.Add(1)
+	completeGet := func(result GetResult, err error) {
+		defer c.workers.Done()
+		if c.getRetryCount.Add(-1) == maxPendingGetRetries-1 {
+			c.getRetriesShrank.Broadcast()
+		}
+		get.callback(result, err)
+	}
+	stopWaiting := context.AfterFunc(get.ctx, func() { completeGet(GetResult{}, c.addConnectionError(context.Cause(get.ctx))) })
+	return func() {
+		if !stopWaiting() {
+			<-c.getRetrySlots
+			return
+		}
+		go func() { completeGet(c.getInSlot(get.ctx, get.key)) }()
 	}
 }

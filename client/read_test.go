@@ -18,8 +18,8 @@ import (
 	"github.com/dosmark/tidemark/client"
 )
 
+// It saturates the process, and so runs alone.
 func TestEveryGetIsAnsweredOnceWhileStreamsBreak(t *testing.T) {
-	t.Parallel()
 	node := newFakeCluster("a").startNode(t, fakeFaults{getBatchesPerStream: 3})
 	c := connectClient(t, node)
 	const keyCount, getCount = 10, 100_000
