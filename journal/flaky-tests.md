@@ -116,3 +116,12 @@ In 3 of the 22 forced stalls that b won, its epoch was unplanned and writes were
 
 `TestPausedWriterGetsNothingAccepted` failed once on 27dc5a9, with two runs of `./test` on ten cores at a load average near 200. None of 20 watches got a stale notice, no write was refused for a failed writer, and writes continued in a new epoch.
 A failover notifies every watch, so the starved writer had probably begun a planned handover just before the pause. The nodes' logs were not kept, so that is an inference. Nothing was changed.
+
+## A large put stalls a disk in memory
+
+`voter.TestWriteWaitsUntilTheArchivesCatchUp` failed once under the race detector: its put of 1 MiB was refused with `the disk of writer a has stalled`.
+
+**Cause.** As in the handover test. That put grows the log to 4.25 MiB, for which `faultfs.Memory` allocates 17 MiB within one disk task, and the writer hands over after 1 s.
+For the original run this is an inference, because it has no trace of the disks. The first guess, a write before the writer had sampled the backlog, was wrong.
+
+**Fix.** The test uses segments of 64 KiB. Its writes, assertions and timeouts are unchanged. With a delay of 150 ms for each MiB by which a buffer grows, 12 of 12 runs failed with that error before, and none of 12 after.

@@ -13,7 +13,9 @@ import (
 )
 
 func TestWriteWaitsUntilTheArchivesCatchUp(t *testing.T) {
-	c := startCluster(t, consensus.DefaultLimits)
+	// With the default size, the large put makes the disk in memory allocate 17 MiB, which can stall it under the race detector.
+	const logSegmentSize = 64 << 10
+	c := startClusterWithSegmentSize(t, consensus.DefaultLimits, logSegmentSize)
 	writer, _ := c.splitRoles()
 	c.archiveBacklogPercent.Store(100)
 	largePut := txn.New(txn.NewPut([]byte("large"), make([]byte, kv.MaxValueSize))) // That takes 16 s at the least rate.
