@@ -44,6 +44,9 @@ func (h *contactHistory) recordReport(report, own *consensus.Report) {
 		return
 	}
 	previousEcho := sender.report.Echo
+	if report.Echo.Incarnation == previousEcho.Incarnation && report.Echo.Timestamp < previousEcho.Timestamp {
+		return // An echo of an earlier report shows no new contact.
+	}
 	previousEcho.ProvenTimestamp = report.Echo.ProvenTimestamp
 	if report.Echo != previousEcho && !report.Echo.IsDuplicate && own != nil && report.Echo.Incarnation == own.Incarnation {
 		sender.echoTime = h.runningTime

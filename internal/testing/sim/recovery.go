@@ -82,6 +82,9 @@ func (s *simulation) findUnmetCondition(savedBy map[*machine]bool) (unmet string
 	if s.changes.newVoters != nil {
 		return "the change of the voters has not completed"
 	}
+	if s.now < s.faults.forcedUntil {
+		return "the fault that forces a quorum has not ended"
+	}
 	for _, m := range s.machines {
 		if m.isRetired {
 			continue
