@@ -385,6 +385,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K463](K463-goroutine-for-each-waiting-retry.md): each asynchronous get that waits for its retry has a goroutine
 - [K464](K464-lease-clock-stops-without-an-outage.md): the lease clock stops for 25 ms where the simulator sees no outage
 - [K465](K465-no-writer-during-a-change-of-the-voters.md): a healthy majority saves no write for 10 s in a schedule that changes the voters
+- [K466](K466-check-binds-a-writer-to-a-forgotten-seal.md): the simulator holds a reverted writer to what it has forgotten
 - [K470](K470-finish-unlocks-a-changed-copy.md): `migrate-etcd --finish` unlocks a copy that changed after its comparison
 - [K471](K471-diverged-voter-halts-a-healthy-writer.md): a diverged voter halts a healthy writer
 - [K472](K472-replica-trusts-a-reverted-clock.md): a replica is live on the word of a voter whose clock was reverted

@@ -114,7 +114,7 @@ func (c *stallChecker) addSeal(id batchID, record sealRecord) {
 	}
 	// A reverted writer seals an index again, and either batch may be saved.
 	if other, found := c.seals[id]; found {
-		record = sealRecord{outageTime: max(record.outageTime, other.outageTime), confirmedIndex: max(record.confirmedIndex, other.confirmedIndex)}
+		record = sealRecord{outageTime: max(record.outageTime, other.outageTime), confirmedIndex: min(record.confirmedIndex, other.confirmedIndex)}
 	}
 	c.seals[id] = record
 }

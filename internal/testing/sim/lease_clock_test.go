@@ -133,3 +133,12 @@ func (c *loadCluster) submitLeaseRequest(request *peerpb.LeaseRequest) {
 	c.gateways[0].session.Submit(forward.Request{Lease: request}, func(result forward.Result) { require.NoError(c.t, result.Err) }, c.now)
 	c.runSession(c.gateways[0])
 }
+
+// A reverted writer has forgotten what it knew at its first seal, and its second may be the one that is saved (K466).
+func TestIndexThatIsSealedTwiceIsBoundByWhatBothSealsKnew(t *testing.T) {
+	var checker stallChecker
+	id := batchID{1, 30}
+	checker.addSeal(id, sealRecord{confirmedIndex: 26})
+	checker.addSeal(id, sealRecord{confirmedIndex: 24, outageTime: time.Millisecond})
+	require.Equal(t, sealRecord{confirmedIndex: 24, outageTime: time.Millisecond}, checker.seals[id])
+}
