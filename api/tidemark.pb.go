@@ -1195,6 +1195,240 @@ func (x *PlanRevertResponse) GetTransaction() *TransactRequest {
 	return nil
 }
 
+type ListRevertChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must not be empty.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The changes with a greater cursor are undone.
+	ToCursor uint64 `protobuf:"varint,2,opt,name=to_cursor,json=toCursor,proto3" json:"to_cursor,omitempty"`
+	// If not 0, only those up to this cursor.
+	ThroughCursor uint64 `protobuf:"varint,3,opt,name=through_cursor,json=throughCursor,proto3" json:"through_cursor,omitempty"`
+	// The next_page_token of the previous page. Pass its cursor as options.at_cursor.
+	PageToken     string       `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Options       *ReadOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevertChangesRequest) Reset() {
+	*x = ListRevertChangesRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevertChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevertChangesRequest) ProtoMessage() {}
+
+func (x *ListRevertChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevertChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListRevertChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListRevertChangesRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ListRevertChangesRequest) GetToCursor() uint64 {
+	if x != nil {
+		return x.ToCursor
+	}
+	return 0
+}
+
+func (x *ListRevertChangesRequest) GetThroughCursor() uint64 {
+	if x != nil {
+		return x.ThroughCursor
+	}
+	return 0
+}
+
+func (x *ListRevertChangesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListRevertChangesRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type ListRevertChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state that the changes were compared with.
+	Header *Header `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// In the order of the changes that they undo. A key can recur, and only its
+	// first change in all pages counts. Any page can be empty.
+	Changes []*RevertChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// PrefixState.key_count at header.cursor.
+	KeyCount      uint64 `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevertChangesResponse) Reset() {
+	*x = ListRevertChangesResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevertChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevertChangesResponse) ProtoMessage() {}
+
+func (x *ListRevertChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevertChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListRevertChangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListRevertChangesResponse) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ListRevertChangesResponse) GetChanges() []*RevertChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListRevertChangesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListRevertChangesResponse) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+// RevertChange gives a key the state that it had at to_cursor.
+type RevertChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The value at to_cursor. Empty if deleted or restored is set.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The key was absent at to_cursor, or had a TTL or a lease.
+	Deleted bool `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The key has its earlier value already, and needs no write.
+	Restored bool `protobuf:"varint,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The key's version at header.cursor.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertChange) Reset() {
+	*x = RevertChange{}
+	mi := &file_api_tidemark_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertChange) ProtoMessage() {}
+
+func (x *RevertChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertChange.ProtoReflect.Descriptor instead.
+func (*RevertChange) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevertChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RevertChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *RevertChange) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *RevertChange) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *RevertChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // WriteOptions makes a write safe to retry.
 type WriteOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,7 +1463,7 @@ type WriteOptions struct {
 
 func (x *WriteOptions) Reset() {
 	*x = WriteOptions{}
-	mi := &file_api_tidemark_proto_msgTypes[13]
+	mi := &file_api_tidemark_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1475,7 @@ func (x *WriteOptions) String() string {
 func (*WriteOptions) ProtoMessage() {}
 
 func (x *WriteOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[13]
+	mi := &file_api_tidemark_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1488,7 @@ func (x *WriteOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOptions.ProtoReflect.Descriptor instead.
 func (*WriteOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteOptions) GetClusterId() string {
@@ -1316,7 +1550,7 @@ type FleetOptions struct {
 
 func (x *FleetOptions) Reset() {
 	*x = FleetOptions{}
-	mi := &file_api_tidemark_proto_msgTypes[14]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1562,7 @@ func (x *FleetOptions) String() string {
 func (*FleetOptions) ProtoMessage() {}
 
 func (x *FleetOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[14]
+	mi := &file_api_tidemark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1575,7 @@ func (x *FleetOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetOptions.ProtoReflect.Descriptor instead.
 func (*FleetOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FleetOptions) GetRegions() []string {
@@ -1384,7 +1618,7 @@ type WaitFleetRequest struct {
 
 func (x *WaitFleetRequest) Reset() {
 	*x = WaitFleetRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[15]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1630,7 @@ func (x *WaitFleetRequest) String() string {
 func (*WaitFleetRequest) ProtoMessage() {}
 
 func (x *WaitFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[15]
+	mi := &file_api_tidemark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1643,7 @@ func (x *WaitFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitFleetRequest.ProtoReflect.Descriptor instead.
 func (*WaitFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitFleetRequest) GetCursor() uint64 {
@@ -1480,7 +1714,7 @@ type FleetConfirmation struct {
 
 func (x *FleetConfirmation) Reset() {
 	*x = FleetConfirmation{}
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1726,7 @@ func (x *FleetConfirmation) String() string {
 func (*FleetConfirmation) ProtoMessage() {}
 
 func (x *FleetConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1739,7 @@ func (x *FleetConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetConfirmation.ProtoReflect.Descriptor instead.
 func (*FleetConfirmation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FleetConfirmation) GetCursor() uint64 {
@@ -1584,7 +1818,7 @@ type RegionConfirmation struct {
 
 func (x *RegionConfirmation) Reset() {
 	*x = RegionConfirmation{}
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1830,7 @@ func (x *RegionConfirmation) String() string {
 func (*RegionConfirmation) ProtoMessage() {}
 
 func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1843,7 @@ func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionConfirmation.ProtoReflect.Descriptor instead.
 func (*RegionConfirmation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionConfirmation) GetRegion() string {
@@ -1652,7 +1886,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1898,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1911,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupRequest) GetOptions() *ReadOptions {
@@ -1711,7 +1945,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1957,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1970,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupResponse) GetHeader() *Header {
@@ -1784,7 +2018,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2030,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2043,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupRecord) GetKey() []byte {
@@ -1878,7 +2112,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2124,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2137,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupEnd) GetRecordCount() uint64 {
@@ -1958,7 +2192,7 @@ type GetClusterStateRequest struct {
 
 func (x *GetClusterStateRequest) Reset() {
 	*x = GetClusterStateRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2204,7 @@ func (x *GetClusterStateRequest) String() string {
 func (*GetClusterStateRequest) ProtoMessage() {}
 
 func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2217,7 @@ func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
@@ -2008,7 +2242,7 @@ type GetClusterStateResponse struct {
 
 func (x *GetClusterStateResponse) Reset() {
 	*x = GetClusterStateResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2254,7 @@ func (x *GetClusterStateResponse) String() string {
 func (*GetClusterStateResponse) ProtoMessage() {}
 
 func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2267,7 @@ func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetClusterStateResponse) GetHeader() *Header {
@@ -2074,7 +2308,7 @@ type ExportRequestIDsRequest struct {
 
 func (x *ExportRequestIDsRequest) Reset() {
 	*x = ExportRequestIDsRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2320,7 @@ func (x *ExportRequestIDsRequest) String() string {
 func (*ExportRequestIDsRequest) ProtoMessage() {}
 
 func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2333,7 @@ func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportRequestIDsRequest) GetOptions() *ReadOptions {
@@ -2121,7 +2355,7 @@ type ExportRequestIDsResponse struct {
 
 func (x *ExportRequestIDsResponse) Reset() {
 	*x = ExportRequestIDsResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2367,7 @@ func (x *ExportRequestIDsResponse) String() string {
 func (*ExportRequestIDsResponse) ProtoMessage() {}
 
 func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2380,7 @@ func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportRequestIDsResponse) GetChunk() []byte {
@@ -2180,7 +2414,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2426,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2439,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2262,7 +2496,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2508,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2521,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2323,7 +2557,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2569,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2582,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2383,7 +2617,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2629,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2642,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -2443,7 +2677,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2689,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2702,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -2513,7 +2747,7 @@ type PrefixState struct {
 
 func (x *PrefixState) Reset() {
 	*x = PrefixState{}
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2759,7 @@ func (x *PrefixState) String() string {
 func (*PrefixState) ProtoMessage() {}
 
 func (x *PrefixState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2772,7 @@ func (x *PrefixState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixState.ProtoReflect.Descriptor instead.
 func (*PrefixState) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PrefixState) GetPrefix() []byte {
@@ -2575,7 +2809,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2821,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2834,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -2641,7 +2875,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2887,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2900,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -2730,7 +2964,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2976,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2989,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -2822,7 +3056,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +3068,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +3081,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
 }
 
 type NodeStatus struct {
@@ -2906,7 +3140,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3152,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3165,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3133,7 +3367,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3379,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3392,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -3214,7 +3448,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3460,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3473,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -3290,7 +3524,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3536,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3549,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Event) GetKey() []byte {
@@ -3375,7 +3609,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3621,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3634,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -3448,7 +3682,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3694,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3707,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -3531,7 +3765,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3777,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3790,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -3585,7 +3819,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3831,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3844,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -3638,7 +3872,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3884,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3897,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -3731,7 +3965,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3977,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3990,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -3815,7 +4049,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4061,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4074,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -3904,7 +4138,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4150,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4163,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -3958,7 +4192,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4204,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4217,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -4045,7 +4279,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4291,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4304,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -4170,7 +4404,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4416,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4429,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -4249,7 +4483,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4495,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4508,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -4372,7 +4606,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4618,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4631,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -4418,7 +4652,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4664,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4677,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -4486,7 +4720,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4732,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4745,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -4641,7 +4875,25 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x81\x01\n" +
 	"\x12PlanRevertResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12>\n" +
-	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.v1.TransactRequestR\vtransaction\"\x89\x02\n" +
+	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.v1.TransactRequestR\vtransaction\"\xc9\x01\n" +
+	"\x18ListRevertChangesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
+	"\tto_cursor\x18\x02 \x01(\x04R\btoCursor\x12%\n" +
+	"\x0ethrough_cursor\x18\x03 \x01(\x04R\rthroughCursor\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x122\n" +
+	"\aoptions\x18\x05 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\xc2\x01\n" +
+	"\x19ListRevertChangesResponse\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x123\n" +
+	"\achanges\x18\x02 \x03(\v2\x19.tidemark.v1.RevertChangeR\achanges\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1b\n" +
+	"\tkey_count\x18\x04 \x01(\x04R\bkeyCount\"\x86\x01\n" +
+	"\fRevertChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1a\n" +
+	"\brestored\x18\x04 \x01(\bR\brestored\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x89\x02\n" +
 	"\fWriteOptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -4962,14 +5214,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
 	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
-	"\x13WRITE_CODE_OVERFLOW\x10\r2\x80\v\n" +
+	"\x13WRITE_CODE_OVERFLOW\x10\r2\xe4\v\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
 	"\x04List\x12\x18.tidemark.v1.ListRequest\x1a\x19.tidemark.v1.ListResponse\x12P\n" +
 	"\vListHistory\x12\x1f.tidemark.v1.ListHistoryRequest\x1a .tidemark.v1.ListHistoryResponse\x12M\n" +
 	"\n" +
-	"PlanRevert\x12\x1e.tidemark.v1.PlanRevertRequest\x1a\x1f.tidemark.v1.PlanRevertResponse\x12:\n" +
+	"PlanRevert\x12\x1e.tidemark.v1.PlanRevertRequest\x1a\x1f.tidemark.v1.PlanRevertResponse\x12b\n" +
+	"\x11ListRevertChanges\x12%.tidemark.v1.ListRevertChangesRequest\x1a&.tidemark.v1.ListRevertChangesResponse\x12:\n" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x1a.tidemark.v1.WriteResponse\x12F\n" +
 	"\tIncrement\x12\x1d.tidemark.v1.IncrementRequest\x1a\x1a.tidemark.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12L\n" +
@@ -4999,67 +5252,70 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_api_tidemark_proto_goTypes = []any{
-	(OperationType)(0),               // 0: tidemark.v1.OperationType
-	(Outcome)(0),                     // 1: tidemark.v1.Outcome
-	(WriteCode)(0),                   // 2: tidemark.v1.WriteCode
-	(*Header)(nil),                   // 3: tidemark.v1.Header
-	(*Record)(nil),                   // 4: tidemark.v1.Record
-	(*ReadOptions)(nil),              // 5: tidemark.v1.ReadOptions
-	(*GetRequest)(nil),               // 6: tidemark.v1.GetRequest
-	(*GetResponse)(nil),              // 7: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),          // 8: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),         // 9: tidemark.v1.MultiGetResponse
-	(*ListRequest)(nil),              // 10: tidemark.v1.ListRequest
-	(*ListResponse)(nil),             // 11: tidemark.v1.ListResponse
-	(*ListHistoryRequest)(nil),       // 12: tidemark.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),      // 13: tidemark.v1.ListHistoryResponse
-	(*PlanRevertRequest)(nil),        // 14: tidemark.v1.PlanRevertRequest
-	(*PlanRevertResponse)(nil),       // 15: tidemark.v1.PlanRevertResponse
-	(*WriteOptions)(nil),             // 16: tidemark.v1.WriteOptions
-	(*FleetOptions)(nil),             // 17: tidemark.v1.FleetOptions
-	(*WaitFleetRequest)(nil),         // 18: tidemark.v1.WaitFleetRequest
-	(*FleetConfirmation)(nil),        // 19: tidemark.v1.FleetConfirmation
-	(*RegionConfirmation)(nil),       // 20: tidemark.v1.RegionConfirmation
-	(*BackupRequest)(nil),            // 21: tidemark.v1.BackupRequest
-	(*BackupResponse)(nil),           // 22: tidemark.v1.BackupResponse
-	(*BackupRecord)(nil),             // 23: tidemark.v1.BackupRecord
-	(*BackupEnd)(nil),                // 24: tidemark.v1.BackupEnd
-	(*GetClusterStateRequest)(nil),   // 25: tidemark.v1.GetClusterStateRequest
-	(*GetClusterStateResponse)(nil),  // 26: tidemark.v1.GetClusterStateResponse
-	(*ExportRequestIDsRequest)(nil),  // 27: tidemark.v1.ExportRequestIDsRequest
-	(*ExportRequestIDsResponse)(nil), // 28: tidemark.v1.ExportRequestIDsResponse
-	(*PutRequest)(nil),               // 29: tidemark.v1.PutRequest
-	(*IncrementRequest)(nil),         // 30: tidemark.v1.IncrementRequest
-	(*DeleteRequest)(nil),            // 31: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),      // 32: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),          // 33: tidemark.v1.TransactRequest
-	(*PrefixState)(nil),              // 34: tidemark.v1.PrefixState
-	(*Condition)(nil),                // 35: tidemark.v1.Condition
-	(*Operation)(nil),                // 36: tidemark.v1.Operation
-	(*WriteResponse)(nil),            // 37: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),         // 38: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),               // 39: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),             // 40: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),            // 41: tidemark.v1.WatchResponse
-	(*Event)(nil),                    // 42: tidemark.v1.Event
-	(*GetBatch)(nil),                 // 43: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),           // 44: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),             // 45: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),               // 46: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),         // 47: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),         // 48: tidemark.v1.SubscribeRequest
-	(*SubscribeStart)(nil),           // 49: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),           // 50: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),             // 51: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),        // 52: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),            // 53: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),             // 54: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),          // 55: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),           // 56: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                  // 57: tidemark.v1.Renewal
-	(*timestamppb.Timestamp)(nil),    // 58: google.protobuf.Timestamp
+	(OperationType)(0),                // 0: tidemark.v1.OperationType
+	(Outcome)(0),                      // 1: tidemark.v1.Outcome
+	(WriteCode)(0),                    // 2: tidemark.v1.WriteCode
+	(*Header)(nil),                    // 3: tidemark.v1.Header
+	(*Record)(nil),                    // 4: tidemark.v1.Record
+	(*ReadOptions)(nil),               // 5: tidemark.v1.ReadOptions
+	(*GetRequest)(nil),                // 6: tidemark.v1.GetRequest
+	(*GetResponse)(nil),               // 7: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),           // 8: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),          // 9: tidemark.v1.MultiGetResponse
+	(*ListRequest)(nil),               // 10: tidemark.v1.ListRequest
+	(*ListResponse)(nil),              // 11: tidemark.v1.ListResponse
+	(*ListHistoryRequest)(nil),        // 12: tidemark.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),       // 13: tidemark.v1.ListHistoryResponse
+	(*PlanRevertRequest)(nil),         // 14: tidemark.v1.PlanRevertRequest
+	(*PlanRevertResponse)(nil),        // 15: tidemark.v1.PlanRevertResponse
+	(*ListRevertChangesRequest)(nil),  // 16: tidemark.v1.ListRevertChangesRequest
+	(*ListRevertChangesResponse)(nil), // 17: tidemark.v1.ListRevertChangesResponse
+	(*RevertChange)(nil),              // 18: tidemark.v1.RevertChange
+	(*WriteOptions)(nil),              // 19: tidemark.v1.WriteOptions
+	(*FleetOptions)(nil),              // 20: tidemark.v1.FleetOptions
+	(*WaitFleetRequest)(nil),          // 21: tidemark.v1.WaitFleetRequest
+	(*FleetConfirmation)(nil),         // 22: tidemark.v1.FleetConfirmation
+	(*RegionConfirmation)(nil),        // 23: tidemark.v1.RegionConfirmation
+	(*BackupRequest)(nil),             // 24: tidemark.v1.BackupRequest
+	(*BackupResponse)(nil),            // 25: tidemark.v1.BackupResponse
+	(*BackupRecord)(nil),              // 26: tidemark.v1.BackupRecord
+	(*BackupEnd)(nil),                 // 27: tidemark.v1.BackupEnd
+	(*GetClusterStateRequest)(nil),    // 28: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil),   // 29: tidemark.v1.GetClusterStateResponse
+	(*ExportRequestIDsRequest)(nil),   // 30: tidemark.v1.ExportRequestIDsRequest
+	(*ExportRequestIDsResponse)(nil),  // 31: tidemark.v1.ExportRequestIDsResponse
+	(*PutRequest)(nil),                // 32: tidemark.v1.PutRequest
+	(*IncrementRequest)(nil),          // 33: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),             // 34: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),       // 35: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),           // 36: tidemark.v1.TransactRequest
+	(*PrefixState)(nil),               // 37: tidemark.v1.PrefixState
+	(*Condition)(nil),                 // 38: tidemark.v1.Condition
+	(*Operation)(nil),                 // 39: tidemark.v1.Operation
+	(*WriteResponse)(nil),             // 40: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),          // 41: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),                // 42: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),              // 43: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 44: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 45: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 46: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 47: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 48: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 49: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 50: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 51: tidemark.v1.SubscribeRequest
+	(*SubscribeStart)(nil),            // 52: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 53: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 54: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 55: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 56: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 57: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 58: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 59: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 60: tidemark.v1.Renewal
+	(*timestamppb.Timestamp)(nil),     // 61: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -5071,99 +5327,104 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	58, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	58, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	61, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	61, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	5,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	42, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	45, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	3,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
-	33, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
-	17, // 16: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
-	17, // 17: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
-	20, // 18: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
-	5,  // 19: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 20: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
-	23, // 21: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
-	23, // 22: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
-	24, // 23: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
-	5,  // 24: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 25: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
-	5,  // 26: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
-	16, // 27: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 28: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 29: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	16, // 30: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	35, // 31: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	36, // 32: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	16, // 33: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	34, // 34: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 35: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 36: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 37: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	19, // 38: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	3,  // 39: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	42, // 40: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	58, // 41: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	5,  // 42: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 43: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	45, // 44: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	33, // 45: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 46: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	37, // 47: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	49, // 48: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	50, // 49: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	51, // 50: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	50, // 51: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	53, // 52: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	54, // 53: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	51, // 54: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	55, // 55: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	50, // 56: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	57, // 57: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	56, // 58: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	6,  // 59: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 60: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 61: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	12, // 62: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	14, // 63: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	29, // 64: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	30, // 65: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	31, // 66: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	32, // 67: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	33, // 68: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	18, // 69: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	21, // 70: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	25, // 71: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	27, // 72: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	38, // 73: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	40, // 74: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	48, // 75: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	43, // 76: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	46, // 77: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 78: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 79: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 80: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	13, // 81: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	15, // 82: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	37, // 83: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	37, // 84: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	37, // 85: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	37, // 86: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	37, // 87: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	19, // 88: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	22, // 89: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	26, // 90: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	28, // 91: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	39, // 92: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	41, // 93: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	52, // 94: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	44, // 95: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	47, // 96: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	78, // [78:97] is the sub-list for method output_type
-	59, // [59:78] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
+	5,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 17: tidemark.v1.ListRevertChangesResponse.header:type_name -> tidemark.v1.Header
+	18, // 18: tidemark.v1.ListRevertChangesResponse.changes:type_name -> tidemark.v1.RevertChange
+	20, // 19: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
+	20, // 20: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
+	23, // 21: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
+	5,  // 22: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 23: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
+	26, // 24: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
+	26, // 25: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
+	27, // 26: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
+	5,  // 27: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 28: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	5,  // 29: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
+	19, // 30: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	19, // 31: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	19, // 32: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	19, // 33: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	38, // 34: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	39, // 35: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	19, // 36: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	37, // 37: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 38: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 39: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 40: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	22, // 41: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	3,  // 42: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	45, // 43: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	61, // 44: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	5,  // 45: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 46: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	48, // 47: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	36, // 48: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	3,  // 49: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	40, // 50: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	52, // 51: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	53, // 52: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	54, // 53: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	53, // 54: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	56, // 55: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	57, // 56: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	54, // 57: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	58, // 58: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	53, // 59: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	60, // 60: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	59, // 61: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	6,  // 62: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 63: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 64: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	12, // 65: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	14, // 66: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	16, // 67: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	32, // 68: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	33, // 69: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	34, // 70: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	35, // 71: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	36, // 72: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	21, // 73: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	24, // 74: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	28, // 75: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	30, // 76: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	41, // 77: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	43, // 78: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	51, // 79: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	46, // 80: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	49, // 81: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 82: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 83: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 84: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	13, // 85: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	15, // 86: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	17, // 87: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	40, // 88: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	40, // 89: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	40, // 90: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	40, // 91: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	40, // 92: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	22, // 93: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	25, // 94: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	29, // 95: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	31, // 96: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	42, // 97: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	44, // 98: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	55, // 99: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	47, // 100: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	50, // 101: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	82, // [82:102] is the sub-list for method output_type
+	62, // [62:82] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -5172,23 +5433,23 @@ func file_api_tidemark_proto_init() {
 		return
 	}
 	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[48].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   55,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

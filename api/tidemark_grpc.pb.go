@@ -21,25 +21,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tidemark_Get_FullMethodName              = "/tidemark.v1.Tidemark/Get"
-	Tidemark_MultiGet_FullMethodName         = "/tidemark.v1.Tidemark/MultiGet"
-	Tidemark_List_FullMethodName             = "/tidemark.v1.Tidemark/List"
-	Tidemark_ListHistory_FullMethodName      = "/tidemark.v1.Tidemark/ListHistory"
-	Tidemark_PlanRevert_FullMethodName       = "/tidemark.v1.Tidemark/PlanRevert"
-	Tidemark_Put_FullMethodName              = "/tidemark.v1.Tidemark/Put"
-	Tidemark_Increment_FullMethodName        = "/tidemark.v1.Tidemark/Increment"
-	Tidemark_Delete_FullMethodName           = "/tidemark.v1.Tidemark/Delete"
-	Tidemark_DeletePrefix_FullMethodName     = "/tidemark.v1.Tidemark/DeletePrefix"
-	Tidemark_Transact_FullMethodName         = "/tidemark.v1.Tidemark/Transact"
-	Tidemark_WaitFleet_FullMethodName        = "/tidemark.v1.Tidemark/WaitFleet"
-	Tidemark_Backup_FullMethodName           = "/tidemark.v1.Tidemark/Backup"
-	Tidemark_GetClusterState_FullMethodName  = "/tidemark.v1.Tidemark/GetClusterState"
-	Tidemark_ExportRequestIDs_FullMethodName = "/tidemark.v1.Tidemark/ExportRequestIDs"
-	Tidemark_GetStatus_FullMethodName        = "/tidemark.v1.Tidemark/GetStatus"
-	Tidemark_Watch_FullMethodName            = "/tidemark.v1.Tidemark/Watch"
-	Tidemark_Subscribe_FullMethodName        = "/tidemark.v1.Tidemark/Subscribe"
-	Tidemark_StreamGets_FullMethodName       = "/tidemark.v1.Tidemark/StreamGets"
-	Tidemark_StreamWrites_FullMethodName     = "/tidemark.v1.Tidemark/StreamWrites"
+	Tidemark_Get_FullMethodName               = "/tidemark.v1.Tidemark/Get"
+	Tidemark_MultiGet_FullMethodName          = "/tidemark.v1.Tidemark/MultiGet"
+	Tidemark_List_FullMethodName              = "/tidemark.v1.Tidemark/List"
+	Tidemark_ListHistory_FullMethodName       = "/tidemark.v1.Tidemark/ListHistory"
+	Tidemark_PlanRevert_FullMethodName        = "/tidemark.v1.Tidemark/PlanRevert"
+	Tidemark_ListRevertChanges_FullMethodName = "/tidemark.v1.Tidemark/ListRevertChanges"
+	Tidemark_Put_FullMethodName               = "/tidemark.v1.Tidemark/Put"
+	Tidemark_Increment_FullMethodName         = "/tidemark.v1.Tidemark/Increment"
+	Tidemark_Delete_FullMethodName            = "/tidemark.v1.Tidemark/Delete"
+	Tidemark_DeletePrefix_FullMethodName      = "/tidemark.v1.Tidemark/DeletePrefix"
+	Tidemark_Transact_FullMethodName          = "/tidemark.v1.Tidemark/Transact"
+	Tidemark_WaitFleet_FullMethodName         = "/tidemark.v1.Tidemark/WaitFleet"
+	Tidemark_Backup_FullMethodName            = "/tidemark.v1.Tidemark/Backup"
+	Tidemark_GetClusterState_FullMethodName   = "/tidemark.v1.Tidemark/GetClusterState"
+	Tidemark_ExportRequestIDs_FullMethodName  = "/tidemark.v1.Tidemark/ExportRequestIDs"
+	Tidemark_GetStatus_FullMethodName         = "/tidemark.v1.Tidemark/GetStatus"
+	Tidemark_Watch_FullMethodName             = "/tidemark.v1.Tidemark/Watch"
+	Tidemark_Subscribe_FullMethodName         = "/tidemark.v1.Tidemark/Subscribe"
+	Tidemark_StreamGets_FullMethodName        = "/tidemark.v1.Tidemark/StreamGets"
+	Tidemark_StreamWrites_FullMethodName      = "/tidemark.v1.Tidemark/StreamWrites"
 )
 
 // TidemarkClient is the client API for Tidemark service.
@@ -77,6 +78,9 @@ type TidemarkClient interface {
 	// PlanRevert returns the transaction that makes a prefix what it was at an
 	// earlier cursor. It changes nothing; pass the result to Transact.
 	PlanRevert(ctx context.Context, in *PlanRevertRequest, opts ...grpc.CallOption) (*PlanRevertResponse, error)
+	// ListRevertChanges reads one page of the changes that undo a span of cursors
+	// under a prefix. Unlike PlanRevert, it is not limited to the size of a push.
+	ListRevertChanges(ctx context.Context, in *ListRevertChangesRequest, opts ...grpc.CallOption) (*ListRevertChangesResponse, error)
 	// Put sets one key.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
@@ -165,6 +169,16 @@ func (c *tidemarkClient) PlanRevert(ctx context.Context, in *PlanRevertRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlanRevertResponse)
 	err := c.cc.Invoke(ctx, Tidemark_PlanRevert_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidemarkClient) ListRevertChanges(ctx context.Context, in *ListRevertChangesRequest, opts ...grpc.CallOption) (*ListRevertChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRevertChangesResponse)
+	err := c.cc.Invoke(ctx, Tidemark_ListRevertChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -382,6 +396,9 @@ type TidemarkServer interface {
 	// PlanRevert returns the transaction that makes a prefix what it was at an
 	// earlier cursor. It changes nothing; pass the result to Transact.
 	PlanRevert(context.Context, *PlanRevertRequest) (*PlanRevertResponse, error)
+	// ListRevertChanges reads one page of the changes that undo a span of cursors
+	// under a prefix. Unlike PlanRevert, it is not limited to the size of a push.
+	ListRevertChanges(context.Context, *ListRevertChangesRequest) (*ListRevertChangesResponse, error)
 	// Put sets one key.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
@@ -440,6 +457,9 @@ func (UnimplementedTidemarkServer) ListHistory(context.Context, *ListHistoryRequ
 }
 func (UnimplementedTidemarkServer) PlanRevert(context.Context, *PlanRevertRequest) (*PlanRevertResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanRevert not implemented")
+}
+func (UnimplementedTidemarkServer) ListRevertChanges(context.Context, *ListRevertChangesRequest) (*ListRevertChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevertChanges not implemented")
 }
 func (UnimplementedTidemarkServer) Put(context.Context, *PutRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -590,6 +610,24 @@ func _Tidemark_PlanRevert_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TidemarkServer).PlanRevert(ctx, req.(*PlanRevertRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tidemark_ListRevertChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRevertChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidemarkServer).ListRevertChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tidemark_ListRevertChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidemarkServer).ListRevertChanges(ctx, req.(*ListRevertChangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -818,6 +856,10 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PlanRevert",
 			Handler:    _Tidemark_PlanRevert_Handler,
+		},
+		{
+			MethodName: "ListRevertChanges",
+			Handler:    _Tidemark_ListRevertChanges_Handler,
 		},
 		{
 			MethodName: "Put",

@@ -16,7 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/store/archive"
 )
 
-// pageTokenFormat encodes the End of the remaining query.
+// pageTokenFormat encodes the position at which a query continues.
 const pageTokenFormat = "%d.%d"
 
 // ListHistory implements api.TidemarkServer.
@@ -52,13 +52,19 @@ func convertHistoryRequest(request *api.ListHistoryRequest) (archive.Query, erro
 	if request.Prefix {
 		query.Keys = kv.NewPrefixRange(request.Key)
 	}
-	if request.PageToken == "" {
-		return query, nil
+	err := parsePageToken(request.PageToken, &query.End)
+	return query, err
+}
+
+// parsePageToken leaves position unchanged if token is empty.
+func parsePageToken(token string, position *archive.Position) error {
+	if token == "" {
+		return nil
 	}
-	if _, err := fmt.Sscanf(request.PageToken+"\n", pageTokenFormat+"\n", &query.End.Cursor, &query.End.Index); err != nil {
-		return query, fmt.Errorf("%w: page_token is %.64q, expected the next_page_token of a response", service.ErrInvalid, request.PageToken)
+	if _, err := fmt.Sscanf(token+"\n", pageTokenFormat+"\n", &position.Cursor, &position.Index); err != nil {
+		return fmt.Errorf("%w: page_token is %.64q, expected the next_page_token of a response", service.ErrInvalid, token)
 	}
-	return query, nil
+	return nil
 }
 
 func convertTime(timestamp *timestamppb.Timestamp) time.Time {
@@ -66,28 +72,4 @@ func convertTime(timestamp *timestamppb.Timestamp) time.Time {
 		return time.Time{}
 	}
 	return timestamp.AsTime()
-}
-
-// PlanRevert implements api.TidemarkServer.
-func (s *Server) PlanRevert(ctx context.Context, request *api.PlanRevertRequest) (*api.PlanRevertResponse, error) {
-	if len(request.Prefix) == 0 {
-		return nil, server.ConvertReadError(fmt.Errorf("%w: prefix is empty, which would revert every key", service.ErrInvalid))
-	}
-	plan, err := s.service.PlanRevert(ctx, request.ClusterId, kv.NewPrefixRange(request.Prefix), request.ToCursor)
-	if err != nil {
-		return nil, server.ConvertReadError(err)
-	}
-	push := &api.TransactRequest{
-		Conditions: []*api.Condition{{Unchanged: &api.PrefixState{Prefix: request.Prefix, Cursor: plan.Cursor, KeyCount: plan.KeyCount}}},
-		Options:    &api.WriteOptions{ClusterId: plan.ClusterID},
-		Push:       true,
-	}
-	for _, change := range plan.Changes {
-		operation := &api.Operation{Type: api.OperationType_OPERATION_TYPE_PUT, Key: change.Key, Value: change.Value}
-		if change.IsDelete {
-			operation.Type = api.OperationType_OPERATION_TYPE_DELETE
-		}
-		push.Operations = append(push.Operations, operation)
-	}
-	return &api.PlanRevertResponse{Header: convertHeader(plan.Header), Transaction: push}, nil
 }

@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -26,6 +27,7 @@ func TestRevertIgnoresKeysThatWereCreatedAndDeleted(t *testing.T) {
 		node.Write(t, operations...)
 		node.Write(t, txn.NewDelete(kv.NewPrefixRange([]byte("a/t/"))))
 	}
-	_, err := api.NewTidemarkClient(node.Connect(t, nil)).PlanRevert(t.Context(), &api.PlanRevertRequest{Prefix: []byte("a/"), ToCursor: toCursor})
-	knownbug.ExpectFailure(t, "K361", err, "revert narrower prefixes")
+	plan, err := api.NewTidemarkClient(node.Connect(t, nil)).PlanRevert(t.Context(), &api.PlanRevertRequest{Prefix: []byte("a/"), ToCursor: toCursor})
+	require.NoError(t, err)
+	require.Empty(t, plan.Transaction.Operations)
 }

@@ -134,6 +134,9 @@ func listNativeCalls(ctx context.Context, client api.TidemarkClient) map[string]
 		"ListHistory": {read, func(key []byte) error {
 			return keepError(client.ListHistory(ctx, &api.ListHistoryRequest{Key: key, Prefix: true, ThroughCursor: 2}))
 		}},
+		"ListRevertChanges": {read, func(key []byte) error {
+			return keepError(client.ListRevertChanges(ctx, &api.ListRevertChangesRequest{Prefix: key, ToCursor: 1}))
+		}},
 		"PlanRevert": {read, func(key []byte) error {
 			return keepError(client.PlanRevert(ctx, &api.PlanRevertRequest{Prefix: key, ToCursor: 1}))
 		}},
