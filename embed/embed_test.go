@@ -18,7 +18,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/embed"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -207,7 +207,7 @@ func formatRestartableVoters(t *testing.T) (endpoints []string, runWithVoters fu
 	reserved := newCluster() // It holds the ports and the data across a restart.
 	t.Cleanup(func() { assert.NoError(t, reserved.Stop()) })
 	for _, settings := range reserved.Voters {
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	return reserved.Endpoints, func(action func()) {
 		running := newCluster()

@@ -16,7 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
-	"github.com/dosmark/tidemark/internal/voter"
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
@@ -87,7 +86,7 @@ func (s *scenario) forkLogs(names, values []string) {
 		settings, err := config.LoadVoter(s.cluster.GetConfigPath(name))
 		require.NoError(s.t, err)
 		identity := wal.Identity{Cluster: settings.Cluster, Voter: name}
-		log, recovered, err := wal.Open(wal.Options{FS: vfs.OS{}, Directory: filepath.Join(settings.DataDirectory, voter.LogDirectoryName), Identity: identity})
+		log, recovered, err := wal.Open(wal.Options{FS: vfs.OS{}, Directory: filepath.Join(settings.DataDirectory, config.LogDirectoryName), Identity: identity})
 		require.NoError(s.t, err)
 		require.Zero(s.t, recovered.Base.Index)
 		if logs = append(logs, log); len(recovered.Batches) > len(longest) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -62,7 +63,7 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 	}
 	c.replica = c.newHost(auth.RoleReplica, "fleet", "replica-1")
 	for _, voter := range c.voters {
-		require.NoError(t, node.FormatVoter(c.getVoterSettings(voter)))
+		require.NoError(t, voternode.FormatVoter(c.getVoterSettings(voter)))
 	}
 	c.startHosts(c.listHosts()...)
 	return c
@@ -103,7 +104,7 @@ func (c *securedCluster) startNode(host *securedHost) {
 	if host == c.replica {
 		host.node, err = node.OpenReplica(&config.Replica{Common: host.settings, Region: "sa-east", Join: []string{c.slots[0].Address}}, environment)
 	} else {
-		host.node, err = node.OpenVoter(c.getVoterSettings(host), environment)
+		host.node, err = voternode.OpenVoter(c.getVoterSettings(host), environment)
 	}
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())

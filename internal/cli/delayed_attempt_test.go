@@ -23,6 +23,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
@@ -136,7 +137,7 @@ func formatSecuredCluster(t *testing.T) (testShell, *testcluster.Cluster) {
 	shell := newTestShell(t, cluster)
 	shell.endpoint = cluster.Endpoints[0]
 	for _, settings := range cluster.Voters {
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	return shell, cluster
 }
@@ -151,7 +152,7 @@ func runVoters(shell testShell, cluster *testcluster.Cluster, voters ...*config.
 	})
 	shell.t.Cleanup(stopVoters)
 	for _, settings := range voters {
-		voter, err := node.OpenVoter(settings, node.Environment{Logger: cluster.Logger})
+		voter, err := voternode.OpenVoter(settings, node.Environment{Logger: cluster.Logger})
 		require.NoError(shell.t, err)
 		runs.Go(func() error { return voter.Run(ctx) })
 		nodes = append(nodes, voter)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -67,7 +67,7 @@ func TestVoterWithoutSpaceForItsArchiveSaysSo(t *testing.T) {
 	require.NoError(t, err)
 	shell := newTestShell(t, cluster)
 	for _, settings := range cluster.Voters {
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	cluster.Voters[0].History.MinFreeBytes = 1 << 60
 	require.NoError(t, cluster.Start())

@@ -16,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/faults"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/platform/logqueue"
 	"github.com/dosmark/tidemark/internal/platform/maxprocs"
@@ -129,7 +130,7 @@ Never run it to replace a lost disk: start that voter blank, and it rejoins.`,
 			return exitError{status: exitRefused, err: fmt.Errorf("with %d voters, one whose virtual machine is reverted can lose saved writes: "+
 				"list six voters as 2+2+2, or four in four regions, or waive that protection with --rollback-tolerance 0", len(settings.Voters))}
 		}
-		if err := node.FormatVoter(settings); err != nil {
+		if err := voternode.FormatVoter(settings); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "formatted %s for voter %q of cluster %q\n", settings.DataDirectory, settings.Name, settings.Cluster)
@@ -154,7 +155,7 @@ func newVoterCommand() *cobra.Command {
 		slot := settings.Voters[settings.GetSlotIndex()]
 		err = process.runNode(command, faults.Peer{Name: slot.Name, Region: slot.Region}, true, func(environment node.Environment) error {
 			gcpacer.Start(voterHeadroomBytes)
-			opened, err := node.OpenVoter(settings, environment)
+			opened, err := voternode.OpenVoter(settings, environment)
 			if err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/lease"
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/requests"
@@ -86,7 +86,7 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 				"so for up to 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
 		}
 		content := store.Content{Cursor: cursor, Cluster: cluster, Records: source.ReadRecords, RetainedRequests: source.RetainedRequests}
-		if err := node.RestoreVoter(settings, content); err != nil {
+		if err := voternode.RestoreVoter(settings, content); err != nil {
 			return err
 		}
 		<-delayEnded

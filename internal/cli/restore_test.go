@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/cli/backup"
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
@@ -28,7 +28,7 @@ func TestOneFastClockDoesNotAdvanceARestoredCluster(t *testing.T) {
 	for index, cursor := range []uint64{fastCursor, 1000, 2000} {
 		source, err := backup.Open(bytes.NewReader(data))
 		require.NoError(t, err)
-		require.NoError(t, node.RestoreVoter(cluster.Voters[index], store.Content{Cursor: cursor, Cluster: source.Cluster, Records: source.ReadRecords}))
+		require.NoError(t, voternode.RestoreVoter(cluster.Voters[index], store.Content{Cursor: cursor, Cluster: source.Cluster, Records: source.ReadRecords}))
 	}
 	require.NoError(t, cluster.Start())
 	require.Less(t, newTestShell(t, cluster).runWrite("put b 1"), uint64(fastCursor))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
@@ -23,7 +23,7 @@ func TestNewClusterThatWaitsForAVoterAdvisesNoUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	cluster.Voters, cluster.Endpoints = cluster.Voters[:2], cluster.Endpoints[:2]
 	for _, settings := range cluster.Voters {
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	require.NoError(t, cluster.Start())
 	shell, grantsPath := newTestShell(t, cluster), filepath.Join(t.TempDir(), "grants.toml")

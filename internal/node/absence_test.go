@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
@@ -49,7 +50,7 @@ func startRestartableCluster(t *testing.T, voterCount int) *restartableCluster {
 	}
 	for index := range voterCount {
 		c.configureVoter(index)
-		require.NoError(t, node.FormatVoter(c.voters[index]))
+		require.NoError(t, voternode.FormatVoter(c.voters[index]))
 		c.startVoter(index)
 	}
 	for index, n := range c.nodes {
@@ -77,7 +78,7 @@ func (c *restartableCluster) startOpenedNode(n *node.Node, err error) (_ *node.N
 }
 
 func (c *restartableCluster) startVoter(index int) {
-	c.nodes[index], c.stops[index] = c.startOpenedNode(node.OpenVoter(c.voters[index], c.environment))
+	c.nodes[index], c.stops[index] = c.startOpenedNode(voternode.OpenVoter(c.voters[index], c.environment))
 }
 
 func (c *restartableCluster) newStaleReplicaSettings() *config.Replica {
@@ -156,12 +157,12 @@ func TestReplacedVoterWithARevokedCertificateStops(t *testing.T) {
 	replaced := c.voters[2]
 	c.replaceSlot(2)
 	testnode.WaitUntil(t, "the certificate is revoked", func() bool { return c.revokeCertificate(c.readCertificate(replaced.TLS)) == nil })
-	returned, err := node.OpenVoter(replaced, c.environment)
+	returned, err := voternode.OpenVoter(replaced, c.environment)
 	require.NoError(t, err)
 	require.ErrorIs(t, returned.Run(testnode.NewContext(t)), consensus.ErrRetired)
 
 	require.NoError(t, errors.Join(c.stops[0](), c.stops[1]()))
-	isolated, err := node.OpenVoter(replaced, c.environment)
+	isolated, err := voternode.OpenVoter(replaced, c.environment)
 	require.NoError(t, err)
 	require.ErrorIs(t, isolated.Run(testnode.NewContext(t)), consensus.ErrRetired, "after a restart without any peer")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -27,7 +27,7 @@ func TestDeltaIsUsedOnlyIfItsAuthorMayReadTheKey(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	for _, settings := range cluster.Voters {
 		settings.Common = c.newSettings(auth.RoleVoter, settings.Name, settings.Listen)
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	require.NoError(t, cluster.Start())
 	testnode.WaitUntil(t, "the voter serves", func() bool { return cluster.Nodes[0].GetService().CheckServing() == nil })

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -45,10 +45,10 @@ func TestDivergedVoterServesNoStaleReadAfterARestart(t *testing.T) {
 		return err
 	})
 
-	n, err := node.OpenVoter(&diverged, c.environment)
+	n, err := voternode.OpenVoter(&diverged, c.environment)
 	require.NoError(t, err)
 	require.ErrorIs(t, n.Run(testnode.NewContext(t)), consensus.ErrDiverged)
 	stopVoters()
-	n, _ = c.startOpenedNode(node.OpenVoter(&diverged, c.environment))
+	n, _ = c.startOpenedNode(voternode.OpenVoter(&diverged, c.environment))
 	require.ErrorIs(t, n.GetService().CheckServing(), service.ErrUnavailable)
 }

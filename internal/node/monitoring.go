@@ -21,7 +21,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 	}
 	if n.voter != nil {
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
-		sources.GetMissingVoters = func() []string { return n.voter.GetStatus().MissingVoters }
+		sources.GetMissingVoters = n.voter.ListMissingVoters
 	}
 	if n.credentials != nil {
 		sources.GetSecurity = n.getSecurityMetrics

@@ -31,7 +31,6 @@ import (
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
-	"github.com/dosmark/tidemark/internal/voter"
 )
 
 // StoreDirectoryName is the subdirectory of a data directory that holds the store.
@@ -47,8 +46,8 @@ type Node struct {
 	settings     config.Common
 	identity     service.NodeInfo
 	logger       *slog.Logger
-	// spelledDirectory is the data directory as configured, which may be relative.
-	spelledDirectory string
+	// configuredPath is the data directory as configured, which may be relative.
+	configuredPath string
 
 	environment Environment
 	fs          vfs.FS
@@ -78,7 +77,7 @@ type Node struct {
 	monitor   *monitoring.Monitor
 	history   *history.Fetcher
 	// These are nil on a replica.
-	voter   *voter.Voter
+	voter   VoterRole
 	archive *archive.Archive
 
 	archiveBacklog history.BacklogMonitor
@@ -181,8 +180,7 @@ func (n *Node) describeNode() service.NodeInfo {
 	description.Upstream, description.Phase = replication.Upstream, string(replication.Phase)
 	description.CopiedBytes, description.TotalBytes, description.TimeLeft = replication.CopiedBytes, replication.TotalBytes, replication.TimeLeft
 	if n.voter != nil {
-		health := n.voter.GetStatus().Health
-		description.IsAdmitted = health.Admitted && !health.Failed
+		description.IsAdmitted = n.voter.IsPromoted()
 	}
 	description.Warnings = slices.Concat(n.listSecurityWarnings(n.securityStatus.Load()), n.listFallbackWarnings(), n.listRosterWarnings(), n.listArchiveWarnings())
 	if n.voter != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -60,7 +61,7 @@ func startLimitedCluster(t *testing.T, maxConnections int) *testCluster {
 	for _, settings := range c.voters {
 		settings.Common = c.newSettings(auth.RoleVoter, settings.Name, settings.Listen)
 		settings.MaxConnections = maxConnections
-		require.NoError(t, node.FormatVoter(settings))
+		require.NoError(t, voternode.FormatVoter(settings))
 	}
 	require.NoError(t, cluster.Start())
 	c.replica = &config.Replica{Common: c.newSettings(auth.RoleReplica, "edge", testnode.ReserveAddress(t)), Region: "south", Join: cluster.Endpoints[:1]}
@@ -131,5 +132,5 @@ func TestOpenNamesAMistakeInTheSettings(t *testing.T) {
 		require.ErrorContains(t, newReplica(change), expected)
 		require.NoDirExists(t, filepath.Join(c.directory, "second"), expected)
 	}
-	require.ErrorContains(t, node.FormatVoter(c.voters[0]), "in use by another process")
+	require.ErrorContains(t, voternode.FormatVoter(c.voters[0]), "in use by another process")
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
+
+const removalCheckInterval = 50 * time.Millisecond
 
 var errRemoved = errors.New("this voter is being removed from the cluster")
 
@@ -38,9 +40,9 @@ func (n *Node) runService(ctx context.Context) {
 // waitUntilOutgoing returns false if ctx ends before the store has a joint record that removes this incarnation.
 func (n *Node) waitUntilOutgoing(ctx context.Context) bool {
 	isOwnOutgoingSlot := func(voter batch.Voter) bool {
-		return voter.Transition == batch.TransitionOutgoing && voter.Incarnation == n.voter.GetStatus().Incarnation
+		return voter.Transition == batch.TransitionOutgoing && voter.Incarnation == n.voter.GetIncarnation()
 	}
-	for clock.Sleep(ctx, consensus.ReportInterval) {
+	for clock.Sleep(ctx, removalCheckInterval) {
 		if membership := n.store.GetHead().Membership; membership != nil && slices.ContainsFunc(membership.Voters, isOwnOutgoingSlot) {
 			return true
 		}

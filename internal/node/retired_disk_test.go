@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
-	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/service"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -23,11 +23,11 @@ func TestVoterRetiredOnAFullDiskServesNoStaleReadAfterARestart(t *testing.T) {
 	disk, environment := faultfs.NewOS(1), c.environment
 	disk.SetFull(true)
 	environment.FS = disk
-	returned, err := node.OpenVoter(replaced, environment)
+	returned, err := voternode.OpenVoter(replaced, environment)
 	require.NoError(t, err)
 	require.ErrorIs(t, returned.Run(testnode.NewContext(t)), consensus.ErrRetired)
 
 	require.NoError(t, errors.Join(c.stops[0](), c.stops[1]()))
-	isolated, _ := c.startOpenedNode(node.OpenVoter(replaced, c.environment))
+	isolated, _ := c.startOpenedNode(voternode.OpenVoter(replaced, c.environment))
 	require.ErrorIs(t, isolated.GetService().CheckServing(), service.ErrUnavailable)
 }

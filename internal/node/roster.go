@@ -27,7 +27,7 @@ import (
 func (n *Node) newRosterEntry() (roster.Entry, error) {
 	hostName, hostErr := os.Hostname()
 	advertisedHost, _, addressErr := net.SplitHostPort(n.identity.Address)
-	directory, directoryErr := filepath.Abs(n.spelledDirectory) // Earlier releases derive the location from this path.
+	directory, directoryErr := filepath.Abs(n.configuredPath) // Earlier releases derive the location from this path.
 	if err := errors.Join(hostErr, addressErr, directoryErr); err != nil {
 		return roster.Entry{}, err
 	}
@@ -79,7 +79,10 @@ func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 		GetServer:   auth.GetServer,
 		SaveRequest: n.saveRosterRequest,
 		SaveCommand: func(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (bool, error) {
-			return n.newAdminServer().SaveCommand(ctx, header, update)
+			if n.voter == nil {
+				return false, n.newRedirectError()
+			}
+			return n.voter.SaveCommand(ctx, header, update)
 		},
 		GetParents: n.replica.GetParents,
 		Network:    n.newNetwork(auth.RoleVoter, auth.RoleReplica),

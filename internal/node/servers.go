@@ -23,8 +23,8 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
-	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 const (
@@ -130,6 +130,7 @@ func (n *Node) newServers() (*servers, error) {
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))
+		options = append(options, grpc.ChainUnaryInterceptor(n.redirectAdminCall))
 	}
 	credentials := transport.NewCredentials(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
 	grpcServer, clientRegistrar := limiter.NewServer(n.connections.TrackGRPC(credentials), options...)
@@ -137,8 +138,11 @@ func (n *Node) newServers() (*servers, error) {
 	etcd.Register(clientRegistrar, n.service)
 	n.replica.Register(grpcServer)
 	n.roster.Register(grpcServer)
-	n.newAdminServer().Register(limiter.NewSharedRegistrar(grpcServer, n.checkMethod))
-	if n.voter != nil {
+	adminRegistrar := limiter.NewSharedRegistrar(grpcServer, n.checkMethod)
+	if n.voter == nil {
+		peerpb.RegisterAdminServer(adminRegistrar, peerpb.UnimplementedAdminServer{}) // redirectAdminCall answers.
+	} else {
+		n.voter.RegisterAdmin(adminRegistrar)
 		n.voter.Register(grpcServer)
 		n.history.Local.Register(grpcServer)
 	}
@@ -254,8 +258,4 @@ func (s *servers) stopServing() {
 	if errors.Is(s.http.Shutdown(ctx), context.DeadlineExceeded) {
 		_ = s.http.Close() // Shutdown has closed the listener, the only source of an error.
 	}
-}
-
-func (n *Node) newAdminServer() *admin.Server {
-	return &admin.Server{Store: n.store.Reader, Forwarder: n.forwarder, Voter: n.voter, Permissions: n.permissions, Network: n.newNetwork(auth.RoleVoter), Logger: n.logger}
 }

@@ -16,9 +16,6 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/wal"
 )
 
-// LogDirectoryName is the subdirectory of a data directory that holds the log.
-const LogDirectoryName = "wal"
-
 // DiskOptions locates a voter's storage.
 type DiskOptions struct {
 	FS     vfs.FS
@@ -33,7 +30,7 @@ type DiskOptions struct {
 func (o DiskOptions) getLogOptions() wal.Options {
 	return wal.Options{
 		FS:                 o.FS,
-		Directory:          filepath.Join(o.Config.DataDirectory, LogDirectoryName),
+		Directory:          filepath.Join(o.Config.DataDirectory, config.LogDirectoryName),
 		Identity:           wal.Identity{Cluster: o.Config.Cluster, Voter: o.Config.Name},
 		Salt:               o.Salt,
 		SegmentSize:        o.SegmentSize,

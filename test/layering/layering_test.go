@@ -90,6 +90,10 @@ func TestTransportHoldsNoAuthorization(t *testing.T) {
 	assertNoDependency(t, "internal/transport/...", "model/access")
 }
 
+func TestEmbeddedReplicaLinksNeitherTheVoterNorTheCommandLine(t *testing.T) {
+	assertNoDependency(t, "embed", "voter", "cli")
+}
+
 func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {
 	assertNoDependency(t, "client", "model/compression", "transport/datagram")
 }

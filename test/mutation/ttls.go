@@ -147,7 +147,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: restore a backup without a gap",
-		[]edit{{"node/restore.go", "cluster.State = cluster.State.ApplyChanges(downtime.EncodeRow())", "_ = downtime"}},
+		[]edit{{"node/voternode/format.go", "cluster.State = cluster.State.ApplyChanges(downtime.EncodeRow())", "_ = downtime"}},
 		"cli.TestRestoreSuspendsKeysWithATTL",
 	},
 	{

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/loopback"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
@@ -62,7 +63,7 @@ func StartCluster(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	for _, settings := range c.Voters {
-		if err := node.FormatVoter(settings); err != nil {
+		if err := voternode.FormatVoter(settings); err != nil {
 			return nil, errors.Join(err, c.Stop())
 		}
 	}
@@ -72,7 +73,7 @@ func StartCluster(directory string) (*Cluster, error) {
 // Start starts voters that are already formatted. It does not wait for an election.
 func (c *Cluster) Start() error {
 	for _, settings := range c.Voters {
-		voter, err := node.OpenVoter(settings, node.Environment{Logger: c.Logger})
+		voter, err := voternode.OpenVoter(settings, node.Environment{Logger: c.Logger})
 		if err != nil {
 			return errors.Join(err, c.Stop())
 		}

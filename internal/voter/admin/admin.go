@@ -23,19 +23,16 @@ import (
 )
 
 var (
-	errNotVoter     = errors.New("this node is not a voter")
-	retryableErrors = []error{errNotVoter, consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, consensus.ErrChangeInProgress,
+	retryableErrors = []error{consensus.ErrNotWriter, consensus.ErrSuccessorNotReady, consensus.ErrChangeInProgress,
 		voter.ErrNotRunning, voter.ErrMembershipChanged}
 )
 
-// Server implements peerpb.AdminServer. A node that cannot carry out a request
-// redirects the caller. It does not relay, which would lend an operator's rights to replicas.
+// Server implements peerpb.AdminServer. A voter that cannot carry out a request redirects the caller.
 type Server struct {
 	peerpb.UnimplementedAdminServer
 	Store     *store.Reader
 	Forwarder *forward.Forwarder
-	// Voter is nil on a replica.
-	Voter *voter.Voter
+	Voter     *voter.Voter
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
 	// Network connects to voters.
@@ -48,9 +45,6 @@ func (s *Server) Register(server grpc.ServiceRegistrar) { peerpb.RegisterAdminSe
 
 // ListVoters returns this voter's view of all slots.
 func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb.ListVotersResponse, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	saved, view := s.Store.GetHead().Membership, s.Voter.GetStatus()
 	response := &peerpb.ListVotersResponse{Observer: view.Name, Epoch: view.Epoch, Writer: view.Writer, Problem: view.StaleReason}
 	response.Warnings = s.Voter.ListConfigurationWarnings()
@@ -71,9 +65,6 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 
 // HandOver moves the writer.
 func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) (*peerpb.EpochChange, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	successor, epoch, err := s.Voter.HandOver(request.Successor)
 	if err != nil {
 		return nil, s.convertError(err)
@@ -87,17 +78,11 @@ func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) 
 
 // GetMembershipVersion returns the condition for the caller's next attempt of ReplaceVoter or ForceQuorum on this voter.
 func (s *Server) GetMembershipVersion(context.Context, *peerpb.GetMembershipVersionRequest) (*peerpb.MembershipVersion, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	return s.Voter.GetMembershipVersion(), nil
 }
 
 // ReplaceVoter gives a slot to another voter. A repeat succeeds, because the caller may have missed the first answer.
 func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterRequest) (*peerpb.ReplaceVoterResponse, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	slot := config.Slot{Name: request.Replacement.GetName(), Region: request.Replacement.GetRegion(), Address: request.Replacement.GetAddress()}
 	if err := s.Voter.ReplaceVoter(request.OldName, slot, request.ExpectedVersion); err != nil {
 		// Only the writer refuses, so only its membership can show that the replacement has been made.
@@ -142,9 +127,6 @@ func isReplaced(view consensus.Status, oldName string, replacement config.Slot) 
 
 // ForceQuorum holds a cold start without the voters that are absent.
 func (s *Server) ForceQuorum(ctx context.Context, request *peerpb.ForceQuorumRequest) (*peerpb.EpochChange, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	absentNames, epoch, err := s.Voter.ForceQuorum(request.ChosenVoter, request.ExpectedVersion)
 	if lostData, hasLostData := errors.AsType[*consensus.LostDataError](err); hasLostData && len(lostData.IntactAddresses) > 0 {
 		return nil, newRedirectError(err, lostData.IntactAddresses)
@@ -170,12 +152,8 @@ func (s *Server) convertError(err error) error {
 	if !slices.ContainsFunc(retryableErrors, func(retryable error) bool { return errors.Is(err, retryable) }) {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	var addresses []string
-	if membership := s.Store.GetHead().Membership; membership != nil {
-		for _, member := range slices.Concat(membership.Voters[membership.Writer:], membership.Voters[:membership.Writer]) {
-			addresses = append(addresses, member.Address)
-		}
-	} else if errors.Is(err, consensus.ErrNotWriter) { // With TLS, a new voter receives no batch until it has a slot.
+	addresses := peerpb.NewAdminRedirect(s.Store.GetHead().Membership).Addresses
+	if len(addresses) == 0 && errors.Is(err, consensus.ErrNotWriter) { // With TLS, a new voter receives no batch until it has a slot.
 		for _, slot := range s.Voter.GetStatus().Voters {
 			addresses = append(addresses, slot.Address)
 		}

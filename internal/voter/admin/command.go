@@ -37,8 +37,6 @@ func (s *Server) GetCommandHeader(ctx context.Context, _ *peerpb.GetCommandHeade
 func (s *Server) SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error) {
 	head := s.Store.GetHead()
 	switch {
-	case s.Voter == nil:
-		return false, s.convertError(errNotVoter)
 	case header.GetRequestId() == "":
 		return false, s.convertError(errNoCommandHeader)
 	case !bytes.Equal(header.ClusterId, head.ClusterID[:]):

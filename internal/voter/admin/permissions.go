@@ -19,11 +19,8 @@ import (
 var errNoTLS = errors.New("TLS is off, so callers have no identity and everyone may do everything")
 
 func (s *Server) checkPolicyAvailable() error {
-	switch {
-	case s.Permissions == nil:
+	if s.Permissions == nil {
 		return s.convertError(errNoTLS)
-	case s.Voter == nil:
-		return s.convertError(errNotVoter)
 	}
 	return nil
 }

@@ -24,9 +24,6 @@ func (s *Server) Upgrade(ctx context.Context, request *peerpb.UpgradeRequest) (*
 
 // saveRequest forwards an idempotent request from this voter, and returns once its store shows the effect.
 func (s *Server) saveRequest(ctx context.Context, request forward.Request) error {
-	if s.Voter == nil {
-		return s.convertError(errNotVoter)
-	}
 	reason := s.Voter.GetStatus().StaleReason
 	if reason != "" && s.Store.GetHead().Index == 0 { // A new cluster can wait for a voter indefinitely.
 		return newRedirectError(errors.New(reason), nil)

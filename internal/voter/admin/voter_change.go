@@ -16,9 +16,6 @@ import (
 
 // ChangeVoters returns once the first record of the change is saved. Any later writer completes it.
 func (s *Server) ChangeVoters(ctx context.Context, request *peerpb.ChangeVotersRequest) (*peerpb.ChangeVotersResponse, error) {
-	if s.Voter == nil {
-		return nil, s.convertError(errNotVoter)
-	}
 	if request.ExpectedVersion == nil {
 		return nil, status.Error(codes.InvalidArgument, "expected_version is not set")
 	}

@@ -1,4 +1,4 @@
-package node
+package voternode
 
 import (
 	"errors"
@@ -8,11 +8,24 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/node"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/voter"
 )
+
+// FormatVoter prepares the data directory of a voter of a new cluster.
+func FormatVoter(settings *config.Voter) error {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	lock, err := node.LockDataDirectory(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(voter.Format(vfs.OS{}, settings), lock.Close())
+}
 
 // RestoreVoter is FormatVoter for a new cluster that starts with content. The first election picks the median
 // content.Cursor among the voters, and the others adopt it. Formatting comes last, so an interrupted restore cannot start a cluster.
@@ -20,13 +33,13 @@ func RestoreVoter(settings *config.Voter, content store.Content) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
-	lock, err := LockDataDirectory(settings.DataDirectory)
+	lock, err := node.LockDataDirectory(settings.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	storeDirectory := filepath.Join(settings.DataDirectory, StoreDirectoryName)
-	for _, path := range []string{storeDirectory, filepath.Join(settings.DataDirectory, voter.LogDirectoryName)} {
+	storeDirectory := filepath.Join(settings.DataDirectory, node.StoreDirectoryName)
+	for _, path := range []string{storeDirectory, filepath.Join(settings.DataDirectory, config.LogDirectoryName)} {
 		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("data directory %s is not empty: move its content away first", settings.DataDirectory)
 		}

@@ -1,0 +1,89 @@
+// Package voternode adds the voter to a node. It is separate from package node, so that a program with an embedded replica links no voter.
+package voternode
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter"
+	"github.com/dosmark/tidemark/internal/voter/admin"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
+)
+
+// OpenVoter recovers a voter from its data directory. The caller must call Run.
+func OpenVoter(settings *config.Voter, environment node.Environment) (*node.Node, error) {
+	return node.OpenVoter(settings, environment, openRole)
+}
+
+// role implements node.VoterRole.
+type role struct {
+	*voter.Voter
+	admin *admin.Server
+}
+
+func openRole(parts node.VoterParts) (node.VoterRole, error) {
+	limits := consensus.DefaultLimits
+	limits.RetainedSize = int64(admission.ScaleLimit(int(limits.RetainedSize)))
+	opened, err := voter.New(voter.Options{
+		Config:      parts.Settings,
+		FS:          parts.Environment.FS,
+		Clock:       parts.Environment.Clock,
+		Network:     parts.Network,
+		Store:       parts.Store,
+		Liveness:    parts.Liveness,
+		TTLClock:    parts.TTLClock,
+		Permissions: parts.Permissions,
+		CatchUp:     parts.Replicator.CatchUp,
+		Logger:      parts.Logger,
+		Stages:      parts.Monitor.RecordStage,
+		Limits:      limits,
+		ResumeFile:  openResumeFile(parts),
+
+		GetArchiveBacklog: parts.ArchiveBacklog.GetBacklog,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return role{opened, &admin.Server{
+		Store: parts.Store.Reader, Forwarder: parts.Forwarder, Voter: opened, Permissions: parts.Permissions, Network: parts.Network, Logger: parts.Logger,
+	}}, nil
+}
+
+// openResumeFile returns nil if there can be none, which costs only availability.
+func openResumeFile(parts node.VoterParts) *voter.ResumeFile {
+	directory := parts.Environment.ResumeDirectory
+	if directory == "" {
+		return nil
+	}
+	if err := voter.MoveResumeFile(directory, parts.Settings.Name, parts.ConfiguredPath); err != nil {
+		parts.Logger.Warn("cannot take over the resume file of an earlier release", "error", err)
+	}
+	file, err := voter.OpenResumeFile(voter.GetResumePath(directory, parts.Settings.Name, parts.Settings.DataDirectory))
+	if err != nil {
+		parts.Logger.Warn("every restart of this voter will need an admission by the others", "error", err)
+		return nil
+	}
+	parts.AddCloser(file)
+	return file
+}
+
+func (r role) RegisterAdmin(server grpc.ServiceRegistrar) { r.admin.Register(server) }
+
+func (r role) SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error) {
+	return r.admin.SaveCommand(ctx, header, update)
+}
+
+func (r role) IsPromoted() bool {
+	health := r.GetStatus().Health
+	return health.Admitted && !health.Failed
+}
+
+func (r role) GetIncarnation() batch.Incarnation { return r.GetStatus().Incarnation }
+
+func (r role) ListMissingVoters() []string { return r.GetStatus().MissingVoters }
