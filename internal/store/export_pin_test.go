@@ -24,3 +24,16 @@ func TestExportPinOutlastsMinAgeWhenWritesExceedTheLimitsAtOnce(t *testing.T) {
 	source.maintainUntilIdle()
 	require.Greater(t, source.GetHead().TrimIndex, export.Head.Index)
 }
+
+func TestReadPinDoesNotShortenAnExportPin(t *testing.T) {
+	source := newFixture(t, newModel(1), func(options *store.Options) { options.Retention = store.Retention{MinAge: time.Second, MaxChanges: 1} })
+	require.NoError(t, source.Apply(source.model.appendPut("key", "value")))
+	export := source.startExport()
+	source.RetainCursor(export.Head.Cursor)
+	for range 10 {
+		require.NoError(t, source.Apply(source.model.appendPut("key", "value")))
+	}
+	source.clock.Advance(3 * time.Second)
+	source.maintainUntilIdle()
+	require.Equal(t, export.Head.Index, source.GetHead().TrimIndex)
+}

@@ -49,11 +49,18 @@ func (s *simulation) moveVoters(target *machine) {
 			s.bootOldMachines(voters[:index], voters[movedCount:])
 		case s.canMove(voters[index]):
 			s.moveVoter(voters[index], func() { moveFrom(index + 1) })
+		case !s.hasFaults && s.isMoveBlockedPermanently():
+			s.bootOldMachines(voters[:index], voters[movedCount:])
 		default:
 			s.scheduleEvent(operatorInterval, func() { moveFrom(index) })
 		}
 	}
 	moveFrom(0)
+}
+
+// isMoveBlockedPermanently reports whether canMove is false although no voter lacks data. A retired voter of an earlier configuration then does.
+func (s *simulation) isMoveBlockedPermanently() bool {
+	return s.journal.membership != nil && s.now >= s.faults.forcedUntil && !slices.ContainsFunc(s.listVoters(), (*machine).mayLackData)
 }
 
 // moveVoter starts a machine with the name of old, which may keep running for a
