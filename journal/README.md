@@ -94,3 +94,4 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [A second reading of the redesigns' tests and remainders](second-reading.md)
 - [What the redesign deleted](simplification.md)
 - [A region that returns](staged-index.md)
+- [The full data set on separate machines](full-size-machines.md)
