@@ -80,10 +80,15 @@ func (v View) Get(key string) (Record, error) {
 // VisitPrefix calls visit for the records under prefix in key order, until it returns false. prefix must start with
 // one of the Mirror's prefixes. It allocates nothing. After an error, discard the records that were visited.
 func (v View) VisitPrefix(prefix string, visit func(Record) bool) error {
+	return v.VisitRange(prefix, "", visit)
+}
+
+// VisitRange is VisitPrefix without the keys before startKey.
+func (v View) VisitRange(prefix, startKey string, visit func(Record) bool) error {
 	if v.state == nil {
 		return errZeroView
 	}
-	return v.state.ScanPrefix(prefix, v.readTime, func(stored *recordset.Record, remainingTTL time.Duration) bool {
+	return v.state.ScanRange(prefix, startKey, v.readTime, func(stored *recordset.Record, remainingTTL time.Duration) bool {
 		return visit(convertStoredRecord(stored, remainingTTL))
 	})
 }

@@ -76,6 +76,24 @@ func (s *State) GetStaleReason(now time.Duration) string {
 	return s.staleReason
 }
 
+// GetStaleness returns the age at now of the oldest saved write that the mirror may lack. It is false without a proof.
+func (s *State) GetStaleness(now time.Duration) (_ time.Duration, isKnown bool) {
+	if s.safeTime == never {
+		return 0, false
+	}
+	return now - s.safeTime, true
+}
+
+// GetStalenessBound returns the shortest bound that covers a key of the mirror, or 0.
+func (s *State) GetStalenessBound() (shortest time.Duration) {
+	for _, bound := range s.bounds {
+		if shortest == 0 || bound.maxStaleness < shortest {
+			shortest = bound.maxStaleness
+		}
+	}
+	return shortest
+}
+
 // GetRefusal returns nil if a read may begin at now. A staleness bound or a TTL can still fail it.
 func (s *State) GetRefusal(now time.Duration) error {
 	if s.refusal == nil && now >= s.leaseEnd {
@@ -120,6 +138,11 @@ func (s *State) GetRecord(key string, now time.Duration) (_ *recordset.Record, r
 
 // ScanPrefix calls visit with each record under prefix that exists at now, in key order, until it returns false.
 func (s *State) ScanPrefix(prefix string, now time.Duration, visit func(_ *recordset.Record, remainingTTL time.Duration) bool) error {
+	return s.ScanRange(prefix, "", now, visit)
+}
+
+// ScanRange is ScanPrefix without the keys before startKey.
+func (s *State) ScanRange(prefix, startKey string, now time.Duration, visit func(_ *recordset.Record, remainingTTL time.Duration) bool) error {
 	if !s.prefixes.containsKey(prefix) {
 		return fmt.Errorf("some keys with prefix %q are %w", strings.Clone(prefix), ErrNotMirrored)
 	}
@@ -128,7 +151,7 @@ func (s *State) ScanPrefix(prefix string, now time.Duration, visit func(_ *recor
 	if err != nil {
 		return err
 	}
-	s.Records.ScanPrefix(prefix, func(record *recordset.Record) bool {
+	s.Records.ScanRange(prefix, startKey, func(record *recordset.Record) bool {
 		var remainingTTL time.Duration
 		record, remainingTTL, err = s.applyTTL(record, now)
 		return err == nil && (record == nil || visit(record, remainingTTL))

@@ -25,9 +25,10 @@ var allowedImports = map[string][]string{
 	"serving":   {"platform", "model", "store", "transport", "replica/liveness", "replica/roster", "config", "api"},
 	"voter":     {"platform", "model", "store", "transport", "replica/liveness", "replica/roster/ownership", "serving/admission", "serving/auth", "serving/forward", "config"},
 	"node":      {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "api"},
+	"agent":     {"platform", "model", "mirror/recordset", "transport/rpc", "serving", "api", "client"},
 	"dev":       {"platform", "config", "transport", "serving/auth", "voter", "node", "api", "client"},
-	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "dev", "api", "client"},
-	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "cli", "mirror", "api", "client", "embed"},
+	"cli":       {"platform", "config", "model", "store", "transport", "replica", "serving", "voter", "node", "agent", "dev", "api", "client"},
+	"testing":   {"platform", "config", "dev", "model", "store", "transport", "replica", "serving", "voter", "node", "agent", "cli", "mirror", "api", "client", "embed"},
 }
 
 // listPackages maps each package in pattern to this module's packages in its field, Imports or Deps.

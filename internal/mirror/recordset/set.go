@@ -47,9 +47,12 @@ func (s *Set) GetRecord(key string) *Record {
 }
 
 // ScanPrefix calls visit for the records under prefix in key order, until it returns false.
-func (s *Set) ScanPrefix(prefix string, visit func(*Record) bool) {
+func (s *Set) ScanPrefix(prefix string, visit func(*Record) bool) { s.ScanRange(prefix, "", visit) }
+
+// ScanRange is ScanPrefix without the keys before startKey.
+func (s *Set) ScanRange(prefix, startKey string, visit func(*Record) bool) {
 	if s.keys != nil {
-		s.keys.Ascend(prefix, func(key string) bool { return strings.HasPrefix(key, prefix) && visit(s.GetRecord(key)) })
+		s.keys.Ascend(max(prefix, startKey), func(key string) bool { return strings.HasPrefix(key, prefix) && visit(s.GetRecord(key)) })
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/httpapi/gateway"
 	"github.com/dosmark/tidemark/internal/serving/native"
 	"github.com/dosmark/tidemark/internal/serving/server"
+	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
 // PathPrefix starts the path of every route.
@@ -25,8 +26,15 @@ const PathPrefix = "/v1/"
 
 const watchPath = PathPrefix + "watch"
 
+// Backend is the native API of a node or of an agent.
+type Backend interface {
+	api.TidemarkServer
+	// RunWatch is as in native.Server.
+	RunWatch(context.Context, *api.WatchRequest, native.EventFormats, func(*api.Header, service.Update) error) error
+}
+
 // NewHandler returns the handler for PathPrefix. Serve it behind RejectBrowserRequests.
-func NewHandler(backend *native.Server, limiter *server.Limiter) (http.Handler, error) {
+func NewHandler(backend Backend, limiter *server.Limiter) (http.Handler, error) {
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
 		runtime.WithForwardResponseOption(writeResponse),

@@ -24,7 +24,7 @@ type watchStream struct {
 
 // newWatchHandler returns the handler of a watch. The error that ends the watch
 // is the last line of the body, and sets the status code if it is also the first.
-func newWatchHandler(mux *runtime.ServeMux, backend *native.Server) runtime.HandlerFunc {
+func newWatchHandler(mux *runtime.ServeMux, backend Backend) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, _ map[string]string) {
 		stream := &watchStream{request: request, writer: writer}
 		err := stream.runWatch(backend)
@@ -40,7 +40,7 @@ func newWatchHandler(mux *runtime.ServeMux, backend *native.Server) runtime.Hand
 	}
 }
 
-func (s *watchStream) runWatch(backend *native.Server) error {
+func (s *watchStream) runWatch(backend Backend) error {
 	var request api.WatchRequest
 	if err := parseQuery(s.request, &request); err != nil {
 		return err

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// WaitForChange returns the first view that has another state than previous, which may be the zero value. A renewal of the
+// lease is a new state too. It waits while the Mirror refuses a read of all its keys, and fails only with ctx's error or ErrClosed.
+func (m *Mirror) WaitForChange(ctx context.Context, previous View) (View, error) {
+	for {
+		changed := m.changed.GetChannel()
+		view := m.takeView()
+		if view.state.IsClosed() {
+			return View{}, ErrClosed
+		}
+		if view.state != previous.state && view.state.GetWholeRefusal(view.readTime) == nil {
+			return view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return View{}, context.Cause(ctx)
+		}
+	}
+}
+
+// ListChanges returns, in key order, the net change of each key since previous, which is a view
+// of the same cluster or the zero value. Its cost follows the number of changes.
+func (v View) ListChanges(previous View) []Event {
+	if previous.state == nil {
+		return listEvents(v, new(recordset.Set))
+	}
+	return listEvents(v, &previous.state.Records)
+}
+
+// GetStaleness returns a duration such that v has every write that was saved that long before v was taken.
+// isKnown is false if the Mirror has had no such proof, which needs AllowStale.
+func (v View) GetStaleness() (_ time.Duration, isKnown bool) { return v.state.GetStaleness(v.readTime) }
+
+// GetStalenessBound returns the cluster's shortest max-staleness that covers a key of the Mirror, or 0.
+func (v View) GetStalenessBound() time.Duration { return v.state.GetStalenessBound() }
