@@ -189,6 +189,8 @@ const (
 	WriteCode_WRITE_CODE_NOT_INTEGER WriteCode = 12
 	// Refused: the result of an increment does not fit in a signed 64-bit integer.
 	WriteCode_WRITE_CODE_OVERFLOW WriteCode = 13
+	// Refused: a value does not meet the schema of its prefix. The reason names the key, the field and the rule.
+	WriteCode_WRITE_CODE_SCHEMA_VIOLATED WriteCode = 14
 )
 
 // Enum value maps for WriteCode.
@@ -208,6 +210,7 @@ var (
 		11: "WRITE_CODE_RESULT_MISSED",
 		12: "WRITE_CODE_NOT_INTEGER",
 		13: "WRITE_CODE_OVERFLOW",
+		14: "WRITE_CODE_SCHEMA_VIOLATED",
 	}
 	WriteCode_value = map[string]int32{
 		"WRITE_CODE_UNSPECIFIED":        0,
@@ -224,6 +227,7 @@ var (
 		"WRITE_CODE_RESULT_MISSED":      11,
 		"WRITE_CODE_NOT_INTEGER":        12,
 		"WRITE_CODE_OVERFLOW":           13,
+		"WRITE_CODE_SCHEMA_VIOLATED":    14,
 	}
 )
 
@@ -1429,6 +1433,166 @@ func (x *RevertChange) GetVersion() uint64 {
 	return 0
 }
 
+type ListSchemasRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The schemas are always the node's newest, whatever at_cursor says.
+	Options       *ReadOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchemasRequest) Reset() {
+	*x = ListSchemasRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchemasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchemasRequest) ProtoMessage() {}
+
+func (x *ListSchemasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchemasRequest.ProtoReflect.Descriptor instead.
+func (*ListSchemasRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListSchemasRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ListSchemasRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type ListSchemasResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// In the order of their prefixes.
+	Schemas       []*Schema `protobuf:"bytes,2,rep,name=schemas,proto3" json:"schemas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchemasResponse) Reset() {
+	*x = ListSchemasResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchemasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchemasResponse) ProtoMessage() {}
+
+func (x *ListSchemasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchemasResponse.ProtoReflect.Descriptor instead.
+func (*ListSchemasResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListSchemasResponse) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ListSchemasResponse) GetSchemas() []*Schema {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
+// Schema is a JSON Schema that every value written under a prefix must meet.
+type Schema struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// JSON text without white space.
+	Document      string `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schema) Reset() {
+	*x = Schema{}
+	mi := &file_api_tidemark_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schema) ProtoMessage() {}
+
+func (x *Schema) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schema.ProtoReflect.Descriptor instead.
+func (*Schema) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Schema) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Schema) GetDocument() string {
+	if x != nil {
+		return x.Document
+	}
+	return ""
+}
+
 // WriteOptions makes a write safe to retry.
 type WriteOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1463,7 +1627,7 @@ type WriteOptions struct {
 
 func (x *WriteOptions) Reset() {
 	*x = WriteOptions{}
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1639,7 @@ func (x *WriteOptions) String() string {
 func (*WriteOptions) ProtoMessage() {}
 
 func (x *WriteOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[16]
+	mi := &file_api_tidemark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1652,7 @@ func (x *WriteOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOptions.ProtoReflect.Descriptor instead.
 func (*WriteOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteOptions) GetClusterId() string {
@@ -1550,7 +1714,7 @@ type FleetOptions struct {
 
 func (x *FleetOptions) Reset() {
 	*x = FleetOptions{}
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1726,7 @@ func (x *FleetOptions) String() string {
 func (*FleetOptions) ProtoMessage() {}
 
 func (x *FleetOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[17]
+	mi := &file_api_tidemark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1739,7 @@ func (x *FleetOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetOptions.ProtoReflect.Descriptor instead.
 func (*FleetOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FleetOptions) GetRegions() []string {
@@ -1618,7 +1782,7 @@ type WaitFleetRequest struct {
 
 func (x *WaitFleetRequest) Reset() {
 	*x = WaitFleetRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1794,7 @@ func (x *WaitFleetRequest) String() string {
 func (*WaitFleetRequest) ProtoMessage() {}
 
 func (x *WaitFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[18]
+	mi := &file_api_tidemark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1807,7 @@ func (x *WaitFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitFleetRequest.ProtoReflect.Descriptor instead.
 func (*WaitFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WaitFleetRequest) GetCursor() uint64 {
@@ -1714,7 +1878,7 @@ type FleetConfirmation struct {
 
 func (x *FleetConfirmation) Reset() {
 	*x = FleetConfirmation{}
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1890,7 @@ func (x *FleetConfirmation) String() string {
 func (*FleetConfirmation) ProtoMessage() {}
 
 func (x *FleetConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[19]
+	mi := &file_api_tidemark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1903,7 @@ func (x *FleetConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetConfirmation.ProtoReflect.Descriptor instead.
 func (*FleetConfirmation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FleetConfirmation) GetCursor() uint64 {
@@ -1818,7 +1982,7 @@ type RegionConfirmation struct {
 
 func (x *RegionConfirmation) Reset() {
 	*x = RegionConfirmation{}
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1994,7 @@ func (x *RegionConfirmation) String() string {
 func (*RegionConfirmation) ProtoMessage() {}
 
 func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[20]
+	mi := &file_api_tidemark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2007,7 @@ func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionConfirmation.ProtoReflect.Descriptor instead.
 func (*RegionConfirmation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegionConfirmation) GetRegion() string {
@@ -1886,7 +2050,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2062,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[21]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2075,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupRequest) GetOptions() *ReadOptions {
@@ -1945,7 +2109,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2121,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[22]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2134,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupResponse) GetHeader() *Header {
@@ -2018,7 +2182,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2194,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2207,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupRecord) GetKey() []byte {
@@ -2112,7 +2276,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2288,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2301,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupEnd) GetRecordCount() uint64 {
@@ -2192,7 +2356,7 @@ type GetClusterStateRequest struct {
 
 func (x *GetClusterStateRequest) Reset() {
 	*x = GetClusterStateRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2368,7 @@ func (x *GetClusterStateRequest) String() string {
 func (*GetClusterStateRequest) ProtoMessage() {}
 
 func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2381,7 @@ func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
@@ -2242,7 +2406,7 @@ type GetClusterStateResponse struct {
 
 func (x *GetClusterStateResponse) Reset() {
 	*x = GetClusterStateResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2418,7 @@ func (x *GetClusterStateResponse) String() string {
 func (*GetClusterStateResponse) ProtoMessage() {}
 
 func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2431,7 @@ func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetClusterStateResponse) GetHeader() *Header {
@@ -2308,7 +2472,7 @@ type ExportRequestIDsRequest struct {
 
 func (x *ExportRequestIDsRequest) Reset() {
 	*x = ExportRequestIDsRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2484,7 @@ func (x *ExportRequestIDsRequest) String() string {
 func (*ExportRequestIDsRequest) ProtoMessage() {}
 
 func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2497,7 @@ func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportRequestIDsRequest) GetOptions() *ReadOptions {
@@ -2355,7 +2519,7 @@ type ExportRequestIDsResponse struct {
 
 func (x *ExportRequestIDsResponse) Reset() {
 	*x = ExportRequestIDsResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2531,7 @@ func (x *ExportRequestIDsResponse) String() string {
 func (*ExportRequestIDsResponse) ProtoMessage() {}
 
 func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2544,7 @@ func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequestIDsResponse) GetChunk() []byte {
@@ -2414,7 +2578,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2590,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2603,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2496,7 +2660,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2672,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2685,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2557,7 +2721,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2733,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2746,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2617,7 +2781,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2793,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2806,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -2677,7 +2841,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2853,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2866,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -2747,7 +2911,7 @@ type PrefixState struct {
 
 func (x *PrefixState) Reset() {
 	*x = PrefixState{}
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2923,7 @@ func (x *PrefixState) String() string {
 func (*PrefixState) ProtoMessage() {}
 
 func (x *PrefixState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2936,7 @@ func (x *PrefixState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixState.ProtoReflect.Descriptor instead.
 func (*PrefixState) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PrefixState) GetPrefix() []byte {
@@ -2809,7 +2973,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2985,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2998,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -2875,7 +3039,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3051,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3064,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -2964,7 +3128,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3140,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3153,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -3056,7 +3220,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3232,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3245,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
 }
 
 type NodeStatus struct {
@@ -3140,7 +3304,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3316,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3329,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3367,7 +3531,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3543,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3556,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -3448,7 +3612,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3624,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3637,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -3524,7 +3688,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3700,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3713,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Event) GetKey() []byte {
@@ -3609,7 +3773,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3785,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3798,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -3682,7 +3846,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3858,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3871,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -3765,7 +3929,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3941,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3954,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -3819,7 +3983,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3995,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +4008,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -3872,7 +4036,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4048,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4061,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -3965,7 +4129,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4141,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4154,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4049,7 +4213,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4225,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4238,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -4138,7 +4302,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4314,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4327,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -4192,7 +4356,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4368,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4381,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -4279,7 +4443,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4455,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4468,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -4404,7 +4568,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4580,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4593,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -4483,7 +4647,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4659,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4672,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -4606,7 +4770,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4782,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4795,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -4652,7 +4816,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4828,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4841,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -4720,7 +4884,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +4896,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +4909,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -4893,7 +5057,16 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1a\n" +
 	"\brestored\x18\x04 \x01(\bR\brestored\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\x89\x02\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"`\n" +
+	"\x12ListSchemasRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x122\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"q\n" +
+	"\x13ListSchemasResponse\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12-\n" +
+	"\aschemas\x18\x02 \x03(\v2\x13.tidemark.v1.SchemaR\aschemas\"<\n" +
+	"\x06Schema\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1a\n" +
+	"\bdocument\x18\x02 \x01(\tR\bdocument\"\x89\x02\n" +
 	"\fWriteOptions\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -5198,7 +5371,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x02*\xaf\x03\n" +
+	"\x0fOUTCOME_REFUSED\x10\x02*\xcf\x03\n" +
 	"\tWriteCode\x12\x1a\n" +
 	"\x16WRITE_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bWRITE_CODE_CONDITION_FAILED\x10\x01\x12\x16\n" +
@@ -5214,7 +5387,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
 	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
-	"\x13WRITE_CODE_OVERFLOW\x10\r2\xe4\v\n" +
+	"\x13WRITE_CODE_OVERFLOW\x10\r\x12\x1e\n" +
+	"\x1aWRITE_CODE_SCHEMA_VIOLATED\x10\x0e2\xb6\f\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -5222,7 +5396,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\vListHistory\x12\x1f.tidemark.v1.ListHistoryRequest\x1a .tidemark.v1.ListHistoryResponse\x12M\n" +
 	"\n" +
 	"PlanRevert\x12\x1e.tidemark.v1.PlanRevertRequest\x1a\x1f.tidemark.v1.PlanRevertResponse\x12b\n" +
-	"\x11ListRevertChanges\x12%.tidemark.v1.ListRevertChangesRequest\x1a&.tidemark.v1.ListRevertChangesResponse\x12:\n" +
+	"\x11ListRevertChanges\x12%.tidemark.v1.ListRevertChangesRequest\x1a&.tidemark.v1.ListRevertChangesResponse\x12P\n" +
+	"\vListSchemas\x12\x1f.tidemark.v1.ListSchemasRequest\x1a .tidemark.v1.ListSchemasResponse\x12:\n" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x1a.tidemark.v1.WriteResponse\x12F\n" +
 	"\tIncrement\x12\x1d.tidemark.v1.IncrementRequest\x1a\x1a.tidemark.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12L\n" +
@@ -5252,7 +5427,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),                // 0: tidemark.v1.OperationType
 	(Outcome)(0),                      // 1: tidemark.v1.Outcome
@@ -5273,49 +5448,52 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*ListRevertChangesRequest)(nil),  // 16: tidemark.v1.ListRevertChangesRequest
 	(*ListRevertChangesResponse)(nil), // 17: tidemark.v1.ListRevertChangesResponse
 	(*RevertChange)(nil),              // 18: tidemark.v1.RevertChange
-	(*WriteOptions)(nil),              // 19: tidemark.v1.WriteOptions
-	(*FleetOptions)(nil),              // 20: tidemark.v1.FleetOptions
-	(*WaitFleetRequest)(nil),          // 21: tidemark.v1.WaitFleetRequest
-	(*FleetConfirmation)(nil),         // 22: tidemark.v1.FleetConfirmation
-	(*RegionConfirmation)(nil),        // 23: tidemark.v1.RegionConfirmation
-	(*BackupRequest)(nil),             // 24: tidemark.v1.BackupRequest
-	(*BackupResponse)(nil),            // 25: tidemark.v1.BackupResponse
-	(*BackupRecord)(nil),              // 26: tidemark.v1.BackupRecord
-	(*BackupEnd)(nil),                 // 27: tidemark.v1.BackupEnd
-	(*GetClusterStateRequest)(nil),    // 28: tidemark.v1.GetClusterStateRequest
-	(*GetClusterStateResponse)(nil),   // 29: tidemark.v1.GetClusterStateResponse
-	(*ExportRequestIDsRequest)(nil),   // 30: tidemark.v1.ExportRequestIDsRequest
-	(*ExportRequestIDsResponse)(nil),  // 31: tidemark.v1.ExportRequestIDsResponse
-	(*PutRequest)(nil),                // 32: tidemark.v1.PutRequest
-	(*IncrementRequest)(nil),          // 33: tidemark.v1.IncrementRequest
-	(*DeleteRequest)(nil),             // 34: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),       // 35: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),           // 36: tidemark.v1.TransactRequest
-	(*PrefixState)(nil),               // 37: tidemark.v1.PrefixState
-	(*Condition)(nil),                 // 38: tidemark.v1.Condition
-	(*Operation)(nil),                 // 39: tidemark.v1.Operation
-	(*WriteResponse)(nil),             // 40: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),          // 41: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),                // 42: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),              // 43: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 44: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 45: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 46: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 47: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 48: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 49: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 50: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 51: tidemark.v1.SubscribeRequest
-	(*SubscribeStart)(nil),            // 52: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 53: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 54: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 55: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 56: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 57: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 58: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 59: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 60: tidemark.v1.Renewal
-	(*timestamppb.Timestamp)(nil),     // 61: google.protobuf.Timestamp
+	(*ListSchemasRequest)(nil),        // 19: tidemark.v1.ListSchemasRequest
+	(*ListSchemasResponse)(nil),       // 20: tidemark.v1.ListSchemasResponse
+	(*Schema)(nil),                    // 21: tidemark.v1.Schema
+	(*WriteOptions)(nil),              // 22: tidemark.v1.WriteOptions
+	(*FleetOptions)(nil),              // 23: tidemark.v1.FleetOptions
+	(*WaitFleetRequest)(nil),          // 24: tidemark.v1.WaitFleetRequest
+	(*FleetConfirmation)(nil),         // 25: tidemark.v1.FleetConfirmation
+	(*RegionConfirmation)(nil),        // 26: tidemark.v1.RegionConfirmation
+	(*BackupRequest)(nil),             // 27: tidemark.v1.BackupRequest
+	(*BackupResponse)(nil),            // 28: tidemark.v1.BackupResponse
+	(*BackupRecord)(nil),              // 29: tidemark.v1.BackupRecord
+	(*BackupEnd)(nil),                 // 30: tidemark.v1.BackupEnd
+	(*GetClusterStateRequest)(nil),    // 31: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil),   // 32: tidemark.v1.GetClusterStateResponse
+	(*ExportRequestIDsRequest)(nil),   // 33: tidemark.v1.ExportRequestIDsRequest
+	(*ExportRequestIDsResponse)(nil),  // 34: tidemark.v1.ExportRequestIDsResponse
+	(*PutRequest)(nil),                // 35: tidemark.v1.PutRequest
+	(*IncrementRequest)(nil),          // 36: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),             // 37: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),       // 38: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),           // 39: tidemark.v1.TransactRequest
+	(*PrefixState)(nil),               // 40: tidemark.v1.PrefixState
+	(*Condition)(nil),                 // 41: tidemark.v1.Condition
+	(*Operation)(nil),                 // 42: tidemark.v1.Operation
+	(*WriteResponse)(nil),             // 43: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),          // 44: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),                // 45: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),              // 46: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 47: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 48: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 49: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 50: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 51: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 52: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 53: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 54: tidemark.v1.SubscribeRequest
+	(*SubscribeStart)(nil),            // 55: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 56: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 57: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 58: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 59: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 60: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 61: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 62: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 63: tidemark.v1.Renewal
+	(*timestamppb.Timestamp)(nil),     // 64: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -5327,104 +5505,109 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	61, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	61, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	64, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	64, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	5,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	45, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	48, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	3,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
-	36, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
+	39, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	5,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
 	3,  // 17: tidemark.v1.ListRevertChangesResponse.header:type_name -> tidemark.v1.Header
 	18, // 18: tidemark.v1.ListRevertChangesResponse.changes:type_name -> tidemark.v1.RevertChange
-	20, // 19: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
-	20, // 20: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
-	23, // 21: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
-	5,  // 22: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 23: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
-	26, // 24: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
-	26, // 25: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
-	27, // 26: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
-	5,  // 27: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 28: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
-	5,  // 29: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
-	19, // 30: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	19, // 31: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	19, // 32: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	19, // 33: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	38, // 34: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	39, // 35: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	19, // 36: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	37, // 37: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 38: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 39: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 40: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	22, // 41: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	3,  // 42: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	45, // 43: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	61, // 44: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	5,  // 45: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 46: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	48, // 47: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	36, // 48: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 49: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	40, // 50: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	52, // 51: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	53, // 52: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	54, // 53: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	53, // 54: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	56, // 55: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	57, // 56: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	54, // 57: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	58, // 58: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	53, // 59: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	60, // 60: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	59, // 61: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	6,  // 62: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 63: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 64: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	12, // 65: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	14, // 66: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	16, // 67: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
-	32, // 68: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	33, // 69: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	34, // 70: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	35, // 71: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	36, // 72: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	21, // 73: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	24, // 74: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	28, // 75: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	30, // 76: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	41, // 77: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	43, // 78: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	51, // 79: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	46, // 80: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	49, // 81: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 82: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 83: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 84: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	13, // 85: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	15, // 86: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	17, // 87: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
-	40, // 88: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	40, // 89: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	40, // 90: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	40, // 91: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	40, // 92: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	22, // 93: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	25, // 94: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	29, // 95: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	31, // 96: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	42, // 97: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	44, // 98: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	55, // 99: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	47, // 100: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	50, // 101: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	82, // [82:102] is the sub-list for method output_type
-	62, // [62:82] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	5,  // 19: tidemark.v1.ListSchemasRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 20: tidemark.v1.ListSchemasResponse.header:type_name -> tidemark.v1.Header
+	21, // 21: tidemark.v1.ListSchemasResponse.schemas:type_name -> tidemark.v1.Schema
+	23, // 22: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
+	23, // 23: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
+	26, // 24: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
+	5,  // 25: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 26: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
+	29, // 27: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
+	29, // 28: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
+	30, // 29: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
+	5,  // 30: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 31: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	5,  // 32: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
+	22, // 33: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	22, // 34: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	22, // 35: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	22, // 36: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	41, // 37: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	42, // 38: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	22, // 39: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	40, // 40: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 41: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 42: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 43: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	25, // 44: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	3,  // 45: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	48, // 46: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	64, // 47: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	5,  // 48: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	3,  // 49: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	51, // 50: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	39, // 51: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	3,  // 52: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	43, // 53: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	55, // 54: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	56, // 55: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	57, // 56: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	56, // 57: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	59, // 58: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	60, // 59: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	57, // 60: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	61, // 61: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	56, // 62: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	63, // 63: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	62, // 64: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	6,  // 65: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	8,  // 66: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	10, // 67: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	12, // 68: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	14, // 69: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	16, // 70: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	19, // 71: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
+	35, // 72: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	36, // 73: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	37, // 74: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	38, // 75: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	39, // 76: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	24, // 77: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	27, // 78: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	31, // 79: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	33, // 80: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	44, // 81: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	46, // 82: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	54, // 83: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	49, // 84: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	52, // 85: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	7,  // 86: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	9,  // 87: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	11, // 88: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	13, // 89: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	15, // 90: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	17, // 91: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	20, // 92: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
+	43, // 93: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	43, // 94: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	43, // 95: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	43, // 96: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	43, // 97: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	25, // 98: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	28, // 99: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	32, // 100: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	34, // 101: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	45, // 102: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	47, // 103: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	58, // 104: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	50, // 105: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	53, // 106: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	86, // [86:107] is the sub-list for method output_type
+	65, // [65:86] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -5433,23 +5616,23 @@ func file_api_tidemark_proto_init() {
 		return
 	}
 	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[36].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[41].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[42].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[48].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Tidemark_ListHistory_FullMethodName       = "/tidemark.v1.Tidemark/ListHistory"
 	Tidemark_PlanRevert_FullMethodName        = "/tidemark.v1.Tidemark/PlanRevert"
 	Tidemark_ListRevertChanges_FullMethodName = "/tidemark.v1.Tidemark/ListRevertChanges"
+	Tidemark_ListSchemas_FullMethodName       = "/tidemark.v1.Tidemark/ListSchemas"
 	Tidemark_Put_FullMethodName               = "/tidemark.v1.Tidemark/Put"
 	Tidemark_Increment_FullMethodName         = "/tidemark.v1.Tidemark/Increment"
 	Tidemark_Delete_FullMethodName            = "/tidemark.v1.Tidemark/Delete"
@@ -81,6 +82,9 @@ type TidemarkClient interface {
 	// ListRevertChanges reads one page of the changes that undo a span of cursors
 	// under a prefix. Unlike PlanRevert, it is not limited to the size of a push.
 	ListRevertChanges(ctx context.Context, in *ListRevertChangesRequest, opts ...grpc.CallOption) (*ListRevertChangesResponse, error)
+	// ListSchemas returns the JSON Schemas that apply to some key under a prefix,
+	// which the caller must be allowed to read.
+	ListSchemas(ctx context.Context, in *ListSchemasRequest, opts ...grpc.CallOption) (*ListSchemasResponse, error)
 	// Put sets one key.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
@@ -179,6 +183,16 @@ func (c *tidemarkClient) ListRevertChanges(ctx context.Context, in *ListRevertCh
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRevertChangesResponse)
 	err := c.cc.Invoke(ctx, Tidemark_ListRevertChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidemarkClient) ListSchemas(ctx context.Context, in *ListSchemasRequest, opts ...grpc.CallOption) (*ListSchemasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSchemasResponse)
+	err := c.cc.Invoke(ctx, Tidemark_ListSchemas_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -399,6 +413,9 @@ type TidemarkServer interface {
 	// ListRevertChanges reads one page of the changes that undo a span of cursors
 	// under a prefix. Unlike PlanRevert, it is not limited to the size of a push.
 	ListRevertChanges(context.Context, *ListRevertChangesRequest) (*ListRevertChangesResponse, error)
+	// ListSchemas returns the JSON Schemas that apply to some key under a prefix,
+	// which the caller must be allowed to read.
+	ListSchemas(context.Context, *ListSchemasRequest) (*ListSchemasResponse, error)
 	// Put sets one key.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Increment adds to the decimal 64-bit integer in one key. An absent key is 0.
@@ -460,6 +477,9 @@ func (UnimplementedTidemarkServer) PlanRevert(context.Context, *PlanRevertReques
 }
 func (UnimplementedTidemarkServer) ListRevertChanges(context.Context, *ListRevertChangesRequest) (*ListRevertChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevertChanges not implemented")
+}
+func (UnimplementedTidemarkServer) ListSchemas(context.Context, *ListSchemasRequest) (*ListSchemasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSchemas not implemented")
 }
 func (UnimplementedTidemarkServer) Put(context.Context, *PutRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -628,6 +648,24 @@ func _Tidemark_ListRevertChanges_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TidemarkServer).ListRevertChanges(ctx, req.(*ListRevertChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tidemark_ListSchemas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSchemasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidemarkServer).ListSchemas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tidemark_ListSchemas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidemarkServer).ListSchemas(ctx, req.(*ListSchemasRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -860,6 +898,10 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRevertChanges",
 			Handler:    _Tidemark_ListRevertChanges_Handler,
+		},
+		{
+			MethodName: "ListSchemas",
+			Handler:    _Tidemark_ListSchemas_Handler,
 		},
 		{
 			MethodName: "Put",

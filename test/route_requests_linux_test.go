@@ -111,6 +111,7 @@ func buildRequests(s requestShape) map[string]proto.Message {
 		api.Tidemark_ListHistory_FullMethodName:       &api.ListHistoryRequest{Key: s.getReadKey(), Prefix: true},
 		api.Tidemark_ListRevertChanges_FullMethodName: &api.ListRevertChangesRequest{Prefix: s.getReadKey(), ToCursor: 1},
 		api.Tidemark_PlanRevert_FullMethodName:        &api.PlanRevertRequest{Prefix: s.getReadKey(), ToCursor: 1},
+		api.Tidemark_ListSchemas_FullMethodName:       &api.ListSchemasRequest{Prefix: s.getReadKey()},
 		api.Tidemark_Put_FullMethodName:               &api.PutRequest{Key: s.getWriteKey(), Value: s.getValue()},
 		api.Tidemark_Increment_FullMethodName:         &api.IncrementRequest{Key: bytes.Repeat([]byte("i"), s.keySize)},
 		api.Tidemark_Delete_FullMethodName:            &api.DeleteRequest{Key: s.getWriteKey()},

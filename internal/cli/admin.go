@@ -37,7 +37,7 @@ func newAdminCommand() *cobra.Command {
 	}
 	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newSetCommand(), newUpgradeCommand())
 	command.AddCommand(newAddVoterCommand(), newRemoveVoterCommand(), newSetVotersCommand())
-	command.AddCommand(newPermissionsCommand(), newRevokeCommand(), newResumeTTLsCommand(), newPurgeHistoryCommand())
+	command.AddCommand(newPermissionsCommand(), newRevokeCommand(), newResumeTTLsCommand(), newPurgeHistoryCommand(), newSchemaCommand())
 	return command
 }
 
@@ -199,13 +199,18 @@ func changeMembership(ctx context.Context, flags *clientFlags, call func(context
 
 // callAdmin calls call with the voter that can carry it out, and maps the answer to an exit status.
 func callAdmin(ctx context.Context, flags *clientFlags, call func(context.Context, peerpb.AdminClient) error) error {
+	return callAdminShownBy(ctx, flags, "admin voters", call)
+}
+
+// callAdminShownBy names statusCommand if the outcome of call is unknown.
+func callAdminShownBy(ctx context.Context, flags *clientFlags, statusCommand string, call func(context.Context, peerpb.AdminClient) error) error {
 	network, endpoints, err := flags.resolveTarget()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := flags.withTimeout(ctx)
 	defer cancel()
-	return flags.convertAdminError(admin.Call(ctx, network, endpoints, func(voters peerpb.AdminClient) error { return call(ctx, voters) }), "admin voters")
+	return flags.convertAdminError(admin.Call(ctx, network, endpoints, func(voters peerpb.AdminClient) error { return call(ctx, voters) }), statusCommand)
 }
 
 // convertAdminError gives a gRPC error its exit status. statusCommand shows the effect of the call.

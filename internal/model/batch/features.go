@@ -29,6 +29,8 @@ type Features struct {
 	HasGrantRows bool
 	// HasMirrorLeases: every node's confirmations wait for the mirrors of the lessors, so a node may grant leases.
 	HasMirrorLeases bool
+	// HasSchemas: every node validates the values that it forwards against the schemas of their prefixes.
+	HasSchemas bool
 }
 
 // GetFeatures returns what every node of the cluster understands.
@@ -48,5 +50,6 @@ func (c Cluster) GetFeatures() Features {
 		HasProgressReports:  isVersion4,
 		HasGrantRows:        isVersion4,
 		HasMirrorLeases:     isVersion4,
+		HasSchemas:          isVersion4,
 	}
 }

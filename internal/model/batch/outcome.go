@@ -46,13 +46,17 @@ const (
 	OutcomeOverflow
 	// OutcomePrefixLocked means that the transaction would change a key under a prefix that it has not locked, and another has. It needs FormatVersion4.
 	OutcomePrefixLocked
+	// OutcomeSchemaViolated means that an operation would give its key a value that a schema refuses. It returns the index of that operation, and needs FormatVersion4.
+	OutcomeSchemaViolated
+	// OutcomeSchemaChanged means that the forwarding node validated the transaction against outdated schemas, and must do so again. It needs FormatVersion4.
+	OutcomeSchemaChanged
 
 	outcomeCount
 )
 
 // DecidesRequestID reports whether the outcome also holds for other attempts with the same request ID.
 func (o Outcome) DecidesRequestID() bool {
-	return o != OutcomeExpired && o != OutcomeTooManyIDs && o != OutcomeFutureCursor && o != OutcomeInvalid
+	return o != OutcomeExpired && o != OutcomeTooManyIDs && o != OutcomeFutureCursor && o != OutcomeInvalid && o != OutcomeSchemaChanged
 }
 
 // RequestID is the hash of a client's request ID. The zero value means none.

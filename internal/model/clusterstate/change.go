@@ -32,6 +32,8 @@ const (
 	Audit
 	// Lessors holds the processes that may have granted a lease to a mirror. It needs format version 4.
 	Lessors
+	// Schemas has a row for each prefix with a JSON Schema. It needs format version 4.
+	Schemas
 
 	tableCount
 )

@@ -26,6 +26,8 @@ type Rows struct {
 	values    *btree.Map[string, versionedValue]
 	// removalVersion is that of the latest removal. It is the version of every absent row, so a removal needs no tombstone.
 	removalVersion uint64
+	// latestVersion is that of the latest change.
+	latestVersion uint64
 }
 
 type versionedValue struct {
@@ -112,6 +114,7 @@ func (s *State) ApplyChanges(changes ...Change) *State {
 
 // applyChange modifies r, which no published State may hold yet, and returns the difference of the digest.
 func (r *Rows) applyChange(change Change) (digestDelta uint64) {
+	r.latestVersion = max(r.latestVersion, change.Version)
 	var previous versionedValue
 	if change.Value == "" {
 		previous, _ = r.values.Delete(change.Key)
@@ -136,7 +139,7 @@ func (r *Rows) clone() *Rows {
 	}
 	r.copyMutex.Lock()
 	defer r.copyMutex.Unlock()
-	return &Rows{values: r.values.Copy(), removalVersion: r.removalVersion}
+	return &Rows{values: r.values.Copy(), removalVersion: r.removalVersion, latestVersion: r.latestVersion}
 }
 
 // GetValue returns the value of key, or "" if it is absent.
@@ -158,6 +161,14 @@ func (r *Rows) GetVersion(key string) uint64 {
 		return r.removalVersion
 	}
 	return row.version
+}
+
+// GetLatestVersion returns the version of the latest change of any row, or 0.
+func (r *Rows) GetLatestVersion() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.latestVersion
 }
 
 // GetCount returns the number of rows.

@@ -63,6 +63,9 @@ func convertWriteError(result forward.Result) error {
 	if etcdError := findEtcdError(result.Err); etcdError != nil {
 		return etcdError
 	}
+	if errors.Is(result.Err, forward.ErrSchemaViolated) {
+		return status.Error(codes.InvalidArgument, "the write was refused: "+result.Err.Error())
+	}
 	if errors.Is(result.Err, service.ErrUnavailable) {
 		return errNotServing
 	}

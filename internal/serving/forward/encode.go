@@ -26,6 +26,10 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 	default:
 		write.Kind = &peerpb.ForwardedWrite_Barrier{Barrier: true}
 	}
+	write.SchemaVersion = request.SchemaCheck.Version
+	for _, rejection := range request.SchemaCheck.Rejections {
+		write.RejectedPuts = append(write.RejectedPuts, &peerpb.RejectedPut{OperationIndex: uint32(rejection.OperationIndex), KeptVersion: rejection.KeptVersion})
+	}
 	if request.ID != "" {
 		id := hashRequestID(request.ID)
 		write.RequestId, write.Fingerprint = id[:], txn.ComputeFingerprint(cmp.Or(request.UnsortedPush, request.Transaction))

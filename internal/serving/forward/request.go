@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -35,6 +36,8 @@ type Request struct {
 	ReportRecipient string
 	// ReturnsTTLClock adds the lease.TTLTimestamp at which Transaction is evaluated to Result.Numbers.
 	ReturnsTTLClock bool
+	// SchemaCheck is the result of validating Transaction. The zero value ends with ErrSchemaChanged if any schema applies.
+	SchemaCheck schema.Check
 
 	Client identity.Client
 	// Rights, if not nil, lets EncodeValues use the values that Client may read as bases.
@@ -118,6 +121,8 @@ var (
 	ErrNotInteger        = errors.New("the value to increment is not a decimal 64-bit integer")
 	ErrOverflow          = errors.New("the result of the increment does not fit in a signed 64-bit integer")
 	ErrPrefixLocked      = errors.New("a migration has locked the prefix; write to etcd instead, or end the migration with tidemark migrate-etcd ADDRESS PREFIX --finish")
+	ErrSchemaViolated    = errors.New("a value violates a schema")
+	ErrSchemaChanged     = errors.New("the schemas changed after each validation of the write")
 )
 
 // Causes that the forwarding node determines.
@@ -147,6 +152,8 @@ var errorsByOutcome = [...]error{
 	batch.OutcomeNotInteger:       ErrNotInteger,
 	batch.OutcomeOverflow:         ErrOverflow,
 	batch.OutcomePrefixLocked:     ErrPrefixLocked,
+	batch.OutcomeSchemaViolated:   ErrSchemaViolated,
+	batch.OutcomeSchemaChanged:    ErrSchemaChanged,
 }
 
 // newRecordedResult returns the result that entry gives request.

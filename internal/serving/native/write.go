@@ -211,6 +211,7 @@ var writeCodes = []struct {
 	{forward.ErrFutureCursor, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooManyRequestIDs, api.WriteCode_WRITE_CODE_INVALID},
 	{forward.ErrTooLarge, api.WriteCode_WRITE_CODE_INVALID},
+	{forward.ErrSchemaViolated, api.WriteCode_WRITE_CODE_SCHEMA_VIOLATED},
 	{forward.ErrNotInteger, api.WriteCode_WRITE_CODE_NOT_INTEGER},
 	{forward.ErrOverflow, api.WriteCode_WRITE_CODE_OVERFLOW},
 	{auth.ErrPermissionDenied, api.WriteCode_WRITE_CODE_PERMISSION_DENIED},

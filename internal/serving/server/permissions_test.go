@@ -137,6 +137,9 @@ func listNativeCalls(ctx context.Context, client api.TidemarkClient) map[string]
 		"ListRevertChanges": {read, func(key []byte) error {
 			return keepError(client.ListRevertChanges(ctx, &api.ListRevertChangesRequest{Prefix: key, ToCursor: 1}))
 		}},
+		"ListSchemas": {read, func(key []byte) error {
+			return keepError(client.ListSchemas(ctx, &api.ListSchemasRequest{Prefix: key}))
+		}},
 		"PlanRevert": {read, func(key []byte) error {
 			return keepError(client.PlanRevert(ctx, &api.PlanRevertRequest{Prefix: key, ToCursor: 1}))
 		}},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -93,6 +94,7 @@ type Service struct {
 	mirrorsChanged syncutil.Wakeup
 	// allowedRenewals remembers the large leases whose keys need no further check.
 	allowedRenewals cache[renewal, struct{}]
+	schemas         schema.Cache
 }
 
 // New returns a service that is unavailable until Run has passed a barrier.

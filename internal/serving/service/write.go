@@ -50,10 +50,7 @@ func (s *Service) SubmitWrite(ctx context.Context, request WriteRequest, onResul
 		onResult(newUnsentResult(&request, err))
 		return
 	}
-	s.options.Forwarder.Submit(request.Request, func(result forward.Result) {
-		grant.Release()
-		onResult(result)
-	})
+	s.submitValidated(ctx, request.Request, grant, onResult)
 }
 
 // Write returns the result of a write. The outcome is unknown if ctx ends first (I4).
@@ -67,7 +64,7 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Resul
 	defer admission.GetCall(ctx).ResumeHandler()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	result := s.options.Forwarder.Write(ctx, request.Request)
+	result := s.writeValidated(ctx, request.Request)
 	if err := s.waitForRevocation(ctx, listEndedLeases(&request.Request, result)); err != nil {
 		return forward.Result{Outcome: forward.Unknown, Err: fmt.Errorf("wait until the keys of a lease are deleted: %w", err)}
 	}

@@ -1056,6 +1056,112 @@ func (x *PurgeHistoryResponse) GetCursor() uint64 {
 	return 0
 }
 
+type SetSchemaRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// A JSON Schema. Without one, the request deletes the schema of prefix.
+	Document      []byte         `protobuf:"bytes,2,opt,name=document,proto3,oneof" json:"document,omitempty"`
+	Header        *CommandHeader `protobuf:"bytes,15,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSchemaRequest) Reset() {
+	*x = SetSchemaRequest{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSchemaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSchemaRequest) ProtoMessage() {}
+
+func (x *SetSchemaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSchemaRequest.ProtoReflect.Descriptor instead.
+func (*SetSchemaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetSchemaRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *SetSchemaRequest) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+func (x *SetSchemaRequest) GetHeader() *CommandHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+type SetSchemaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every change after this cursor is ordered after the request.
+	Cursor        uint64 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSchemaResponse) Reset() {
+	*x = SetSchemaResponse{}
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSchemaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSchemaResponse) ProtoMessage() {}
+
+func (x *SetSchemaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSchemaResponse.ProtoReflect.Descriptor instead.
+func (*SetSchemaResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetSchemaResponse) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 var File_internal_transport_peerpb_admin_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
@@ -1123,7 +1229,15 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x13PurgeHistoryRequest\x127\n" +
 	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerJ\x04\b\x01\x10\x02\".\n" +
 	"\x14PurgeHistoryResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xf4\t\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"\x91\x01\n" +
+	"\x10SetSchemaRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
+	"\bdocument\x18\x02 \x01(\fH\x00R\bdocument\x88\x01\x01\x127\n" +
+	"\x06header\x18\x0f \x01(\v2\x1f.tidemark.peer.v1.CommandHeaderR\x06headerB\v\n" +
+	"\t_document\"+\n" +
+	"\x11SetSchemaResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor2\xca\n" +
+	"\n" +
 	"\x05Admin\x12^\n" +
 	"\x10GetCommandHeader\x12).tidemark.peer.v1.GetCommandHeaderRequest\x1a\x1f.tidemark.peer.v1.CommandHeader\x12W\n" +
 	"\n" +
@@ -1140,7 +1254,8 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\aUpgrade\x12 .tidemark.peer.v1.UpgradeRequest\x1a!.tidemark.peer.v1.UpgradeResponse\x12W\n" +
 	"\n" +
 	"ResumeTTLs\x12#.tidemark.peer.v1.ResumeTTLsRequest\x1a$.tidemark.peer.v1.ResumeTTLsResponse\x12]\n" +
-	"\fPurgeHistory\x12%.tidemark.peer.v1.PurgeHistoryRequest\x1a&.tidemark.peer.v1.PurgeHistoryResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
+	"\fPurgeHistory\x12%.tidemark.peer.v1.PurgeHistoryRequest\x1a&.tidemark.peer.v1.PurgeHistoryResponse\x12T\n" +
+	"\tSetSchema\x12\".tidemark.peer.v1.SetSchemaRequest\x1a#.tidemark.peer.v1.SetSchemaResponseB7Z5github.com/dosmark/tidemark/internal/transport/peerpbb\x06proto3"
 
 var (
 	file_internal_transport_peerpb_admin_proto_rawDescOnce sync.Once
@@ -1154,7 +1269,7 @@ func file_internal_transport_peerpb_admin_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_admin_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_transport_peerpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*AdminRedirect)(nil),               // 0: tidemark.peer.v1.AdminRedirect
 	(*ListVotersRequest)(nil),           // 1: tidemark.peer.v1.ListVotersRequest
@@ -1175,14 +1290,16 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 	(*ResumeTTLsResponse)(nil),          // 16: tidemark.peer.v1.ResumeTTLsResponse
 	(*PurgeHistoryRequest)(nil),         // 17: tidemark.peer.v1.PurgeHistoryRequest
 	(*PurgeHistoryResponse)(nil),        // 18: tidemark.peer.v1.PurgeHistoryResponse
-	(*CommandHeader)(nil),               // 19: tidemark.peer.v1.CommandHeader
-	(*GetCommandHeaderRequest)(nil),     // 20: tidemark.peer.v1.GetCommandHeaderRequest
-	(*GetPolicyRequest)(nil),            // 21: tidemark.peer.v1.GetPolicyRequest
-	(*ReplaceGrantsRequest)(nil),        // 22: tidemark.peer.v1.ReplaceGrantsRequest
-	(*RevokeCertificatesRequest)(nil),   // 23: tidemark.peer.v1.RevokeCertificatesRequest
-	(*ApproveAccessRequest)(nil),        // 24: tidemark.peer.v1.ApproveAccessRequest
-	(*Policy)(nil),                      // 25: tidemark.peer.v1.Policy
-	(*PolicyChange)(nil),                // 26: tidemark.peer.v1.PolicyChange
+	(*SetSchemaRequest)(nil),            // 19: tidemark.peer.v1.SetSchemaRequest
+	(*SetSchemaResponse)(nil),           // 20: tidemark.peer.v1.SetSchemaResponse
+	(*CommandHeader)(nil),               // 21: tidemark.peer.v1.CommandHeader
+	(*GetCommandHeaderRequest)(nil),     // 22: tidemark.peer.v1.GetCommandHeaderRequest
+	(*GetPolicyRequest)(nil),            // 23: tidemark.peer.v1.GetPolicyRequest
+	(*ReplaceGrantsRequest)(nil),        // 24: tidemark.peer.v1.ReplaceGrantsRequest
+	(*RevokeCertificatesRequest)(nil),   // 25: tidemark.peer.v1.RevokeCertificatesRequest
+	(*ApproveAccessRequest)(nil),        // 26: tidemark.peer.v1.ApproveAccessRequest
+	(*Policy)(nil),                      // 27: tidemark.peer.v1.Policy
+	(*PolicyChange)(nil),                // 28: tidemark.peer.v1.PolicyChange
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
@@ -1191,41 +1308,44 @@ var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 3: tidemark.peer.v1.ChangeVotersRequest.slots:type_name -> tidemark.peer.v1.VoterSlot
 	7,  // 4: tidemark.peer.v1.ChangeVotersRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
 	7,  // 5: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	19, // 6: tidemark.peer.v1.ResumeTTLsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	19, // 7: tidemark.peer.v1.PurgeHistoryRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	20, // 8: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
-	1,  // 9: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	21, // 10: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	22, // 11: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	23, // 12: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	24, // 13: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	4,  // 14: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 15: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 16: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 17: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
-	12, // 18: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	13, // 19: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	15, // 20: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	17, // 21: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	19, // 22: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
-	2,  // 23: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	25, // 24: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	26, // 25: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	26, // 26: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	26, // 27: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	5,  // 28: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 29: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 30: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	11, // 31: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
-	5,  // 32: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	14, // 33: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	16, // 34: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	18, // 35: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	22, // [22:36] is the sub-list for method output_type
-	8,  // [8:22] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	21, // 6: tidemark.peer.v1.ResumeTTLsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	21, // 7: tidemark.peer.v1.PurgeHistoryRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	21, // 8: tidemark.peer.v1.SetSchemaRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	22, // 9: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
+	1,  // 10: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	23, // 11: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	24, // 12: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	25, // 13: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	26, // 14: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	4,  // 15: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 16: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 17: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 18: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
+	12, // 19: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	13, // 20: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	15, // 21: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 22: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	19, // 23: tidemark.peer.v1.Admin.SetSchema:input_type -> tidemark.peer.v1.SetSchemaRequest
+	21, // 24: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 25: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	27, // 26: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	28, // 27: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 28: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 29: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	5,  // 30: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 31: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 32: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	11, // 33: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
+	5,  // 34: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	14, // 35: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	16, // 36: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 37: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	20, // 38: tidemark.peer.v1.Admin.SetSchema:output_type -> tidemark.peer.v1.SetSchemaResponse
+	24, // [24:39] is the sub-list for method output_type
+	9,  // [9:24] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }
@@ -1235,13 +1355,14 @@ func file_internal_transport_peerpb_admin_proto_init() {
 	}
 	file_internal_transport_peerpb_command_proto_init()
 	file_internal_transport_peerpb_security_proto_init()
+	file_internal_transport_peerpb_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_admin_proto_rawDesc), len(file_internal_transport_peerpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	Admin_Upgrade_FullMethodName              = "/tidemark.peer.v1.Admin/Upgrade"
 	Admin_ResumeTTLs_FullMethodName           = "/tidemark.peer.v1.Admin/ResumeTTLs"
 	Admin_PurgeHistory_FullMethodName         = "/tidemark.peer.v1.Admin/PurgeHistory"
+	Admin_SetSchema_FullMethodName            = "/tidemark.peer.v1.Admin/SetSchema"
 )
 
 // AdminClient is the client API for Admin service.
@@ -61,6 +62,7 @@ type AdminClient interface {
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
 	ResumeTTLs(ctx context.Context, in *ResumeTTLsRequest, opts ...grpc.CallOption) (*ResumeTTLsResponse, error)
 	PurgeHistory(ctx context.Context, in *PurgeHistoryRequest, opts ...grpc.CallOption) (*PurgeHistoryResponse, error)
+	SetSchema(ctx context.Context, in *SetSchemaRequest, opts ...grpc.CallOption) (*SetSchemaResponse, error)
 }
 
 type adminClient struct {
@@ -211,6 +213,16 @@ func (c *adminClient) PurgeHistory(ctx context.Context, in *PurgeHistoryRequest,
 	return out, nil
 }
 
+func (c *adminClient) SetSchema(ctx context.Context, in *SetSchemaRequest, opts ...grpc.CallOption) (*SetSchemaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetSchemaResponse)
+	err := c.cc.Invoke(ctx, Admin_SetSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -237,6 +249,7 @@ type AdminServer interface {
 	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
 	ResumeTTLs(context.Context, *ResumeTTLsRequest) (*ResumeTTLsResponse, error)
 	PurgeHistory(context.Context, *PurgeHistoryRequest) (*PurgeHistoryResponse, error)
+	SetSchema(context.Context, *SetSchemaRequest) (*SetSchemaResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -288,6 +301,9 @@ func (UnimplementedAdminServer) ResumeTTLs(context.Context, *ResumeTTLsRequest) 
 }
 func (UnimplementedAdminServer) PurgeHistory(context.Context, *PurgeHistoryRequest) (*PurgeHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PurgeHistory not implemented")
+}
+func (UnimplementedAdminServer) SetSchema(context.Context, *SetSchemaRequest) (*SetSchemaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSchema not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -562,6 +578,24 @@ func _Admin_PurgeHistory_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetSchema(ctx, req.(*SetSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -624,6 +658,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PurgeHistory",
 			Handler:    _Admin_PurgeHistory_Handler,
+		},
+		{
+			MethodName: "SetSchema",
+			Handler:    _Admin_SetSchema_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -314,6 +314,10 @@ type ForwardedWrite struct {
 	Nonce uint32 `protobuf:"fixed32,40,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The values that the transaction's operations omit, in their order. It needs format version 4.
 	EncodedValues []*EncodedValue `protobuf:"bytes,14,rep,name=encoded_values,json=encodedValues,proto3" json:"encoded_values,omitempty"`
+	// The version of the schemas against which the node has validated the transaction. It is 0 before the first schema.
+	SchemaVersion uint64 `protobuf:"varint,50,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
+	// The puts that violate those schemas.
+	RejectedPuts  []*RejectedPut `protobuf:"bytes,51,rep,name=rejected_puts,json=rejectedPuts,proto3" json:"rejected_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +485,20 @@ func (x *ForwardedWrite) GetEncodedValues() []*EncodedValue {
 	return nil
 }
 
+func (x *ForwardedWrite) GetSchemaVersion() uint64 {
+	if x != nil {
+		return x.SchemaVersion
+	}
+	return 0
+}
+
+func (x *ForwardedWrite) GetRejectedPuts() []*RejectedPut {
+	if x != nil {
+		return x.RejectedPuts
+	}
+	return nil
+}
+
 type isForwardedWrite_Kind interface {
 	isForwardedWrite_Kind()
 }
@@ -530,6 +548,59 @@ func (*ForwardedWrite_UpgradeVersion) isForwardedWrite_Kind() {}
 
 func (*ForwardedWrite_Lease) isForwardedWrite_Kind() {}
 
+// RejectedPut is a schema.Rejection without its description, which stays on the node.
+type RejectedPut struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OperationIndex uint32                 `protobuf:"varint,1,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
+	KeptVersion    uint64                 `protobuf:"varint,2,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RejectedPut) Reset() {
+	*x = RejectedPut{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedPut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedPut) ProtoMessage() {}
+
+func (x *RejectedPut) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedPut.ProtoReflect.Descriptor instead.
+func (*RejectedPut) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RejectedPut) GetOperationIndex() uint32 {
+	if x != nil {
+		return x.OperationIndex
+	}
+	return 0
+}
+
+func (x *RejectedPut) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
+}
+
 // EncodedValue is the value of one put. The writer ends the stream if it cannot decode it.
 type EncodedValue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +620,7 @@ type EncodedValue struct {
 
 func (x *EncodedValue) Reset() {
 	*x = EncodedValue{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +632,7 @@ func (x *EncodedValue) String() string {
 func (*EncodedValue) ProtoMessage() {}
 
 func (x *EncodedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +645,7 @@ func (x *EncodedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedValue.ProtoReflect.Descriptor instead.
 func (*EncodedValue) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EncodedValue) GetOperationIndex() uint32 {
@@ -628,7 +699,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +711,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +724,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseRequest) GetAction() LeaseAction {
@@ -699,7 +770,7 @@ type StateUpdate struct {
 
 func (x *StateUpdate) Reset() {
 	*x = StateUpdate{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +782,7 @@ func (x *StateUpdate) String() string {
 func (*StateUpdate) ProtoMessage() {}
 
 func (x *StateUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +795,7 @@ func (x *StateUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateUpdate.ProtoReflect.Descriptor instead.
 func (*StateUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateUpdate) GetExpected() []*StateRow {
@@ -767,7 +838,7 @@ type StateRow struct {
 
 func (x *StateRow) Reset() {
 	*x = StateRow{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +850,7 @@ func (x *StateRow) String() string {
 func (*StateRow) ProtoMessage() {}
 
 func (x *StateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +863,7 @@ func (x *StateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRow.ProtoReflect.Descriptor instead.
 func (*StateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StateRow) GetTable() uint32 {
@@ -833,7 +904,7 @@ type ForwardRefusal struct {
 
 func (x *ForwardRefusal) Reset() {
 	*x = ForwardRefusal{}
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +916,7 @@ func (x *ForwardRefusal) String() string {
 func (*ForwardRefusal) ProtoMessage() {}
 
 func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +929,7 @@ func (x *ForwardRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRefusal.ProtoReflect.Descriptor instead.
 func (*ForwardRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwardRefusal) GetEpoch() uint64 {
@@ -921,7 +992,7 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"connection\x18\x04 \x01(\x04R\n" +
 	"connection\x12\x1d\n" +
 	"\n" +
-	"issue_time\x18\b \x01(\x04R\tissueTime\"\xfa\x05\n" +
+	"issue_time\x18\b \x01(\x04R\tissueTime\"\xe5\x06\n" +
 	"\x0eForwardedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x1c.tidemark.txn.v1.TransactionH\x00R\vtransaction\x12'\n" +
@@ -940,9 +1011,14 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x10report_recipient\x18\x1e \x01(\fR\x0freportRecipient\x12*\n" +
 	"\x11returns_ttl_clock\x18\x1f \x01(\bR\x0freturnsTtlClock\x12\x14\n" +
 	"\x05nonce\x18( \x01(\aR\x05nonce\x12E\n" +
-	"\x0eencoded_values\x18\x0e \x03(\v2\x1e.tidemark.peer.v1.EncodedValueR\rencodedValuesB\x06\n" +
+	"\x0eencoded_values\x18\x0e \x03(\v2\x1e.tidemark.peer.v1.EncodedValueR\rencodedValues\x12%\n" +
+	"\x0eschema_version\x182 \x01(\x04R\rschemaVersion\x12B\n" +
+	"\rrejected_puts\x183 \x03(\v2\x1d.tidemark.peer.v1.RejectedPutR\frejectedPutsB\x06\n" +
 	"\x04kindB\x14\n" +
-	"\x12_keyed_fingerprintJ\x04\b\b\x10\t\"\x96\x01\n" +
+	"\x12_keyed_fingerprintJ\x04\b\b\x10\t\"Y\n" +
+	"\vRejectedPut\x12'\n" +
+	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12!\n" +
+	"\fkept_version\x18\x02 \x01(\x04R\vkeptVersion\"\x96\x01\n" +
 	"\fEncodedValue\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -993,38 +1069,40 @@ func file_internal_transport_peerpb_forward_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_peerpb_forward_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(LeaseAction)(0),        // 0: tidemark.peer.v1.LeaseAction
 	(*ForwardRequest)(nil),  // 1: tidemark.peer.v1.ForwardRequest
 	(*Client)(nil),          // 2: tidemark.peer.v1.Client
 	(*ForwardedWrite)(nil),  // 3: tidemark.peer.v1.ForwardedWrite
-	(*EncodedValue)(nil),    // 4: tidemark.peer.v1.EncodedValue
-	(*LeaseRequest)(nil),    // 5: tidemark.peer.v1.LeaseRequest
-	(*StateUpdate)(nil),     // 6: tidemark.peer.v1.StateUpdate
-	(*StateRow)(nil),        // 7: tidemark.peer.v1.StateRow
-	(*ForwardRefusal)(nil),  // 8: tidemark.peer.v1.ForwardRefusal
-	(*txn.Transaction)(nil), // 9: tidemark.txn.v1.Transaction
-	(*GrantEdit)(nil),       // 10: tidemark.peer.v1.GrantEdit
+	(*RejectedPut)(nil),     // 4: tidemark.peer.v1.RejectedPut
+	(*EncodedValue)(nil),    // 5: tidemark.peer.v1.EncodedValue
+	(*LeaseRequest)(nil),    // 6: tidemark.peer.v1.LeaseRequest
+	(*StateUpdate)(nil),     // 7: tidemark.peer.v1.StateUpdate
+	(*StateRow)(nil),        // 8: tidemark.peer.v1.StateRow
+	(*ForwardRefusal)(nil),  // 9: tidemark.peer.v1.ForwardRefusal
+	(*txn.Transaction)(nil), // 10: tidemark.txn.v1.Transaction
+	(*GrantEdit)(nil),       // 11: tidemark.peer.v1.GrantEdit
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
 	2,  // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
-	9,  // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
-	6,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
-	5,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
-	4,  // 5: tidemark.peer.v1.ForwardedWrite.encoded_values:type_name -> tidemark.peer.v1.EncodedValue
-	0,  // 6: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
-	7,  // 7: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
-	7,  // 8: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
-	10, // 9: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
-	1,  // 10: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	8,  // 11: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	7,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
+	6,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
+	5,  // 5: tidemark.peer.v1.ForwardedWrite.encoded_values:type_name -> tidemark.peer.v1.EncodedValue
+	4,  // 6: tidemark.peer.v1.ForwardedWrite.rejected_puts:type_name -> tidemark.peer.v1.RejectedPut
+	0,  // 7: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
+	8,  // 8: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
+	8,  // 9: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
+	11, // 10: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
+	1,  // 11: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	9,  // 12: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -1042,14 +1120,14 @@ func file_internal_transport_peerpb_forward_proto_init() {
 		(*ForwardedWrite_UpgradeVersion)(nil),
 		(*ForwardedWrite_Lease)(nil),
 	}
-	file_internal_transport_peerpb_forward_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_transport_peerpb_forward_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_forward_proto_rawDesc), len(file_internal_transport_peerpb_forward_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

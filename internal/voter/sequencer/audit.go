@@ -32,7 +32,7 @@ func getGrantCategory(client *peerpb.Client) audit.Category {
 	return audit.AdministratorGrants
 }
 
-// describeChanges names the revocations and settings that update changes.
+// describeChanges names the revocations, settings and schemas that update changes.
 func describeChanges(update *peerpb.StateUpdate) []string {
 	var parts []string
 	for _, row := range peerpb.DecodeStateRows(update.Changes) {
@@ -41,6 +41,8 @@ func describeChanges(update *peerpb.StateUpdate) []string {
 			parts = append(parts, access.DescribeRevocationRow(row))
 		case clusterstate.Settings:
 			parts = append(parts, describeSetting(row))
+		case clusterstate.Schemas:
+			parts = append(parts, describeSchemaRow(row))
 		}
 	}
 	if len(parts) == 0 {

@@ -14,6 +14,9 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 	if !update.HoldsIn(state) {
 		return batch.OutcomeConditionFailed, nil
 	}
+	if err := checkSchemaUpdate(s.builder.GetCluster(), update); err != nil {
+		return batch.OutcomeForbidden, []byte(err.Error())
+	}
 	if update.GrantEdit != nil {
 		edit, _ := DecodeGrantEdit(update.GrantEdit) // validateWrite has accepted it.
 		changes, err := edit.ListChanges(state, s.authorizer.getCallerRights())

@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/txn"
 )
 
@@ -27,6 +28,7 @@ type executor struct {
 	state *pendingState
 	// builder supplies the leases.
 	builder *batch.Builder
+	schemas *schema.Cache
 
 	// The remaining fields belong to the current transaction.
 	encodings map[*txn.Operation]valueEncodings
@@ -60,7 +62,7 @@ type executor struct {
 // If it leaves any expired, the caller must order those and call it again.
 func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, version uint64, ttlClock lease.TTLTimestamp) (conditionsHold bool, err error) {
 	*e = executor{
-		state: e.state, builder: e.builder, encodings: write.encodings, scans: scans, version: version, ttlClock: ttlClock,
+		state: e.state, builder: e.builder, schemas: e.schemas, encodings: write.encodings, scans: scans, version: version, ttlClock: ttlClock,
 		operations: e.operations[:0], changes: e.changes[:0], putIndexes: e.putIndexes[:0],
 	}
 	if scans.changeBuffer != nil || cap(e.changes) > 2*maxTaskKeyCount {
@@ -82,6 +84,9 @@ func (e *executor) executeTransaction(write *incomingWrite, scans *scanSet, vers
 	}
 	if err == nil {
 		err = e.executeLocks(lockOperations)
+	}
+	if err == nil {
+		err = e.checkSchemas(write.ForwardedWrite)
 	}
 	return conditionsHold, err
 }

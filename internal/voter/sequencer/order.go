@@ -42,6 +42,12 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 			return err
 		}
 		entry.Outcome, entry.Reason = getTransactionOutcome(conditionsHold, err)
+		if violation, isViolation := errors.AsType[schemaViolationError](err); isViolation {
+			entry.Outcome, entry.Reason, entry.Numbers = batch.OutcomeSchemaViolated, nil, entry.Numbers.AppendNumber(int64(violation.operationIndex))
+		} else if errors.Is(err, errSchemaChanged) {
+			// The node sends the write again, so this attempt must not decide its request ID.
+			entry = batch.Entry{Origin: entry.Origin, RequestResult: batch.RequestResult{Outcome: batch.OutcomeSchemaChanged, Cursor: entry.Cursor}}
+		}
 		if err == nil {
 			changes, lockChanges, entry.Numbers = s.executor.changes, s.executor.lockChanges, s.executor.numbers
 			s.scanQueue.recordCopies(s.executor.copiedSize, s.getOpenIndex())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -79,7 +80,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 		leases:     newLeaseTimers(builder.GetCluster(), clusterID, epoch),
 		downtime:   lease.GetDowntime(builder.GetCluster().State),
 		state:      state,
-		executor:   executor{state: state, builder: builder},
+		executor:   executor{state: state, builder: builder, schemas: new(schema.Cache)},
 		duplicates: duplicateFilter{sessions: map[uint64]*sessionWindow{}},
 		scanQueue:  scanQueue{clientSizes: map[clientKey]int{}},
 		authorizer: authorizer{membership: saved.GetHead().Membership},

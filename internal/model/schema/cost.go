@@ -1,0 +1,134 @@
+package schema
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+)
+
+// The unit of cost is one application of a subschema to a JSON value, which takes 0.1 to 0.5 µs. It depends on no clock.
+const (
+	baseCostLimit    = 10_000
+	costLimitPerByte = 16
+	maxCostLimit     = 1_000_000
+	// bytesPerCost is the work on strings that counts as one unit: bytes compared, or bytes times instructions of a pattern.
+	bytesPerCost = 64
+	// numberCost is that of an exact comparison of two numbers.
+	numberCost = 2
+	// maxPairwiseLength is the longest array whose items the library compares in pairs. It hashes those of a longer one.
+	maxPairwiseLength = 20
+	// maxInlineEnumCost is the most that an enum may cost before the counter of its subschema runs.
+	maxInlineEnumCost = 4
+)
+
+var errTooCostly = errors.New("validation exceeds the limit on its cost")
+
+// getCostLimit returns the cost that the validation of a value of size bytes may have, for each schema.
+func getCostLimit(size int) int { return min(baseCostLimit+costLimitPerByte*size, maxCostLimit) }
+
+// validate returns a *jsonschema.ValidationError, errTooCostly or nil, and the cost that it used.
+func (v *validator) validate(value parsedValue, costLimit int) (cost int, err error) {
+	v.remainingCost = costLimit
+	defer func() {
+		// The library cannot be canceled, so addCost unwinds it.
+		if v.remainingCost < 0 {
+			_ = recover()
+			cost, err = costLimit, errTooCostly
+		}
+	}()
+	v.addCost(value.depthSum / 8) // Each error holds a copy of its path.
+	err = v.root.Validate(value.root)
+	return costLimit - v.remainingCost, err
+}
+
+func (v *validator) addCost(cost int) {
+	v.remainingCost -= cost
+	if v.remainingCost < 0 {
+		panic(errTooCostly)
+	}
+}
+
+// installCostCounter makes s add its cost before it does the work. The only callback that the library
+// runs before it descends is that of "format", which follows "type", "const" and "enum".
+func (v *validator) installCostCounter(s *jsonschema.Schema) {
+	enumCost := moveCostlyEnum(s)
+	fixedCost := 1 + enumCost + len(listInPlaceSubschemas(s)) + len(s.Required)/8 + len(s.Dependencies)
+	for _, names := range s.DependentRequired {
+		fixedCost += 1 + len(names)/8
+	}
+	namePatternSize, stringWeight := 0, 1
+	for pattern := range s.PatternProperties {
+		namePatternSize += v.programSizes[pattern.String()]
+	}
+	if s.Pattern != nil {
+		stringWeight += v.programSizes[s.Pattern.String()]
+	}
+	format := jsonschema.Format{Validate: func(any) error { return nil }}
+	if s.Format != nil && s.Format.Name != "regex" { // That format would compile the value.
+		format, stringWeight = *s.Format, stringWeight+8
+	}
+	s.Format = &jsonschema.Format{Name: format.Name, Validate: func(value any) error {
+		cost := fixedCost
+		switch value := value.(type) {
+		case string:
+			cost += len(value) * stringWeight / bytesPerCost
+		case []any:
+			cost += len(value)
+			if s.UniqueItems {
+				cost += measureComparison(value) * min(len(value), maxPairwiseLength) / 4
+			}
+		case map[string]any:
+			cost += len(value) * (1 + len(s.PatternProperties))
+			if namePatternSize > 0 {
+				cost += sumNameSizes(value) * namePatternSize / bytesPerCost
+			}
+		}
+		v.addCost(cost)
+		return format.Validate(value)
+	}}
+}
+
+// moveCostlyEnum moves a large "enum" or "const" of s to a subschema, which runs after the counter of s. It returns their cost.
+func moveCostlyEnum(s *jsonschema.Schema) (cost int) {
+	if s.Const != nil {
+		cost += measureComparison(*s.Const)
+	}
+	if s.Enum != nil {
+		for group := range slices.Chunk(s.Enum.Values, 16) {
+			cost += measureComparison(group)
+		}
+	}
+	if cost > maxInlineEnumCost {
+		s.AllOf = append(s.AllOf, &jsonschema.Schema{Location: s.Location, DraftVersion: s.DraftVersion, Enum: s.Enum, Const: s.Const})
+		s.Enum, s.Const = nil, nil
+	}
+	return cost
+}
+
+// measureComparison returns the most that a comparison with value costs.
+func measureComparison(value any) (cost int) {
+	switch value := value.(type) {
+	case string:
+		return len(value) / bytesPerCost
+	case []any:
+		for _, item := range value {
+			cost += measureComparison(item)
+		}
+		return cost + 1 + len(value)/16
+	case map[string]any:
+		for _, member := range value {
+			cost += measureComparison(member)
+		}
+		return cost + 1 + len(value)/4 + sumNameSizes(value)/bytesPerCost
+	default:
+		return numberCost
+	}
+}
+
+func sumNameSizes(object map[string]any) (size int) {
+	for name := range object {
+		size += len(name)
+	}
+	return size
+}

@@ -1,0 +1,158 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// maxDepth bounds the nesting of objects and arrays.
+	maxDepth = 64
+	// maxNumberSize and maxExponentSize bound the characters of a number, because the library computes with exact fractions.
+	maxNumberSize, maxExponentSize = 100, len("e-308")
+	// maxPooledSize keeps the buffers of a large value out of parsers.
+	maxPooledSize = 64 << 10
+)
+
+// parsedValue is a JSON text in the types that the library validates.
+type parsedValue struct {
+	root any
+	// nodeCount counts the values at all depths, and depthSum adds their depths.
+	nodeCount, depthSum int
+}
+
+// parser keeps numbers exact, and refuses a repeated name, of which a reader of the value might use another occurrence than the validator.
+type parser struct {
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+	// text is a copy of the input, which all strings without an escape share.
+	text   string
+	parsed parsedValue
+}
+
+var parsers = sync.Pool{New: func() any { return new(parser) }}
+
+func parseJSON(data []byte) (parsedValue, error) {
+	p := parsers.Get().(*parser)
+	p.input, p.text = *bytes.NewBuffer(data), string(data)
+	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true)) // readObject finds those faster.
+	parsed, err := p.readText()
+	if len(data) <= maxPooledSize {
+		p.text, p.parsed = "", parsedValue{}
+		parsers.Put(p)
+	}
+	return parsed, err
+}
+
+func (p *parser) readText() (_ parsedValue, err error) {
+	p.parsed.root, err = p.readValue(0)
+	if errors.Is(err, io.EOF) {
+		return parsedValue{}, errors.New("it is empty")
+	}
+	if err != nil {
+		return parsedValue{}, p.describeError(err)
+	}
+	if strings.Trim(p.text[p.decoder.InputOffset():], " \t\r\n") != "" {
+		return parsedValue{}, p.describeError(errors.New("text follows the first value"))
+	}
+	return p.parsed, nil
+}
+
+func (p *parser) describeError(err error) error {
+	offset := p.decoder.InputOffset()
+	if syntaxError, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err); isSyntaxError {
+		offset, err = syntaxError.ByteOffset, syntaxError.Err
+	}
+	lineNumber := 1 + strings.Count(p.text[:min(int(offset), len(p.text))], "\n")
+	return fmt.Errorf("line %d, field %.256q: %w", lineNumber, p.decoder.StackPointer(), err)
+}
+
+func (p *parser) readValue(depth int) (any, error) {
+	p.parsed.nodeCount++
+	p.parsed.depthSum += depth
+	switch kind := p.decoder.PeekKind(); {
+	case kind == '"':
+		return p.readString()
+	case kind == '0':
+		return p.readNumber()
+	case depth == maxDepth && (kind == '{' || kind == '['):
+		return nil, fmt.Errorf("the nesting exceeds %d levels", maxDepth)
+	}
+	token, err := p.decoder.ReadToken()
+	switch token.Kind() {
+	case '{':
+		return p.readObject(depth + 1)
+	case '[':
+		return p.readArray(depth + 1)
+	case 't', 'f':
+		return token.Bool(), nil
+	}
+	return nil, err
+}
+
+func (p *parser) readLiteral() (string, error) {
+	literal, err := p.decoder.ReadValue()
+	end := int(p.decoder.InputOffset())
+	return p.text[end-len(literal) : end], err
+}
+
+func (p *parser) readString() (string, error) {
+	literal, err := p.readLiteral()
+	if err != nil {
+		return "", err
+	}
+	if !strings.Contains(literal, `\`) {
+		return literal[1 : len(literal)-1], nil
+	}
+	unquoted, err := jsontext.AppendUnquote(nil, literal)
+	return string(unquoted), err
+}
+
+func (p *parser) readNumber() (json.Number, error) {
+	literal, err := p.readLiteral()
+	exponentIndex := strings.IndexAny(literal, "eE")
+	if len(literal) > maxNumberSize || exponentIndex >= 0 && len(literal)-exponentIndex > maxExponentSize {
+		return "", fmt.Errorf("a number has over %d characters, or its exponent over %d", maxNumberSize, maxExponentSize)
+	}
+	return json.Number(literal), err
+}
+
+func (p *parser) readObject(depth int) (map[string]any, error) {
+	object := map[string]any{}
+	for p.decoder.PeekKind() != '}' {
+		name, err := p.readString()
+		if err != nil {
+			return nil, err
+		}
+		previousCount := len(object)
+		object[name], err = p.readValue(depth)
+		if err != nil {
+			return nil, err
+		}
+		if len(object) == previousCount {
+			return nil, errors.New("the object has this name twice")
+		}
+	}
+	_, err := p.decoder.ReadToken()
+	return object, err
+}
+
+func (p *parser) readArray(depth int) ([]any, error) {
+	array := make([]any, 0, 4)
+	for p.decoder.PeekKind() != ']' {
+		element, err := p.readValue(depth)
+		if err != nil {
+			return nil, err
+		}
+		array = append(array, element)
+	}
+	_, err := p.decoder.ReadToken()
+	return array, err
+}
