@@ -29,7 +29,8 @@ func TestAtomicImportIsOneWriteThatRevertUndoes(t *testing.T) {
 	require.Equal(t, keyCount, strings.Count(difference, "\n"))
 	require.True(t, strings.HasPrefix(difference, "put\tpolicy/00001\tgood\n") && strings.HasSuffix(difference, "\ndelete\tpolicy/02000\n"))
 	require.Equal(t, `{"type":"put","key":"policy/00001","value":"good"}`+"\n", shell.runCommand("revert policy/00001 --to-cursor 2 --dry-run -o json", "", exitSuccess))
-	require.Equal(t, `{"outcome":"saved","cursor":4}`+"\n", shell.runCommand("revert policy/ --to-cursor 2 -o json", "", exitSuccess))
+	require.Equal(t, `{"outcome":"saved","cursor":4,"base_cursor":3,"put_count":1999,"delete_count":1,"saved_count":2000,"in_parts":false}`+"\n",
+		shell.runCommand("revert policy/ --to-cursor 2 -o json", "", exitSuccess))
 	require.Equal(t, export, shell.runCommand("export policy/", "", exitSuccess))
 	require.Equal(t, "no key differs\n", shell.runCommand("revert policy/ --to-cursor 2 --dry-run", "", exitSuccess))
 
@@ -39,4 +40,47 @@ func TestAtomicImportIsOneWriteThatRevertUndoes(t *testing.T) {
 	require.Contains(t, shell.runCommand("revert policy/", "", exitUsage), "--to-cursor is missing")
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 9", "", exitFailure), "to_cursor is 9, expected 1 to 4")
 	require.Equal(t, export, shell.runCommand("export policy/", "", exitSuccess))
+}
+
+func TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey(t *testing.T) {
+	shell := startTestShell(t)
+	const keyCount = kv.MaxPushOperationCount
+	goodValue := strings.Repeat("g", 200) // The changes need several pages.
+	shell.runCommand("import - --atomic", formatRecords(0, keyCount, goodValue), exitSuccess)
+	export := shell.runCommand("export policy/", "", exitSuccess)
+	shell.runCommand("delete policy/0000 --prefix", "", exitSuccess)
+	shell.runCommand("import -", formatRecords(1, keyCount+10, "bad"), exitSuccess)
+	// The last page has a delete for each of these keys, which their first change overrides.
+	shell.runCommand("delete policy/0002 --prefix", "", exitSuccess)
+	shell.runCommand("import -", formatRecords(20, 1, goodValue)+formatRecords(21, 1, "bad"), exitSuccess)
+
+	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2", "", exitRefused), "the change of 10010 keys exceeds one atomic push")
+	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --dry-run", "", exitSuccess), "pass --in-parts")
+	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --in-parts --wait-fleet", "", exitSuccess), "9999 put and 11 deleted in parts")
+	require.True(t, export == shell.runCommand("export policy/", "", exitSuccess))
+	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --in-parts", "", exitSuccess), "no key differs")
+}
+
+func TestRevertOfOneCursorKeepsLaterChanges(t *testing.T) {
+	shell := startTestShell(t)
+	submitOperations := func(operations ...string) {
+		for i, operation := range operations {
+			key, value, isPut := strings.Cut(operation, "=")
+			operations[i] = fmt.Sprintf(`{"type":"delete","key":"p/%s"}`, key)
+			if isPut {
+				operations[i] = fmt.Sprintf(`{"type":"put","key":"p/%s","value":%q}`, key, value)
+			}
+		}
+		shell.runCommand("txn -", `{"operations":[`+strings.Join(operations, ",")+`]}`, exitSuccess)
+	}
+	submitOperations("edited=1", "deleted=1", "edited-again=1", "deleted-later=1", "recreated=1", "repaired=1")
+	submitOperations("edited=2", "deleted", "added=2", "edited-again=2", "deleted-later=2", "recreated", "repaired=2")
+	submitOperations("unrelated=3", "edited-again=3", "deleted-later", "recreated=3", "repaired=1")
+
+	require.Contains(t, shell.runCommand("revert p/ --cursor 3", "", exitRefused), `"p/deleted-later", "p/edited-again", "p/recreated" changed again after cursor 3`)
+	require.Contains(t, shell.runCommand("revert p/ --cursor 3 --skip-changed", "", exitSuccess), "saved at cursor 5\nskipping")
+	require.Equal(t, map[string]string{"p/deleted": "1", "p/edited": "1", "p/edited-again": "3", "p/recreated": "3", "p/repaired": "1", "p/unrelated": "3"}, shell.readValues())
+	require.Contains(t, shell.runCommand("revert p/ --cursor 3 --skip-changed", "", exitSuccess), "no key differs at cursor 5")
+	require.Contains(t, shell.runCommand("revert p/ --cursor 6", "", exitFailure), "the newest cursor is 5")
+	require.Contains(t, shell.runCommand("revert p/ --cursor 1", "", exitUsage), "expected at least 2")
 }

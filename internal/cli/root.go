@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup("Read and write:", newPutCommand(), newIncrementCommand(), newDeleteCommand(), newTransactionCommand(),
 		newGetCommand(), newListCommand(), newWatchCommand(), newHistoryCommand(), newRevertCommand(),
-		newImportCommand(), newExportCommand(), newExportEtcdCommand(), newMigrateEtcdCommand())
+		newDiffCommand(), newApplyCommand(), newImportCommand(), newExportCommand(), newExportEtcdCommand(), newMigrateEtcdCommand())
 	addGroup("Run nodes:", newInitCommand(), newVoterCommand(), newReplicaCommand())
 	addGroup("Operate:", newStatusCommand(), newVerifyCommand(), newFleetCommand(), newBackupCommand(), newRestoreCommand(),
 		newAdminCommand(), newCertificatesCommand())

@@ -58,14 +58,18 @@ func newProgressLine(output io.Writer, label string, totalCount int) *progressLi
 	}
 }
 
-const eraseLine = "\r\x1b[K"
+const (
+	eraseLine        = "\r\x1b[K"
+	progressBarWidth = 20
+)
 
 func (p *progressLine) showCount(recordCount int) {
 	p.redraw.Do(func() {
 		perSecond := float64(recordCount) / time.Since(p.startTime).Seconds()
 		fmt.Fprintf(p.terminal, "%s%s %d records, %.0f/s", eraseLine, p.label, recordCount, perSecond)
 		if p.totalCount > 0 && recordCount > 0 {
-			fmt.Fprintf(p.terminal, ", %d%%, %.0f s left", 100*recordCount/p.totalCount, float64(p.totalCount-recordCount)/perSecond)
+			bar := strings.Repeat("=", progressBarWidth*recordCount/p.totalCount)
+			fmt.Fprintf(p.terminal, " [%-*s] %d%%, %.0f s left", progressBarWidth, bar, 100*recordCount/p.totalCount, float64(p.totalCount-recordCount)/perSecond)
 		}
 	})
 }

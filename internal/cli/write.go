@@ -181,8 +181,12 @@ func (f *writeFlags) submitTransaction(command *cobra.Command, transaction clien
 	return f.runWithClient(func(c *client.Client) error { return f.sendTransaction(command, c, transaction) })
 }
 
+func (f *writeFlags) needsConfirmation() bool {
+	return f.waitsForFleet || f.flagSet.Changed("fleet-regions")
+}
+
 func (f *writeFlags) sendTransaction(command *cobra.Command, c *client.Client, transaction client.Transaction) error {
-	if f.waitsForFleet || f.flagSet.Changed("fleet-regions") {
+	if f.needsConfirmation() {
 		ctx, cancel := f.withFleetTimeout(command.Context(), c)
 		defer cancel()
 		confirmation, err := c.TransactAndWaitFleet(ctx, transaction, *f.fleetRegions...)
@@ -201,9 +205,6 @@ func (f *writeFlags) sendTransaction(command *cobra.Command, c *client.Client, t
 func (f *writeFlags) reportWrite(command *cobra.Command, result client.Result, err error) error {
 	report := newWriteReport(result.Cursor, err)
 	report.incrementReport = newIncrementReport(result.Values)
-	if f.flagSet.Lookup("request-id") == nil {
-		report.RequestID, report.RetryAfterCursor = "", 0
-	}
 	switch {
 	case f.isJSON():
 		return errors.Join(jsonl.WriteLine(command.OutOrStdout(), report), report.toExitError(nil))

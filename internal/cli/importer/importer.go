@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -55,69 +54,44 @@ func Validate(ctx context.Context, input io.Reader, progress func(recordCount in
 	return Plan{RecordCount: len(lastLineByKeyHash), superseded: superseded}, nil
 }
 
-// Result counts what is known to be saved.
-type Result struct {
-	RecordCount int
-	// Cursor is the cursor of the last saved transaction.
-	Cursor uint64
-}
-
 // Write saves the records of input, which must repeat what Validate read. timeout
 // bounds each transaction, retries included. progress is not called concurrently.
 func (p Plan) Write(
 	ctx context.Context, input io.Reader, writer bulk.Writer, timeout time.Duration, progress func(recordCount int),
-) (Result, error) {
+) (bulk.Result, error) {
 	if p.IsAtomic {
 		return p.writeAtomically(ctx, input, writer, timeout)
 	}
-	var mutex sync.Mutex
-	var result Result
-	var unknownOutcome error
-	err := bulk.SaveChunks(p.readPuts(input), kv.MaxOperationCount, timeout, func(operations []client.Operation) error {
-		cursor, err := bulk.SaveWithRetry(ctx, writer, client.Transaction{Operations: operations}, timeout)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if errors.Is(err, client.ErrUnknown) {
-			unknownOutcome = err
-		}
-		if err != nil {
-			return err
-		}
-		result = Result{RecordCount: result.RecordCount + len(operations), Cursor: max(result.Cursor, cursor)}
-		progress(result.RecordCount)
-		return nil
-	})
-	// A refusal promises that no record beyond result will appear.
-	if unknownOutcome != nil && !errors.Is(err, client.ErrUnknown) {
-		err = fmt.Errorf("%w; another transaction failed: %s", unknownOutcome, err.Error())
-	}
+	result, err := bulk.SaveAndCount(p.readPuts(input), kv.MaxOperationCount, timeout, func(operations []client.Operation) (uint64, error) {
+		return bulk.SaveWithRetry(ctx, writer, client.Transaction{Operations: operations}, timeout)
+	}, progress)
 	if err == nil && result.RecordCount != p.RecordCount {
 		err = errFileChanged
 	}
 	return result, err
 }
 
-func (p Plan) writeAtomically(ctx context.Context, input io.Reader, writer bulk.Writer, timeout time.Duration) (Result, error) {
+func (p Plan) writeAtomically(ctx context.Context, input io.Reader, writer bulk.Writer, timeout time.Duration) (bulk.Result, error) {
 	push, size := client.Transaction{IsPush: true}, 0
 	for put, err := range p.readPuts(input) {
 		if err != nil {
-			return Result{}, err
+			return bulk.Result{}, err
 		}
 		push.Operations, size = append(push.Operations, put), size+len(put.Key)+len(put.Value)
 		if p.RecordCount > kv.MaxPushOperationCount || size > kv.MaxPushSize {
-			return Result{}, &client.WriteError{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: fmt.Sprintf(
+			return bulk.Result{}, &client.WriteError{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: fmt.Sprintf(
 				"the file, with %d records, exceeds the limit of an atomic import: %d records and %d bytes of keys and values",
 				p.RecordCount, kv.MaxPushOperationCount, kv.MaxPushSize)}
 		}
 	}
 	if len(push.Operations) != p.RecordCount {
-		return Result{}, errFileChanged
+		return bulk.Result{}, errFileChanged
 	}
 	cursor, err := bulk.SaveWithRetry(ctx, writer, push, timeout)
 	if err != nil {
-		return Result{}, err
+		return bulk.Result{}, err
 	}
-	return Result{RecordCount: p.RecordCount, Cursor: cursor}, nil
+	return bulk.Result{RecordCount: p.RecordCount, Cursor: cursor}, nil
 }
 
 // readPuts yields a put for the last line of each key.

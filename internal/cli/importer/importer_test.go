@@ -12,6 +12,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/bulk"
 )
 
 // fakeWriter fails its first transactions with failures, and saves the rest.
@@ -36,7 +37,7 @@ func (w *fakeWriter) Transact(_ context.Context, transaction client.Transaction)
 	return w.cursor, nil
 }
 
-func importLines(t *testing.T, lineCount, keyCount int, failures ...error) (*fakeWriter, Result, error) {
+func importLines(t *testing.T, lineCount, keyCount int, failures ...error) (*fakeWriter, bulk.Result, error) {
 	var file strings.Builder
 	for i := range lineCount {
 		fmt.Fprintf(&file, `{"key":"%d","value":"%d"}`+"\n", i%keyCount, i)
@@ -51,7 +52,7 @@ func importLines(t *testing.T, lineCount, keyCount int, failures ...error) (*fak
 func TestOnlyTheLastLineOfAKeyIsWritten(t *testing.T) {
 	writer, result, err := importLines(t, 7500, 2500)
 	require.NoError(t, err)
-	require.Equal(t, Result{RecordCount: 2500, Cursor: 3}, result)
+	require.Equal(t, bulk.Result{RecordCount: 2500, Cursor: 3}, result)
 	for key := range 2500 {
 		require.Equal(t, []string{fmt.Sprint(5000 + key)}, writer.values[fmt.Sprint(key)])
 	}

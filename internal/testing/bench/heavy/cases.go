@@ -33,6 +33,7 @@ var Cases = []Case{
 	{Name: "largest-delete", prepare: prepareLargestDelete, run: deleteLargestPrefix},
 	{Name: "largest-transactions", run: putLargestTransactions},
 	{Name: "push-and-revert", run: pushAndRevert},
+	{Name: "apply-and-revert", prepare: prepareTree, run: applyAndRevert},
 	{Name: "histories", prepare: prepareKeys(100_000, 1000), run: listHistories},
 	{Name: "tombstones", prepare: prepareTombstones, run: deleteTombstones},
 	{Name: "watched-transaction", run: watchTransaction},

@@ -1,0 +1,85 @@
+// Package changeset plans the writes that give a prefix another state, and saves
+// each on the condition that its key has not changed since the plan.
+package changeset
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// Change is a permanent put or a delete of one key.
+type Change struct {
+	client.Operation
+	// Version is the key's version at the plan's cursor, or 0 if it was absent.
+	Version uint64
+	// Previous is the key's record at that cursor, if TreeOptions.KeepsPrevious is set.
+	Previous *client.Record
+}
+
+// IsDelete reports whether the change removes its key.
+func (c Change) IsDelete() bool { return c.Type == api.OperationType_OPERATION_TYPE_DELETE }
+
+// isMadeIn reports whether record is what the change would leave.
+func (c Change) isMadeIn(record client.Record) bool {
+	if c.IsDelete() {
+		return record.Version == 0
+	}
+	return record.Version != 0 && !record.HasLease && slices.Equal(record.Value, c.Value)
+}
+
+// Plan is the difference between a prefix and the state that it should have.
+type Plan struct {
+	// Base is the state that was compared.
+	Base client.PrefixState
+	// Changes has one element for each key that differs, in key order.
+	Changes []Change
+	// GuardsPrefix makes a push depend on the other keys under the prefix too, where a condition can cover them.
+	GuardsPrefix bool
+}
+
+func (p Plan) sortChanges() {
+	slices.SortFunc(p.Changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+}
+
+// CountDeletes returns the number of changes that remove a key.
+func (p Plan) CountDeletes() (deleteCount int) {
+	for _, change := range p.Changes {
+		if change.IsDelete() {
+			deleteCount++
+		}
+	}
+	return deleteCount
+}
+
+// BuildPush returns the whole plan as one transaction, unless that would exceed a limit.
+// It has a condition for each key or, beyond the limit of conditions, one for the whole prefix.
+func (p Plan) BuildPush() (push client.Transaction, isWithinLimits bool) {
+	keySize, valueSize := 0, 0
+	for _, change := range p.Changes {
+		keySize, valueSize = keySize+len(change.Key), valueSize+len(change.Value)
+	}
+	fitsKeyConditions := len(p.Changes) <= kv.MaxOperationCount && 2*keySize+valueSize <= kv.MaxPushSize
+	fitsPrefixCondition := len(p.Changes) <= kv.MaxPushOperationCount && p.Base.KeyCount <= kv.MaxScannedKeyCount &&
+		2*len(p.Base.Prefix)+keySize+valueSize <= kv.MaxPushSize
+	if !fitsKeyConditions && !fitsPrefixCondition {
+		return client.Transaction{}, false
+	}
+	push = buildTransaction(p.Changes)
+	push.IsPush = true
+	if !fitsKeyConditions || p.GuardsPrefix && fitsPrefixCondition {
+		push.Conditions, push.Unchanged = nil, &p.Base
+	}
+	return push, true
+}
+
+func buildTransaction(changes []Change) (transaction client.Transaction) {
+	for _, change := range changes {
+		transaction.Conditions = append(transaction.Conditions, client.Condition{Key: change.Key, Version: change.Version})
+		transaction.Operations = append(transaction.Operations, change.Operation)
+	}
+	return transaction
+}

@@ -1,0 +1,100 @@
+package changeset
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"strings"
+
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/filetree"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// TreeOptions says how a tree is compared with a prefix.
+type TreeOptions struct {
+	Prefix string
+	// Filter is that of the tree. A key that it ignores is never deleted, since its file may exist.
+	Filter filetree.Filter
+	// Prunes deletes the keys that have no file.
+	Prunes bool
+	// KeepsPrevious sets Change.Previous.
+	KeepsPrevious bool
+}
+
+// TreePlan makes a prefix equal to a tree.
+type TreePlan struct {
+	Plan
+	// ExtraKeys have no file, and stay.
+	ExtraKeys []string
+	// ManagedKeyCount is the number of existing keys that TreeOptions.Filter does not ignore.
+	ManagedKeyCount int
+}
+
+// PlanTree compares tree with pages, which list the prefix at one cursor. It keeps only the values that differ.
+func PlanTree(ctx context.Context, tree filetree.Tree, pages iter.Seq2[client.Page, error], options TreeOptions) (TreePlan, error) {
+	plan := TreePlan{Plan: Plan{Base: client.PrefixState{Prefix: options.Prefix}}}
+	unmatchedPaths := maps.Clone(tree.Paths)
+	for page, err := range pages {
+		if err != nil {
+			return TreePlan{}, err
+		}
+		plan.Base.Cursor = page.Cursor
+		plan.Base.KeyCount += uint64(len(page.Records))
+		for _, record := range page.Records {
+			name := strings.TrimPrefix(record.Key, options.Prefix)
+			filePath, hasFile := unmatchedPaths[name]
+			delete(unmatchedPaths, name)
+			if !hasFile && options.Filter.IsIgnored(name) {
+				plan.ExtraKeys = append(plan.ExtraKeys, record.Key)
+				continue
+			}
+			plan.ManagedKeyCount++
+			switch {
+			case hasFile:
+				err = plan.addFile(filePath, record, options)
+			case options.Prunes:
+				plan.addChange(client.NewDelete(record.Key), record, options)
+			default:
+				plan.ExtraKeys = append(plan.ExtraKeys, record.Key)
+			}
+			if err != nil {
+				return TreePlan{}, err
+			}
+		}
+	}
+	for name, filePath := range unmatchedPaths {
+		if ctx.Err() != nil {
+			return TreePlan{}, context.Cause(ctx)
+		}
+		if err := plan.addFile(filePath, client.Record{Key: options.Prefix + name}, options); err != nil {
+			return TreePlan{}, err
+		}
+	}
+	plan.sortChanges()
+	return plan, nil
+}
+
+func (p *TreePlan) addFile(filePath string, record client.Record, options TreeOptions) error {
+	if err := kv.ValidateKey([]byte(record.Key)); err != nil {
+		return fmt.Errorf("%q: %w", filePath, err)
+	}
+	value, err := filetree.ReadValue(filePath)
+	if err != nil {
+		return err
+	}
+	p.addChange(client.NewPermanentPut(record.Key, value), record, options)
+	return nil
+}
+
+func (p *TreePlan) addChange(operation client.Operation, record client.Record, options TreeOptions) {
+	change := Change{Operation: operation, Version: record.Version}
+	if change.isMadeIn(record) {
+		return
+	}
+	if options.KeepsPrevious {
+		change.Previous = new(record)
+	}
+	p.Changes = append(p.Changes, change)
+}

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/changeset"
+	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/model/kv"
+)
+
+// planFlags are the flags of the commands that save a changeset.Plan.
+type planFlags struct {
+	*writeFlags
+	isDryRun, allowsParts bool
+}
+
+func addPlanFlags(command *cobra.Command) *planFlags {
+	f := &planFlags{writeFlags: addWriteFlagsWithoutRequestID(command)}
+	command.Flags().BoolVar(&f.isDryRun, "dry-run", false, "print the puts and deletes, and change nothing")
+	command.Flags().BoolVar(&f.allowsParts, "in-parts", false, "if one write cannot make the change, use several; readers can then see a part of it")
+	return f
+}
+
+// newLinearizableRead returns the flags with which a plan reads the current state.
+func (f *clientFlags) newLinearizableRead() *readFlags {
+	return &readFlags{clientFlags: f, linearizable: true}
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return &client.WriteError{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// planResult is what is known to be saved of a plan.
+type planResult struct {
+	changeCount int
+	cursor      uint64
+	isInParts   bool
+	// confirmation is set once the fleet was waited for.
+	confirmation *client.Confirmation
+}
+
+// runPlan prints or saves plan. missingFlag, if not nil, is the refusal of a guard that the command line has not lifted.
+func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan changeset.Plan, missingFlag error) error {
+	if _, isWithinLimits := plan.BuildPush(); !isWithinLimits && !f.allowsParts {
+		missingFlag = cmp.Or(missingFlag, newRefusal(
+			"the change of %d keys exceeds one atomic push, which holds %d keys and %d bytes, or %d keys under a prefix of over %d; pass --in-parts to save it in several writes",
+			len(plan.Changes), kv.MaxPushOperationCount, kv.MaxPushSize, kv.MaxOperationCount, kv.MaxScannedKeyCount))
+	}
+	if f.isDryRun {
+		if missingFlag != nil {
+			command.PrintErrln("without --dry-run:", missingFlag)
+		}
+		return printChanges(command, f.isJSON(), plan.Changes)
+	}
+	if missingFlag != nil {
+		return f.reportPlan(command, plan, planResult{}, missingFlag)
+	}
+	result, err := f.savePlan(command, c, plan)
+	if err == nil && f.needsConfirmation() && result.confirmation == nil {
+		result.confirmation, err = f.confirmPrefix(command.Context(), c, plan.Base.Prefix, result.cursor)
+	}
+	return f.reportPlan(command, plan, result, err)
+}
+
+func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan changeset.Plan) (planResult, error) {
+	saver := changeset.Saver{Cluster: c, Timeout: f.timeout}
+	remaining, cursor := plan.Changes, plan.Base.Cursor
+	push, isWithinLimits := plan.BuildPush()
+	if isWithinLimits && len(remaining) > 0 {
+		result, err := f.sendPush(command.Context(), c, push)
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return result, err
+		}
+		remaining, cursor, err = saver.ListRemainingChanges(command.Context(), remaining)
+		if err != nil {
+			return planResult{}, err
+		}
+		if len(remaining) > 0 && !f.allowsParts {
+			return planResult{}, changeset.NewConflictError(fmt.Sprintf(
+				"another write has changed the prefix %q since the comparison; run the command again, with --in-parts if other keys under it keep changing", plan.Base.Prefix))
+		}
+	}
+	progress := newProgressLine(command.ErrOrStderr(), "saving", len(remaining))
+	saved, err := saver.SaveInParts(command.Context(), remaining, progress.showCount)
+	progress.eraseText()
+	return planResult{changeCount: len(plan.Changes) - len(remaining) + saved.RecordCount, cursor: max(cursor, saved.Cursor), isInParts: len(remaining) > 0}, err
+}
+
+func (f *planFlags) sendPush(ctx context.Context, c *client.Client, push client.Transaction) (result planResult, err error) {
+	if f.needsConfirmation() {
+		ctx, cancel := f.withFleetTimeout(ctx, c)
+		defer cancel()
+		result.confirmation = new(client.Confirmation)
+		*result.confirmation, err = c.TransactAndWaitFleet(ctx, push, *f.fleetRegions...)
+		result.cursor = result.confirmation.Cursor
+	} else {
+		ctx, cancel := f.withTimeout(ctx)
+		defer cancel()
+		result.cursor, err = c.Transact(ctx, push)
+	}
+	if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
+		return planResult{}, err
+	}
+	result.changeCount = len(push.Operations)
+	return result, err
+}
+
+// confirmPrefix also covers the writes of an earlier run, which was interrupted or not confirmed.
+func (f *planFlags) confirmPrefix(ctx context.Context, c *client.Client, prefix string, cursor uint64) (*client.Confirmation, error) {
+	ctx, cancel := f.withFleetTimeout(ctx, c)
+	defer cancel()
+	confirmation, err := c.WaitFleetForPrefixes(ctx, cursor, []string{prefix}, *f.fleetRegions...)
+	if err != nil && !errors.Is(err, client.ErrUnconfirmed) {
+		err = fmt.Errorf("%w: %w", client.ErrUnconfirmed, err)
+	}
+	return &confirmation, err
+}
+
+// planReport is the part of the JSON output that a plan adds to that of a write.
+type planReport struct {
+	// BaseCursor is the state that was compared. A revert to it undoes the command.
+	BaseCursor  uint64 `json:"base_cursor"`
+	PutCount    int    `json:"put_count"`
+	DeleteCount int    `json:"delete_count"`
+	SavedCount  int    `json:"saved_count"`
+	InParts     bool   `json:"in_parts"`
+}
+
+func (f *planFlags) reportPlan(command *cobra.Command, plan changeset.Plan, result planResult, err error) error {
+	report := planReport{BaseCursor: plan.Base.Cursor, DeleteCount: plan.CountDeletes(), SavedCount: result.changeCount, InParts: result.isInParts}
+	report.PutCount = len(plan.Changes) - report.DeleteCount
+	if f.isJSON() {
+		return printPlanJSON(command, report, result, err)
+	}
+	if err != nil && result.confirmation == nil {
+		return newWriteReport(0, err).toExitError(explainPlanFailure(report, err))
+	}
+	output := command.OutOrStdout()
+	if len(plan.Changes) == 0 {
+		fmt.Fprintln(output, "no key differs at cursor", result.cursor)
+	} else {
+		fmt.Fprintln(output, "saved at cursor", result.cursor)
+		mode := "in one write"
+		if result.isInParts {
+			mode = "in parts"
+		}
+		command.PrintErrf("%d put and %d deleted %s; cursor %d has the state before this run\n", report.PutCount, report.DeleteCount, mode, report.BaseCursor)
+	}
+	if result.confirmation == nil {
+		return nil
+	}
+	return errors.Join(convertWaitError(err), printConfirmation(output, *result.confirmation))
+}
+
+func printPlanJSON(command *cobra.Command, report planReport, result planResult, err error) error {
+	if result.confirmation != nil {
+		return errors.Join(convertWaitError(err), jsonl.WriteLine(command.OutOrStdout(), struct {
+			confirmationReport
+			planReport
+		}{newConfirmationReport("saved", *result.confirmation), report}))
+	}
+	write := newWriteReport(result.cursor, err)
+	write.RequestID, write.RetryAfterCursor = "", 0 // A repeat of the command submits other transactions.
+	return errors.Join(write.toExitError(nil), jsonl.WriteLine(command.OutOrStdout(), struct {
+		writeReport
+		planReport
+	}{write, report}))
+}
+
+func explainPlanFailure(report planReport, err error) error {
+	switch {
+	case report.InParts:
+		advice := "Run the command again to finish"
+		if errors.Is(err, client.ErrConditionFailed) {
+			advice = "Running the command again would overwrite that write"
+		}
+		return fmt.Errorf("%w\nStopped after saving %d of %d changes. %s; cursor %d has the state before this run",
+			err, report.SavedCount, report.PutCount+report.DeleteCount, advice, report.BaseCursor)
+	case errors.Is(err, client.ErrUnknown):
+		return fmt.Errorf("%w\nRun the command again to finish; cursor %d has the state before this run", err, report.BaseCursor)
+	}
+	return fmt.Errorf("%w; nothing was changed", err)
+}
+
+func printChanges(command *cobra.Command, isJSON bool, changes []changeset.Change) error {
+	output := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize) // It keeps its first error, which Flush returns.
+	for _, change := range changes {
+		event := client.Event{Key: change.Key, Value: change.Value, Deleted: change.IsDelete()}
+		if isJSON {
+			_ = jsonl.WriteLine(output, newChangeReport(event))
+		} else {
+			_, _ = fmt.Fprintln(output, describeChange(event))
+		}
+	}
+	if len(changes) == 0 && !isJSON {
+		command.PrintErrln("no key differs")
+	}
+	return output.Flush()
+}
