@@ -8,21 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/mirror"
-	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-const (
-	// surrenderTimeout bounds the wait for a node to end a stream that the Mirror has closed.
-	surrenderTimeout = time.Second
-	// mirrorBufferSize replaces gRPC's socket buffers. Requests are small, and TLS has a read buffer of its own.
-	mirrorBufferSize = 4 << 10
-	// maxSubscribeResponseSize exceeds a response with the largest record.
-	maxSubscribeResponseSize = 8 << 20
-)
+// surrenderTimeout bounds the wait for a node to end a stream that the Mirror has closed.
+const surrenderTimeout = time.Second
 
 // mirrorHost implements mirror.Host with one connection for each stream. The caller of each method holds Mirror.mutex.
 type mirrorHost struct {
@@ -35,7 +26,7 @@ type mirrorHost struct {
 type subscribeCall struct {
 	cancel context.CancelFunc
 	// stream is nil until the first response. Then only the holder of Mirror.mutex sends on it.
-	stream api.Tidemark_SubscribeClient
+	stream subscribeStream
 }
 
 func (h *mirrorHost) PublishState(state *mirror.State) {
@@ -49,7 +40,7 @@ func (h *mirrorHost) OpenStream(id mirror.StreamID, address string, request *api
 	h.calls[id] = call
 	h.receivers.Go(func() {
 		defer cancel()
-		err := h.followStream(ctx, address, request, func(stream api.Tidemark_SubscribeClient, response *api.SubscribeResponse) {
+		err := h.followStream(ctx, address, request, func(stream subscribeStream, response *api.SubscribeResponse) {
 			h.mirror.runStep(func(now time.Duration) {
 				call.stream = stream
 				h.mirror.machine.ReceiveResponse(id, response, now)
@@ -60,20 +51,16 @@ func (h *mirrorHost) OpenStream(id mirror.StreamID, address string, request *api
 }
 
 // followStream passes each response to handle, and returns why the stream has ended.
-func (h *mirrorHost) followStream(ctx context.Context, address string, request *api.SubscribeRequest, handle func(api.Tidemark_SubscribeClient, *api.SubscribeResponse)) error {
-	channel, err := rpc.NewClient(address, dialer.DialContext, maxSubscribeResponseSize,
-		grpc.WithTransportCredentials(rpc.NewCredentials(h.tlsConfig)), grpc.WithWriteBufferSize(mirrorBufferSize), grpc.WithReadBufferSize(mirrorBufferSize))
+func (h *mirrorHost) followStream(ctx context.Context, address string, request *api.SubscribeRequest, handle func(subscribeStream, *api.SubscribeResponse)) error {
+	stream, closeStream, err := openSubscribeStream(ctx, address, h.tlsConfig)
 	if err != nil {
 		return err
 	}
-	defer channel.Close()
-	stream, err := api.NewTidemarkClient(channel).Subscribe(ctx)
-	if err != nil {
-		return err
-	}
-	_ = stream.Send(request) // Recv returns the cause of a failure.
+	defer closeStream()
+	_ = stream.SendMsg(request) // RecvMsg returns the cause of a failure.
 	for {
-		response, err := stream.Recv()
+		response := new(api.SubscribeResponse)
+		err := stream.RecvMsg(response)
 		if errors.Is(err, io.EOF) {
 			return errors.New("the node ended the stream")
 		} else if err != nil {
@@ -83,9 +70,9 @@ func (h *mirrorHost) followStream(ctx context.Context, address string, request *
 	}
 }
 
-// SendRequest does not block: the requests within the machine's silence timeout are far smaller than gRPC's buffer.
+// SendRequest does not block: the requests within the machine's silence timeout are far smaller than the buffer of gRPC or of a socket.
 func (h *mirrorHost) SendRequest(id mirror.StreamID, request *api.SubscribeRequest) {
-	_ = h.calls[id].stream.Send(request) // Recv returns the cause of a failure.
+	_ = h.calls[id].stream.SendMsg(request) // RecvMsg returns the cause of a failure.
 }
 
 func (h *mirrorHost) CloseStream(id mirror.StreamID) {
@@ -95,6 +82,6 @@ func (h *mirrorHost) CloseStream(id mirror.StreamID) {
 		call.cancel()
 		return
 	}
-	_ = call.stream.CloseSend() // It always returns nil.
+	_ = call.stream.CloseSend() // The stream ends after surrenderTimeout in any case.
 	time.AfterFunc(surrenderTimeout, call.cancel)
 }

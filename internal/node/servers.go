@@ -126,7 +126,7 @@ type servers struct {
 
 func (n *Node) newServers() (*servers, error) {
 	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
-	limiter.Permissions = n.permissions
+	limiter.Permissions, limiter.CheckDirectCall = n.permissions, n.checkMethod
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))

@@ -22,6 +22,9 @@ const (
 	maxPercent = 400
 	// A process that allocates more than its headroom in a second, as a joiner does, gets up to maxHeadroomBytes.
 	maxHeadroomBytes = 256 << 20
+	// The cost of a cycle follows the stacks and the objects with pointers, of which thousands of connections
+	// have hundreds of megabytes. The headroom is at least scanFactor times their excess over baseScanBytes.
+	scanFactor, baseScanBytes = 3, 64 << 20
 	// memoryLimitRatio leaves the rest of a cgroup's memory to the executable, the sockets and the page cache.
 	memoryLimitRatio = 0.8
 	// pollInterval is how long a percent can outlast the live heap that it was computed for.
@@ -71,12 +74,13 @@ func (p *pacer) getPollInterval() time.Duration {
 }
 
 func (p *pacer) adjustPercent() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	bytesPerSecond := float64(allocatedBytes-p.allocatedBytes) / time.Since(p.sampledAt).Seconds()
 	p.allocatedBytes, p.sampledAt = allocatedBytes, time.Now()
-	percent := computePercent(max(p.headroomBytes, uint64(min(bytesPerSecond, maxHeadroomBytes))), liveBytes)
+	excessScanBytes := max(samples[2].Value.Uint64(), baseScanBytes) - baseScanBytes
+	percent := computePercent(max(p.headroomBytes, uint64(min(bytesPerSecond, maxHeadroomBytes)), scanFactor*excessScanBytes), liveBytes)
 	// SetGCPercent stops the world, so small changes are not worth a call.
 	if 5*max(percent-p.percent, p.percent-percent) > p.percent {
 		debug.SetGCPercent(percent)

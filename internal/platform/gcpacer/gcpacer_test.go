@@ -45,3 +45,16 @@ func TestPercentFollowsLiveHeapWhileCleanupsAreBlocked(t *testing.T) {
 	}, 20*time.Second, time.Millisecond, "the GC percent allows more garbage than maxHeadroomBytes")
 	runtime.KeepAlive(live)
 }
+
+func TestHeapOfPointersGetsMoreHeadroom(t *testing.T) {
+	t.Setenv("GOGC", "")
+	Start(32 << 20)
+	live := make([]*byte, 4*baseScanBytes/8)
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64() > 150
+	}, 20*time.Second, time.Millisecond)
+	runtime.KeepAlive(live)
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 // Credentials are a certificate and the CA that signs the cluster's certificates.
@@ -219,7 +220,7 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 	}
 	protocols := []string{"h2", "http/1.1"}
 	if clientAuth == tls.RequireAndVerifyClientCert {
-		slices.Reverse(protocols) // On the gRPC address, HTTP/2 means gRPC, whose clients offer nothing else.
+		protocols = []string{rpc.DirectProtocol, "http/1.1", "h2"} // On the gRPC address, HTTP/2 means gRPC, whose clients offer nothing else.
 	}
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		material := c.current.Load()

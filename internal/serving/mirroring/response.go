@@ -40,6 +40,7 @@ func (r *Response) DecodeMessage() (*api.SubscribeResponse, error) {
 // TakeResponse returns the next response, or nil until the next Caller.Notify. After a response, call it again once that
 // is sent. After a *MissingValuesError, call it again once the store has those values. Any other error ends the stream, io.EOF with success.
 func (s *Subscription) TakeResponse() (*Response, error) {
+	empty := new(Response) // An allocation can wait for the garbage collector, which must not happen under the mutex.
 	now := s.hub.lock()
 	s.isWoken = false
 	if s.isSending() && s.isStarted && s.needsSnapshot && s.snapshot == nil {
@@ -49,7 +50,7 @@ func (s *Subscription) TakeResponse() (*Response, error) {
 	var response *Response
 	var changes []*change
 	if err == nil && reading == nil && s.hasNews(now) {
-		response = new(Response)
+		response = empty
 		changes = s.fillResponse(&response.Message, now)
 		response.IsLast = auditing == nil && !s.hasNews(now)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"net"
 	"sync"
@@ -20,7 +21,7 @@ import (
 const (
 	// The buffers of 16,000 connections must fit in memory. TLS has a read buffer of its own.
 	plainReadBufferSize, secureReadBufferSize = 32 << 10, 4 << 10
-	writeBufferSize                           = 32 << 10
+	writeBufferSize                           = rpc.DirectWriteSize
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
 	messagePrefixSize = 5
 )
@@ -40,6 +41,10 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	if isSecure {
 		readBufferSize = secureReadBufferSize
 	}
+	if secure.State.NegotiatedProtocol == rpc.DirectProtocol {
+		m.newConnection(socket, secured, &secure.State, cancelAbort).serveDirectCall(info)
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	reader := bufio.NewReaderSize(secured, readBufferSize)
 	if listener := m.limiter.httpListener; listener != nil && err == nil {
 		err = listener.dispatchHTTP(socket, secured, info, reader)
@@ -49,8 +54,14 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		m.limiter.grpcSlots.removeSocket(socket)
 		return nil, nil, err
 	}
-	client := identifyClient(&secure.State, socket.RemoteAddr().String())
-	identity := auth.GetConnectionIdentity(&secure.State)
+	connection := m.newConnection(socket, secured, &secure.State, cancelAbort)
+	connection.reader = reader
+	return connection, info, nil
+}
+
+func (m meteringCredentials) newConnection(socket, secured net.Conn, state *tls.ConnectionState, cancelAbort func() bool) *meteredConnection {
+	client := identifyClient(state, socket.RemoteAddr().String())
+	identity := auth.GetConnectionIdentity(state)
 	return &meteredConnection{
 		Conn:       secured,
 		socket:     socket,
@@ -59,12 +70,11 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		role:       identity.Role,
 		caller:     auth.NewCaller(identity),
 		account:    m.limiter.controller.Transit.OpenAccount(client, func() { socket.Close() }),
-		reader:     reader,
 		unreadSize: len(http2.ClientPreface),
 		calls:      map[uint32]*meteredCall{},
 
 		cancelAbort: cancelAbort,
-	}, info, nil
+	}
 }
 
 // meteredConnection follows the HTTP/2 frame headers in both directions, and
@@ -134,15 +144,15 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	size, err := c.reader.Read(buffer[:min(len(buffer), c.unreadSize)])
 	c.unreadSize -= size
 	if c.frameCount == 1 && c.unreadSize == 0 {
-		c.finishHandshake()
+		c.cancelAbort()
+		c.acquireFreeSlot()
 	}
 	return size, err
 }
 
-// finishHandshake takes a free slot, since an idle client makes no call that would.
+// acquireFreeSlot follows the handshakes, since an idle client makes no call that would take a slot.
 // Without a free one, a connection that may be a node's keeps its rank in the eviction order.
-func (c *meteredConnection) finishHandshake() {
-	c.cancelAbort()
+func (c *meteredConnection) acquireFreeSlot() {
 	switch {
 	case c.role == auth.RoleVoter || c.role == auth.RoleReplica:
 		c.isAdmitted = true
@@ -195,15 +205,21 @@ func (c *meteredConnection) recordReceivedData(call *meteredCall, frame http2.Fr
 
 // Write accounts for data first, so that a client that has seen the end of a call finds its resources free.
 func (c *meteredConnection) Write(data []byte) (int, error) {
-	work := c.limiter.controller.StartBulkWork(c.account)
+	work := c.beginWrite(len(data))
 	defer work.Finish()
-	if len(data) == writeBufferSize && !c.isPeer.Load() && !isSendBufferFull(c.socket) {
-		work.BeginStep()
-	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.recordSentData(data)
 	return c.Conn.Write(data)
+}
+
+// beginWrite waits for the client's turn if the write of size bytes is bulk work.
+func (c *meteredConnection) beginWrite(size int) admission.BulkWork {
+	work := c.limiter.controller.StartBulkWork(c.account)
+	if size == writeBufferSize && !c.isPeer.Load() && !isSendBufferFull(c.socket) {
+		work.BeginStep()
+	}
+	return work
 }
 
 func (c *meteredConnection) recordSentData(data []byte) {

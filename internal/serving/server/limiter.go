@@ -48,6 +48,8 @@ const (
 type Limiter struct {
 	// Permissions, if set, records the denied calls of methods between nodes.
 	Permissions *auth.Permissions
+	// CheckDirectCall, if set, takes the place of the server's interceptors on a connection with rpc.DirectProtocol.
+	CheckDirectCall MethodCheck
 
 	controller *admission.Controller
 	logger     *slog.Logger
@@ -57,6 +59,9 @@ type Limiter struct {
 	sharedMethods        map[string]MethodCheck
 	grpcSlots, httpSlots *connectionSlots
 	httpListener         *httpListener
+	// directHandler serves directMethod with directServer.
+	directHandler grpc.StreamHandler
+	directServer  any
 	// handshakeContext ends with AbortHandshakes.
 	handshakeContext context.Context
 	cancelHandshakes context.CancelFunc
@@ -80,7 +85,7 @@ func NewLimiter(controller *admission.Controller, maxConnectionCount int, logger
 	}
 }
 
-// AbortHandshakes closes each socket of the gRPC server that has not finished its handshakes, now or later.
+// AbortHandshakes closes each socket of the gRPC server that has not finished its handshakes, or has a direct call, now or later.
 // gRPC waits for all of them before it drains or closes any other connection.
 func (l *Limiter) AbortHandshakes() { l.cancelHandshakes() }
 
@@ -175,7 +180,11 @@ func (r limitingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 		r.callPools[name], limited.Methods[i].Handler = r.controller.UnaryCalls, r.wrapMethod(name, method.Handler)
 	}
 	for _, method := range description.Streams {
-		r.callPools["/"+description.ServiceName+"/"+method.StreamName] = r.controller.StreamingCalls
+		name := "/" + description.ServiceName + "/" + method.StreamName
+		r.callPools[name] = r.controller.StreamingCalls
+		if name == directMethod {
+			r.directHandler, r.directServer = method.Handler, implementation
+		}
 	}
 	if description.ServiceName == api.Tidemark_ServiceDesc.ServiceName {
 		limited = *rpc.AddHeartbeats(limited)
