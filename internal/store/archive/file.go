@@ -63,6 +63,10 @@ type fileReader struct {
 	// window holds the result of the last read, which began at windowOffset.
 	window       []byte
 	windowOffset uint64
+	// foundEntries is the decoded block of the last findEntry, which an undo calls for neighboring keys. It refers to foundData.
+	foundEntries []entry
+	foundData    []byte
+	foundIndex   int
 	// readSize sums the reads of all files.
 	readSize int
 }
@@ -104,7 +108,7 @@ func (r *fileReader) closeFile() {
 	if r.file != nil {
 		_ = r.file.Close() // Nothing was written.
 	}
-	r.summary, r.file = nil, nil
+	r.summary, r.file, r.foundEntries = nil, nil, r.foundEntries[:0]
 }
 
 // readRange returns bytes that are valid until the next read.
@@ -172,14 +176,37 @@ func (r *fileReader) scanIndex(keys kv.Range, visit func(*entry)) error {
 }
 
 // findEntry returns the entry of target without its key and author, or nil.
-func (r *fileReader) findEntry(target revision) (found *entry, err error) {
-	err = r.visitBlock(r.findBlock(target), func(e *entry) {
-		if e.Cursor == target.cursor && string(e.key) == string(target.key) {
-			found = new(*e)
-			found.key, found.author = nil, nil
-		}
+func (r *fileReader) findEntry(target revision) (*entry, error) {
+	if err := r.decodeBlock(r.findBlock(target)); err != nil {
+		return nil, err
+	}
+	index, isFound := slices.BinarySearchFunc(r.foundEntries, target, func(e entry, target revision) int {
+		return compareRevisions(revision{key: e.key, cursor: e.Cursor}, target)
 	})
-	return found, err
+	if !isFound {
+		return nil, nil
+	}
+	found := r.foundEntries[index]
+	found.key, found.author = nil, nil
+	return &found, nil
+}
+
+// decodeBlock sets foundEntries.
+func (r *fileReader) decodeBlock(index int) error {
+	if index == r.foundIndex && len(r.foundEntries) > 0 {
+		return nil
+	}
+	data, err := r.readChecked(r.blocks[index].extent)
+	if err != nil {
+		return err
+	}
+	entries := r.foundEntries[:0]
+	r.foundEntries, r.foundData, r.foundIndex = entries, append(r.foundData[:0], data...), index
+	err = visitEntries(r.foundData, func(e *entry) { entries = append(entries, *e) })
+	if err == nil {
+		r.foundEntries = entries
+	}
+	return err
 }
 
 // readValue returns a verified copy of the value of a put.

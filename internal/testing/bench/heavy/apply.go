@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/cli"
 )
@@ -55,9 +57,11 @@ func (s *session) runPlanCommand(arguments ...string) (baseCursor uint64, _ erro
 	arguments = append(arguments, "--in-parts", "--output", "json", "--endpoint", s.Address,
 		"--tls-ca", s.TLS.CAFile, "--tls-cert", s.TLS.CertificateFile, "--tls-key", s.TLS.KeyFile)
 	var stdout, stderr bytes.Buffer
+	startTime := time.Now()
 	if status := cli.Run(arguments, strings.NewReader(""), &stdout, &stderr); status != 0 {
 		return 0, fmt.Errorf("%s exited with status %d: %s%s", arguments[0], status, &stdout, &stderr)
 	}
+	slog.Info("command finished", "command", arguments[0], "elapsed", time.Since(startTime))
 	var report struct {
 		BaseCursor uint64 `json:"base_cursor"`
 		SavedCount int    `json:"saved_count"`
