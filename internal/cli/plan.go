@@ -11,6 +11,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/bulk"
 	"github.com/dosmark/tidemark/internal/cli/changeset"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -54,6 +55,13 @@ func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan chang
 			"the change of %d keys exceeds one atomic push, which holds %d keys and %d bytes, or %d keys under a prefix of over %d; pass --in-parts to save it in several writes",
 			len(plan.Changes), kv.MaxPushOperationCount, kv.MaxPushSize, kv.MaxOperationCount, kv.MaxScannedKeyCount))
 	}
+	schemaError := f.checkSchemas(command.Context(), c, plan)
+	if schemaError != nil && !errors.Is(schemaError, client.ErrRefused) {
+		return fmt.Errorf("%w; nothing was changed", schemaError)
+	}
+	if schemaError != nil {
+		return f.reportPlan(command, plan, planResult{}, schemaError)
+	}
 	if f.isDryRun {
 		if missingFlag != nil {
 			command.PrintErrln("without --dry-run:", missingFlag)
@@ -68,6 +76,39 @@ func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan chang
 		result.confirmation, err = f.confirmPrefix(command.Context(), c, plan.Base.Prefix, result.cursor)
 	}
 	return f.reportPlan(command, plan, result, err)
+}
+
+// checkSchemas refuses the whole plan for a value that a node would refuse only with its part.
+func (f *planFlags) checkSchemas(ctx context.Context, c *client.Client, plan changeset.Plan) error {
+	if plan.CountDeletes() == len(plan.Changes) {
+		return nil
+	}
+	fetchContext, cancel := f.withTimeout(ctx)
+	defer cancel()
+	schemas, err := bulk.FetchSchemas(fetchContext, c, plan.Base.Prefix)
+	if err != nil {
+		return fmt.Errorf("read the schemas: %w", err)
+	}
+	var firstViolation error
+	var otherKeys []string
+	for _, change := range plan.Changes {
+		if change.IsDelete() {
+			continue
+		}
+		violation := schemas.CheckValue([]byte(change.Key), change.Value)
+		if violation != nil && firstViolation != nil {
+			otherKeys = append(otherKeys, change.Key)
+		}
+		firstViolation = cmp.Or(firstViolation, violation)
+	}
+	if firstViolation == nil {
+		return nil
+	}
+	reason := firstViolation.Error()
+	if len(otherKeys) > 0 {
+		reason += "; a schema also refuses " + changeset.DescribeNames(otherKeys)
+	}
+	return &client.WriteError{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_SCHEMA_VIOLATED, Reason: reason}
 }
 
 func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan changeset.Plan) (planResult, error) {
