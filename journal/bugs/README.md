@@ -388,6 +388,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K466](K466-check-binds-a-writer-to-a-forgotten-seal.md): the simulator holds a reverted writer to what it has forgotten
 - [K467](K467-read-pin-shortens-a-snapshots-pin.md): a read's pin shortened a snapshot's pin
 - [K468](K468-simulated-move-waits-for-a-retired-voter.md): a simulated move waited for a voter that had been replaced
+- [K469](K469-cold-start-deadlock-after-a-lost-removal.md): no cold start was possible after a lost removal of most of the old voters
 - [K470](K470-finish-unlocks-a-changed-copy.md): `migrate-etcd --finish` unlocks a copy that changed after its comparison
 - [K471](K471-diverged-voter-halts-a-healthy-writer.md): a diverged voter halts a healthy writer
 - [K472](K472-replica-trusts-a-reverted-clock.md): a replica is live on the word of a voter whose clock was reverted

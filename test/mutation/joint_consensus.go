@@ -63,7 +63,7 @@ var jointConsensusMutations = []mutation{
 	},
 	{
 		"joint: a removed voter keeps the last record to itself",
-		[]edit{{"voter/consensus/extension.go", " || s.hasUnsavedRemoval()", ""}},
+		[]edit{{"voter/consensus/reporter.go", " || r.peers.holdsRemovedSlot()", ""}},
 		"voter/consensus.TestRemovedVoterPassesOnTheLastRecord",
 	},
 	{

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
@@ -12,23 +10,13 @@ func (s *baseState) canStand() bool {
 	return s.failure == nil && !s.isStopping && s.peers.isVoting(s.self)
 }
 
-// hasUnsavedRemoval reports whether this voter has an outgoing slot in a record that may still be in force.
-func (s *baseState) hasUnsavedRemoval() bool {
-	isOwnOutgoingSlot := func(voter batch.Voter) bool {
-		return voter.Transition == batch.TransitionOutgoing && voter.Disk == s.self.report.Disk
-	}
-	return !s.state.LostData && slices.ContainsFunc(s.log.records, func(record membershipRecord) bool {
-		return record.Membership != nil && slices.ContainsFunc(record.Voters, isOwnOutgoingSlot)
-	})
-}
-
 // canExtendLog reports whether this voter may send its batches to p, which should stand in its place:
 // because this voter cannot, or because only p is in the preferred region.
 func (s *baseState) canExtendLog(p *peer) bool {
 	isPreferred := s.peers.getRegion(p.name) == s.preferredRegion && s.peers.getRegion(s.self.name) != s.preferredRegion
 	// This voter's own unsynced batches must not leave it (I3).
 	return (!s.canStand() || isPreferred) && s.isPreVoting(p) && p.report.canWrite() &&
-		(s.self.report.Intact || s.hasUnsavedRemoval()) && s.disk.authored <= s.disk.synced
+		s.self.report.Intact && s.disk.authored <= s.disk.synced
 }
 
 // findExtensionStart returns the index after which this voter's batches are of use to a log that ends at last.

@@ -104,8 +104,24 @@ func (s *peerSet) holdsSlot(report *Report) bool {
 	case voter.Disk == 0: // The slot is new, or release 0.1.0 wrote the record.
 		return !voter.Incarnation.IsZero()
 	default:
-		return report.Disk == voter.Disk && !report.Last.GetID().IsBefore(voter.Durable)
+		return isRecordedDisk(voter, report)
 	}
+}
+
+func isRecordedDisk(voter batch.Voter, report *Report) bool {
+	return report.Disk == voter.Disk && !report.Last.GetID().IsBefore(voter.Durable)
+}
+
+// holdsRemovedSlot reports whether this voter holds an outgoing slot whose removal is not known to be saved.
+// The removal may be lost, and a cold start then needs this voter under the joint record.
+func (s *peerSet) holdsRemovedSlot() bool {
+	for _, record := range slices.Backward(s.log.records) {
+		if record.Membership != nil && record.HasVoter(s.self.name) {
+			own, _ := findVoter(record.Voters, s.self.name)
+			return own.Transition == batch.TransitionOutgoing && isRecordedDisk(own, &s.self.report)
+		}
+	}
+	return false
 }
 
 // isIntact reports whether p's disk holds every saved batch that its slot acknowledged, unless it was restored.

@@ -221,6 +221,28 @@ func TestRemovedVoterPassesOnTheLastRecord(t *testing.T) {
 	c.waitForVoters("ABF")
 }
 
+// The latest log has only the joint record, under which a cold start needs B or C. Both receive the last record of an earlier epoch (K469).
+func TestColdStartCountsVotersWhoseRemovalIsLost(t *testing.T) {
+	c := newGrowingCluster(t, "EF")
+	require.NoError(t, c.setVoters("AEF"))
+	c.waitForLastRecord("A")
+	c.dropUnless(func(p packet) bool { return p.isWithin("BCEF") && !p.isAppend() })
+	c.waitUntil("a new voter has an unsaved epoch", func() bool {
+		return slices.ContainsFunc(c.getVoters("EF"), func(v *testVoter) bool {
+			return v.machine.writer != nil && v.machine.disk.confirmed == v.machine.log.getLastIndex()
+		})
+	})
+	c.stopVoters("ABCEF")
+	c.startVoters("ABC")
+	c.getMachine("A").Stop()
+	c.healNetwork()
+	c.waitUntil("B and C have the last record", func() bool {
+		return !isJoint(c.getMachine("B").peers.getVoters()) && !isJoint(c.getMachine("C").peers.getVoters())
+	})
+	c.startVoters("AEF")
+	c.waitForVoters("AEF")
+}
+
 // C needs the vote of A, A needs those of the learners under its joint record, and only they hold a batch of the last epoch.
 func TestLearnersPassOnALaterEpoch(t *testing.T) {
 	c := newGrowingCluster(t, "DEF")

@@ -67,7 +67,7 @@ func (r *reporter) getHealth(isWriter bool) Health {
 	writer := r.findWriter()
 	return Health{
 		Admitted:   !hasLostDataMark && !r.lacksAdmissionProof() && r.log.admitsIncarnation(r.state.Incarnation, r.log.getLastIndex()),
-		Intact:     !r.state.LostData && r.peers.holdsSlot(&r.self.report),
+		Intact:     !r.state.LostData && (r.peers.holdsSlot(&r.self.report) || r.peers.holdsRemovedSlot()),
 		Failed:     r.failure != nil,
 		Slow:       r.isSlow(isWriter),
 		Stalled:    r.disk.isStalled(r.now) || r.apply.isStalled(r.now),
