@@ -6,6 +6,7 @@
 
 **Cause.** The plan keeps a hash of each changed key, because only a key's first change after the cursor gives its earlier state. The limit bounds the memory of that set.
 
-**Status.** Open; no fix was tried. One would need the archive's changes in key order, or a set on disk. The manual now states the limit.
+**Fix.** The set was not needed for these keys. After a key's first change, the archive returns only the puts that created it again, and each is undone by a delete.
+So a delete of a key that is absent now can be dropped without being remembered. The set then holds only keys that exist or are in the plan. The first guess, that a fix needs the archive in key order or a set on disk, was wrong.
 
-**Test.** `native.TestRevertIgnoresKeysThatWereCreatedAndDeleted`, which is expected to fail.
+**Test.** `native.TestRevertIgnoresKeysThatWereCreatedAndDeleted`.
