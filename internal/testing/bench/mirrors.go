@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxWorkerMirrorCount keeps a worker far below a limit of 20,000 descriptors.
-	maxWorkerMirrorCount                       = 5000
+	// maxWorkerMirrorCount limits the mirrors that share the four threads of a worker.
+	maxWorkerMirrorCount                       = 2500
 	minMirrorPrefixCount, maxMirrorPrefixCount = 2, 10
 	// sharedWriteShare gives the prefix that all mirrors hold one write per second at peak, twice the mean of a service.
 	sharedWriteShare = 1.0 / 20_000
@@ -55,8 +55,10 @@ type mirrorWorker struct {
 
 // mirrorFleet holds the mirrors of a run. It has no worker if the run has no mirrors.
 type mirrorFleet struct {
-	run     *Run
-	workers []*mirrorWorker
+	run *Run
+	// firstIndex is the number of the first mirror, which selects its name and its own service.
+	firstIndex int
+	workers    []*mirrorWorker
 }
 
 // startMirrors returns once every mirror is current. The caller must call stopWorkers, also after an error.
@@ -65,40 +67,64 @@ func (f *mirrorFleet) startMirrors(ctx context.Context) error {
 	if run.MirrorCount == 0 {
 		return nil
 	}
-	mirrors, err := run.planMirrors()
+	err := run.grantMirrorAccess(ctx)
+	if err == nil {
+		err = f.startWorkers(ctx, run.MirrorCount)
+	}
 	if err != nil {
 		return err
 	}
-	if err := run.grantMirrorAccess(ctx); err != nil {
+	durations, err := f.openMirrors()
+	run.Report.AddFigure("mirror_start_p99_ms", durations.GetPercentile(99))
+	return err
+}
+
+// startWorkers returns once each of mirrorCount mirrors has a certificate.
+func (f *mirrorFleet) startWorkers(ctx context.Context, mirrorCount int) error {
+	mirrors, err := f.run.planMirrors(f.firstIndex, mirrorCount)
+	if err != nil {
 		return err
 	}
-	slog.Info("starting mirrors", "count", len(mirrors))
 	for part := range slices.Chunk(mirrors, maxWorkerMirrorCount) {
 		if err := f.startWorker(ctx, part); err != nil {
 			return err
 		}
 	}
-	durations := NewHistogram()
+	for _, worker := range f.workers {
+		err = errors.Join(err, worker.decoder.Decode(new(mirrorload.Signal)))
+	}
+	return err
+}
+
+// openMirrors returns the time that each mirror needed to become current.
+func (f *mirrorFleet) openMirrors() (durations Histogram, err error) {
+	slog.Info("starting mirrors", "workers", len(f.workers))
+	durations = NewHistogram()
+	for _, worker := range f.workers {
+		err = errors.Join(err, worker.encoder.Encode(mirrorload.Signal(true)))
+	}
+	if err != nil {
+		return durations, err
+	}
 	for _, worker := range f.workers {
 		var readiness mirrorload.Readiness
 		if err := worker.decoder.Decode(&readiness); err != nil {
-			return fmt.Errorf("wait for the mirrors to start: %w", err)
+			return durations, fmt.Errorf("wait for the mirrors to start: %w", err)
 		}
 		for _, duration := range readiness.StartDurations {
 			durations.Record(duration)
 		}
 	}
-	run.Report.AddFigure("mirror_start_p99_ms", durations.GetPercentile(99))
 	for _, worker := range f.workers {
 		if worker.startUsage, err = SampleUsage(worker.process.Process.Pid); err != nil {
-			return err
+			return durations, err
 		}
 	}
-	return nil
+	return durations, nil
 }
 
 // planMirrors gives each mirror the shared prefix, that of its own service, and those of random other services.
-func (r *Run) planMirrors() ([]plannedMirror, error) {
+func (r *Run) planMirrors(firstIndex, mirrorCount int) ([]plannedMirror, error) {
 	gateways := slices.DeleteFunc(slices.Clone(r.Gateways), func(gateway Gateway) bool {
 		return r.MirrorRegions != nil && !slices.Contains(r.MirrorRegions, gateway.Region)
 	})
@@ -106,14 +132,14 @@ func (r *Run) planMirrors() ([]plannedMirror, error) {
 		return nil, fmt.Errorf("none of the regions %q has a node", r.MirrorRegions)
 	}
 	shared, random := r.FindServiceWithShare(r.Zipf, sharedWriteShare), r.NewRandom()
-	mirrors := make([]plannedMirror, r.MirrorCount)
+	mirrors := make([]plannedMirror, mirrorCount)
 	for index := range mirrors {
 		prefixCount := r.MirrorPrefixCount
 		if prefixCount == 0 {
 			prefixCount = minMirrorPrefixCount + random.IntN(maxMirrorPrefixCount-minMirrorPrefixCount+1)
 		}
 		services := []workload.Service{shared}
-		for next := workload.GetService(uint64(index)); len(services) < prefixCount; next = workload.GetService(random.Uint64()) {
+		for next := workload.GetService(uint64(firstIndex + index)); len(services) < prefixCount; next = workload.GetService(random.Uint64()) {
 			if !slices.Contains(services, next) {
 				services = append(services, next)
 			}
@@ -143,7 +169,7 @@ func (f *mirrorFleet) startWorker(ctx context.Context, mirrors []plannedMirror) 
 	}
 	for offset, mirror := range mirrors {
 		index := len(f.workers)*maxWorkerMirrorCount + offset
-		subscriber := mirrorload.Subscriber{Name: fmt.Sprint("mirror-", index), Address: mirror.gateway.Address, StartDelay: time.Duration(index) * mirrorStartInterval}
+		subscriber := mirrorload.Subscriber{Name: fmt.Sprint("mirror-", f.firstIndex+index), Address: mirror.gateway.Address, StartDelay: time.Duration(index) * mirrorStartInterval}
 		for _, service := range mirror.services {
 			subscriber.Prefixes = append(subscriber.Prefixes, f.run.GetServicePrefix(service))
 		}

@@ -19,6 +19,8 @@ type mirrorAnalysis struct {
 	// excess holds write-to-visible time minus the floor, by the mirror's region.
 	excess                   map[string]Histogram
 	staleCount, refusalCount int
+	// event, if set, gets the samples of each track.
+	event *mirrorEventAnalysis
 }
 
 // finishMirrors checks and times every state of every mirror. The observers must have finished, so that every write has its version.
@@ -26,14 +28,27 @@ func (f *mirrorFleet) finishMirrors(measuredFrom time.Duration) error {
 	if len(f.workers) == 0 {
 		return nil
 	}
-	a := &mirrorAnalysis{
-		run: f.run, timelines: f.run.Ledger.BuildTimelines(), measuredFrom: measuredFrom,
+	a := f.run.newMirrorAnalysis(measuredFrom)
+	err := a.checkFleet(f)
+	a.addFigures()
+	return err
+}
+
+func (r *Run) newMirrorAnalysis(measuredFrom time.Duration) *mirrorAnalysis {
+	return &mirrorAnalysis{
+		run: r, timelines: r.Ledger.BuildTimelines(), measuredFrom: measuredFrom,
 		clockOffset: mirrorload.ReadMonotonicClock() - workload.GetTime(), excess: map[string]Histogram{},
 	}
+}
+
+// checkFleet ends the workers of f.
+func (a *mirrorAnalysis) checkFleet(f *mirrorFleet) error {
 	for _, worker := range f.workers {
 		if err := worker.encoder.Encode(a.buildEnd(worker.mirrors)); err != nil {
 			return fmt.Errorf("stop the mirrors: %w", err)
 		}
+	}
+	for _, worker := range f.workers {
 		var result mirrorload.Result
 		if err := worker.decoder.Decode(&result); err != nil {
 			return fmt.Errorf("receive the mirrors' observations: %w", err)
@@ -44,7 +59,6 @@ func (f *mirrorFleet) finishMirrors(measuredFrom time.Duration) error {
 			}
 		}
 	}
-	a.addFigures()
 	return nil
 }
 
@@ -63,13 +77,14 @@ func (a *mirrorAnalysis) buildEnd(mirrors []plannedMirror) mirrorload.End {
 
 // checkTrack times each write at the first observation whose cursor includes it.
 func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track) {
-	a.staleCount, a.refusalCount = a.staleCount+track.StaleCount, a.refusalCount+track.RefusalCount
+	a.staleCount, a.refusalCount = a.staleCount+len(track.StalePeriods), a.refusalCount+track.RefusalCount
 	if _, hasRegion := a.excess[mirror.gateway.Region]; !hasRegion {
 		a.excess[mirror.gateway.Region] = NewHistogram()
 	}
 	excess := a.excess[mirror.gateway.Region]
 	shownCounts := make([]int, len(mirror.services))
 	var previousCursor uint64
+	var samples latencySamples
 	for _, observation := range track.Observations {
 		var expectedDigest uint64
 		for _, prefixIndex := range track.PrefixIndexes {
@@ -77,7 +92,8 @@ func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track
 			count := timeline.CountThrough(observation.Cursor)
 			for _, step := range timeline[min(shownCounts[prefixIndex], count):count] {
 				if step.ScheduledAt >= a.measuredFrom {
-					excess.Record(observation.Time - a.clockOffset - step.ScheduledAt - a.run.floors[step.RegionIndex][mirror.gateway.RegionIndex])
+					dueAt := step.ScheduledAt + a.run.floors[step.RegionIndex][mirror.gateway.RegionIndex]
+					samples = append(samples, latencySample{dueAt, observation.Time - a.clockOffset - dueAt})
 				}
 			}
 			if shownCounts[prefixIndex] = count; count > 0 {
@@ -89,6 +105,12 @@ func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track
 				mirror.services, observation.Digest, observation.Cursor, previousCursor, expectedDigest)
 		}
 		previousCursor = observation.Cursor
+	}
+	for _, sample := range samples {
+		excess.Record(sample.excess)
+	}
+	if a.event != nil {
+		a.event.addTrack(track, samples, a.clockOffset)
 	}
 	for _, prefixIndex := range track.PrefixIndexes {
 		if service := mirror.services[prefixIndex]; shownCounts[prefixIndex] != len(a.timelines[service]) {
@@ -109,6 +131,6 @@ func (a *mirrorAnalysis) addFigures() {
 	}
 	a.run.Report.AddFigure("mirror_over_floor_p50_ms", worstP50)
 	a.run.Report.AddFigure("mirror_over_floor_p99_ms", worstP99)
-	a.run.Report.AddFigure("mirror_stale_updates", float64(a.staleCount))
+	a.run.Report.AddFigure("mirror_stale_periods", float64(a.staleCount))
 	a.run.Report.AddFigure("mirror_refusals", float64(a.refusalCount))
 }

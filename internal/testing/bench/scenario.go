@@ -145,6 +145,7 @@ var Scenarios = append([]Scenario{
 		Name: "fleet", Summary: "latency and the relay tree every 10 s, while you add replicas to a --cluster",
 		RequiresTidemark: true, Dataset: workload.Dataset{KeyCount: 10_000, ValueSize: 1 << 10}, Rates: []int{200}, Duration: time.Minute, Measure: measureFleet,
 	},
+	idleWatchScenario,
 	newConfirmationScenario("confirm", "T13, T7: 100 writes a second wait for the whole fleet; enlarge it with --replicas, or use a --cluster", false),
 	newConfirmationScenario("confirm-churn", "the same while you add and stop replicas of a --cluster", true),
 	newReplacementScenario("confirm-kill", "T16: writes wait for the whole fleet while a replica is killed and replaced every --join-interval on average", 0),
@@ -155,4 +156,4 @@ var Scenarios = append([]Scenario{
 	newInterfaceScenario("1mib", 600, 1<<20),
 	newInterfaceScenario("1k-keys", 1_000, 100),
 	newInterfaceScenario("20m-keys", 20_000_000, 100),
-}, slices.Concat(listNetworkScenarios(), listFaultScenarios())...)
+}, slices.Concat(listMirrorScenarios(), listNetworkScenarios(), listFaultScenarios())...)

@@ -183,6 +183,7 @@ type confirmingClient struct {
 type confirmationTiming struct {
 	sendTime, latency time.Duration
 	expired           []string
+	key               string
 }
 
 // startPublisher makes about rate writes a second of the first gateway wait for the fleet. The caller must close the result's native.
@@ -211,7 +212,8 @@ func (c *confirmingClient) Put(put Put, done func(version uint64, err error)) {
 		c.Client.Put(put, done)
 		return
 	}
-	sendTime, operation := workload.GetTime(), client.NewPut(string(put.Key), slices.Clone(put.Value))
+	sendTime, key := workload.GetTime(), string(put.Key)
+	operation := client.NewPut(key, slices.Clone(put.Value))
 	go func() {
 		// Without a deadline the node applies its default timeout.
 		ctx, cancel := context.WithCancel(context.Background())
@@ -220,7 +222,7 @@ func (c *confirmingClient) Put(put Put, done func(version uint64, err error)) {
 		confirmation, err := c.native.TransactAndWaitFleet(ctx, client.Transaction{Operations: []client.Operation{operation}})
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.timings = append(c.timings, confirmationTiming{sendTime, workload.GetTime() - sendTime, confirmation.Expired})
+		c.timings = append(c.timings, confirmationTiming{sendTime, workload.GetTime() - sendTime, confirmation.Expired, key})
 		if err != nil {
 			c.unconfirmedCount++
 		}

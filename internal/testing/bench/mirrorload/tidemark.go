@@ -35,9 +35,7 @@ func followMirror(ctx context.Context, mirror *client.Mirror, track *recorder) e
 		if err != nil {
 			break
 		}
-		if update.Stale {
-			track.StaleCount++
-		}
+		track.recordStaleMark(update.Stale)
 		if update.Refusal != nil {
 			track.RefusalCount++
 			continue

@@ -1,14 +1,17 @@
 // Package mirrorload is the child process that holds a part of a benchmark's mirrors, and records what each of them shows.
 //
-// The parent sends a Task, receives the Readiness, sends an End after its load, and receives the Result. All are gob values.
+// The parent sends a Task, receives a Signal once the certificates exist, and sends one to start the mirrors.
+// It then receives the Readiness, sends an End after its load, and receives the Result. All are gob values.
 package mirrorload
 
 import (
 	"context"
 	"crypto/tls"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +47,9 @@ type Task struct {
 	UsesEtcd bool
 }
 
+// Signal has no content.
+type Signal bool
+
 // Readiness says that every subscriber shows its prefixes.
 type Readiness struct {
 	// StartDurations holds the time that each subscriber needed for that.
@@ -63,9 +69,13 @@ type Observation struct {
 type Track struct {
 	PrefixIndexes []int
 	Observations  []Observation
-	// StaleCount and RefusalCount count the updates with a stale mark, and those that refused reads.
-	StaleCount, RefusalCount int
+	StalePeriods  []Period
+	// RefusalCount counts the updates that refused reads.
+	RefusalCount int
 }
+
+// Period lies between two values of ReadMonotonicClock. End is 0 while it lasts.
+type Period struct{ Start, End time.Duration }
 
 // Result holds the tracks of each subscriber.
 type Result struct{ Tracks [][]Track }
@@ -95,6 +105,16 @@ func (r *recorder) recordState(cursor uint64) {
 	r.cursor.Store(cursor)
 }
 
+func (r *recorder) recordStaleMark(isStale bool) {
+	last := len(r.StalePeriods) - 1
+	wasStale := last >= 0 && r.StalePeriods[last].End == 0
+	if isStale && !wasStale {
+		r.StalePeriods = append(r.StalePeriods, Period{Start: ReadMonotonicClock()})
+	} else if wasStale && !isStale {
+		r.StalePeriods[last].End = ReadMonotonicClock()
+	}
+}
+
 // subscribeFunc returns once the subscriber shows its prefixes. followers records their changes until ctx ends.
 type subscribeFunc func(ctx context.Context, subscriber Subscriber, tlsConfig *tls.Config, followers *errgroup.Group) ([]*recorder, error)
 
@@ -105,13 +125,23 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&task); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	followers, ctx := errgroup.WithContext(ctx)
-	recorders, readiness, err := startSubscribers(ctx, task, followers)
+	tlsConfigs, err := issueCertificates(task)
 	if err != nil {
 		return err
 	}
+	err = errors.Join(encoder.Encode(Signal(true)), decoder.Decode(new(Signal)))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	followers, ctx := errgroup.WithContext(ctx)
+	recorders, readiness, err := startSubscribers(ctx, task, tlsConfigs, followers)
+	if err != nil {
+		return err
+	}
+	// A real mirror's collection takes a millisecond, and one of this process pauses thousands of mirrors. This one postpones the next.
+	runtime.GC()
 	if err := encoder.Encode(readiness); err != nil {
 		return err
 	}
@@ -133,11 +163,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	return encoder.Encode(result)
 }
 
-func startSubscribers(ctx context.Context, task Task, followers *errgroup.Group) ([][]*recorder, Readiness, error) {
-	tlsConfigs, err := issueCertificates(task)
-	if err != nil {
-		return nil, Readiness{}, err
-	}
+func startSubscribers(ctx context.Context, task Task, tlsConfigs []*tls.Config, followers *errgroup.Group) ([][]*recorder, Readiness, error) {
 	var subscribe subscribeFunc = subscribeMirror
 	if task.UsesEtcd {
 		subscribe = subscribeEtcd
