@@ -3,7 +3,7 @@
 //
 // Each host is a network namespace with one veth device. The namespace of this process is the
 // router between them. It forwards directly inside a region, and otherwise through one TUN device
-// for each ordered pair of regions, whose packets a thread delays, drops and writes back:
+// for each ordered pair of regions, whose packets a thread captures, delays, drops and writes back:
 //
 //	host ── veth ── router ── TUN ── netfault.Path ── TUN ── router ── veth ── host
 //
@@ -103,13 +103,15 @@ func New(layout topology.Topology, options Options, seed uint64) (*Network, erro
 			if source == target {
 				continue
 			}
-			tunnel, err := createTunnel(firstRegionID+sourceIndex, firstRegionID+targetIndex)
+			path := &Path{Source: source, Target: target, lateness: newLatenessHistogram()}
+			delay := layout.GetDelay(source, target)
+			path.model = netfault.NewPath(delay, seed+uint64(len(n.Paths)))
+			path.model.Conditions, path.model.Route.BlocksUDP = options.Conditions, options.BlocksUDP
+			err := path.startForwarding(firstRegionID+sourceIndex, firstRegionID+targetIndex, delay)
 			if err != nil {
 				return nil, errors.Join(fmt.Errorf("path from %s to %s: %w", source, target, err), n.Close())
 			}
-			model := netfault.NewPath(layout.GetDelay(source, target), seed+uint64(len(n.Paths)))
-			model.Conditions, model.Route.BlocksUDP = options.Conditions, options.BlocksUDP
-			n.Paths = append(n.Paths, startPath(source, target, tunnel, model))
+			n.Paths = append(n.Paths, path)
 		}
 	}
 	return n, nil

@@ -17,13 +17,11 @@ import (
 
 const (
 	tunnelDevicePath = "/dev/net/tun"
-	// tunnelQueueLength packets wait in the kernel for the thread. That is more than any TCP window holds.
-	tunnelQueueLength = 30_000
-	// maxBatchLength bounds the packets that are read, or written, before the other direction has a turn.
+	// maxBatchLength bounds the packets that are written before the captured ones are read.
 	maxBatchLength = 64
-	// maxWaitTime bounds the time for which an idle thread does not notice stopForwarding.
-	maxWaitTime = 50 * time.Millisecond
-	maxLateness = time.Minute
+	// A path reads the captured packets twice within its delay, so it knows each before it is due. These bound that interval.
+	minWaitTime, maxWaitTime = 100 * time.Microsecond, 10 * time.Millisecond
+	maxLateness              = time.Minute
 )
 
 // Path carries the packets from the hosts of one region to those of another.
@@ -35,10 +33,9 @@ type Path struct {
 	forwarding errgroup.Group
 
 	mutex    sync.Mutex
+	capture  *captureRing
 	model    *netfault.Path
 	lateness *hdrhistogram.Histogram
-	// reportedDropCount is the device's count of dropped packets at the last TakeStatistics.
-	reportedDropCount uint64
 	// reportedSize is the sum of the DeliveredBytes that TakeStatistics has returned.
 	reportedSize int64
 }
@@ -52,7 +49,8 @@ type Statistics struct {
 	UnreadPackets int64
 }
 
-// createTunnel returns a TUN device that receives the packets from one region to another.
+// createTunnel returns a TUN device that transmits the packets from one region to another.
+// It has no queue, and so drops them once they are captured.
 func createTunnel(sourceRegionID, targetRegionID int) (*netlink.Tuntap, error) {
 	tunnel := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("path%d-%d", sourceRegionID, targetRegionID)},
@@ -62,58 +60,61 @@ func createTunnel(sourceRegionID, targetRegionID int) (*netlink.Tuntap, error) {
 		return nil, err
 	}
 	route := &netlink.Route{LinkIndex: tunnel.Index, Dst: newSubnet(getHostAddress(targetRegionID, 0), 16), Table: sourceRegionID}
-	if err := errors.Join(netlink.LinkSetMTU(tunnel, mtu), netlink.LinkSetTxQLen(tunnel, tunnelQueueLength), netlink.LinkSetUp(tunnel), netlink.RouteAdd(route)); err != nil {
+	noQueue := &netlink.GenericQdisc{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: tunnel.Index, Parent: netlink.HANDLE_ROOT}, QdiscType: "noqueue"}
+	err := errors.Join(netlink.LinkSetMTU(tunnel, mtu), netlink.LinkSetTxQLen(tunnel, 1), netlink.QdiscReplace(noQueue), netlink.LinkSetUp(tunnel), netlink.RouteAdd(route))
+	if err != nil {
 		return nil, errors.Join(err, tunnel.Fds[0].Close())
 	}
 	return tunnel, nil
 }
 
-func startPath(source, target string, tunnel *netlink.Tuntap, model *netfault.Path) *Path {
-	path := &Path{Source: source, Target: target, tunnel: tunnel, model: model, lateness: newLatenessHistogram()}
-	path.forwarding.Go(path.forwardPackets)
-	return path
+func (p *Path) startForwarding(sourceRegionID, targetRegionID int, delay time.Duration) (err error) {
+	p.tunnel, err = createTunnel(sourceRegionID, targetRegionID)
+	if err != nil {
+		return err
+	}
+	p.capture, err = openCaptureRing(p.tunnel.Index)
+	if err != nil {
+		return errors.Join(err, p.tunnel.Fds[0].Close())
+	}
+	p.forwarding.Go(func() error { return p.forwardPackets(min(max(delay/2, minWaitTime), maxWaitTime)) })
+	return nil
 }
 
 func newLatenessHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, maxLateness.Microseconds(), 2)
 }
 
-// forwardPackets waits in ppoll, because the runtime's timers can be a millisecond late.
-func (p *Path) forwardPackets() error {
+// forwardPackets waits in nanosleep, because the runtime's timers can be a millisecond late.
+func (p *Path) forwardPackets(readInterval time.Duration) error {
 	descriptor := int(p.tunnel.Fds[0].Fd())
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return err
-	}
-	buffer, readable := make([]byte, mtu), []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
 	for !p.isStopped.Load() {
 		p.mutex.Lock()
-		if readable[0].Revents != 0 {
-			p.readPackets(descriptor, buffer)
-		}
+		p.readPackets()
 		waitTime, err := p.writeDuePackets(descriptor)
 		p.mutex.Unlock()
-		if err == nil {
-			timeout := unix.NsecToTimespec(waitTime.Nanoseconds())
-			_, err = unix.Ppoll(readable, &timeout, nil)
-		}
-		if err != nil && !errors.Is(err, unix.EINTR) {
+		if err != nil {
 			return fmt.Errorf("path from %s to %s: %w", p.Source, p.Target, err)
+		}
+		if waitTime > 0 {
+			timeout := unix.NsecToTimespec(min(waitTime, readInterval).Nanoseconds())
+			_ = unix.Nanosleep(&timeout, nil) // After EINTR the loop computes the time again.
 		}
 	}
 	return nil
 }
 
-func (p *Path) readPackets(descriptor int, buffer []byte) {
+// readPackets gives the model every packet that has been sent. It requires mutex.
+func (p *Path) readPackets() {
 	const ipVersion, protocolOffset = 4, 9
-	for range maxBatchLength {
-		size, err := unix.Read(descriptor, buffer)
-		if err != nil { // The device's queue is empty.
-			return
-		}
-		if buffer[0]>>4 == ipVersion {
-			p.model.SendPacket(time.Now(), buffer[:size], buffer[protocolOffset] == unix.IPPROTO_UDP)
-		}
+	if p.isStopped.Load() {
+		return
 	}
+	p.capture.readPackets(func(packet []byte, sentAt time.Time) {
+		if packet[0]>>4 == ipVersion {
+			p.model.SendPacket(sentAt, packet, packet[protocolOffset] == unix.IPPROTO_UDP)
+		}
+	})
 }
 
 // writeDuePackets returns the time until the next packet is due.
@@ -125,7 +126,7 @@ func (p *Path) writeDuePackets(descriptor int) (time.Duration, error) {
 		}
 		lateness := time.Since(dueAt)
 		if lateness < 0 {
-			return min(-lateness, maxWaitTime), nil
+			return -lateness, nil
 		}
 		_ = p.lateness.RecordValue(min(lateness, maxLateness).Microseconds()) // It fails only out of range.
 		if _, err := unix.Write(descriptor, p.model.ReceivePacket()); err != nil {
@@ -139,6 +140,7 @@ func (p *Path) writeDuePackets(descriptor int) (time.Duration, error) {
 func (p *Path) SetConditions(conditions netfault.Conditions) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.readPackets()
 	p.model.Conditions = conditions
 }
 
@@ -146,6 +148,7 @@ func (p *Path) SetConditions(conditions netfault.Conditions) {
 func (p *Path) SetRoute(route netfault.Route) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.readPackets()
 	p.model.Route = route
 }
 
@@ -158,20 +161,20 @@ func (p *Path) GetDeliveredSize() int64 {
 
 // TakeStatistics returns the statistics since the previous call.
 func (p *Path) TakeStatistics() (Statistics, error) {
-	device, err := netlink.LinkByIndex(p.tunnel.Index)
-	if err != nil {
-		return Statistics{}, err
-	}
-	dropCount := device.Attrs().Statistics.TxDropped
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statistics := Statistics{Counters: p.model.Counters, Lateness: p.lateness, UnreadPackets: int64(dropCount - p.reportedDropCount)}
+	p.readPackets()
+	dropCount, err := p.capture.takeDropCount()
+	statistics := Statistics{Counters: p.model.Counters, Lateness: p.lateness, UnreadPackets: dropCount}
 	p.reportedSize += statistics.DeliveredBytes
-	p.model.Counters, p.lateness, p.reportedDropCount = netfault.Counters{}, newLatenessHistogram(), dropCount
-	return statistics, nil
+	p.model.Counters, p.lateness = netfault.Counters{}, newLatenessHistogram()
+	return statistics, err
 }
 
 func (p *Path) stopForwarding() error {
 	p.isStopped.Store(true)
-	return errors.Join(p.forwarding.Wait(), p.tunnel.Fds[0].Close())
+	forwardingError := p.forwarding.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return errors.Join(forwardingError, p.capture.closeRing(), p.tunnel.Fds[0].Close())
 }
