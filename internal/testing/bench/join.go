@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/testing/bench/workload"
 )
 
 // maxServingLag is how far behind the newest saved write a joiner may be to count as serving.
@@ -18,13 +20,13 @@ type Joiner struct {
 	// ServingAfter and CompleteAfter are measured from the request to start the process.
 	ServingAfter, CompleteAfter time.Duration
 
-	startedAt time.Time
+	startedAt time.Duration
 }
 
 // StartJoiner starts an empty replica in region, and returns once it is serving: it is within
 // maxServingLag of the newest saved write, and has answered a checked read of a random key.
 func (r *Run) StartJoiner(ctx context.Context, region string) (*Joiner, error) {
-	joiner := &Joiner{startedAt: time.Now()}
+	joiner := &Joiner{startedAt: workload.GetTime()}
 	joiner.RegionIndex = slices.Index(r.Topology.Regions, region)
 	var err error
 	if joiner.Endpoint, err = r.Cluster.AddReplica(ctx, region); err != nil {
@@ -52,7 +54,7 @@ func (r *Run) StartJoiner(ctx context.Context, region string) (*Joiner, error) {
 	if err != nil {
 		return nil, errors.Join(err, joiner.Client.Close())
 	}
-	joiner.ServingAfter = time.Since(joiner.startedAt)
+	joiner.ServingAfter = workload.GetTime() - joiner.startedAt
 	return joiner, nil
 }
 
@@ -79,7 +81,7 @@ func (j *Joiner) WaitUntilComplete(ctx context.Context) error {
 		}
 		return err
 	})
-	j.CompleteAfter = time.Since(j.startedAt)
+	j.CompleteAfter = workload.GetTime() - j.startedAt
 	if err == nil {
 		slog.Info("joined", "node", j.Name, "serving", j.ServingAfter, "complete", j.CompleteAfter)
 	}

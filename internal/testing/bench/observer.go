@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -56,6 +57,8 @@ type Observer struct {
 	peakExcess map[int]time.Duration
 	// windowExcess divides excess by excessWindow of the scheduled send, counted from measuredFrom.
 	windowExcess []Histogram
+	// samples has one write in writesPerSample.
+	samples []visibilitySample
 }
 
 // StartObserver watches gateway from its current cursor, and times the writes that are scheduled
@@ -141,6 +144,9 @@ func (o *Observer) recordLatency(write *workload.Write, visibleAt time.Duration)
 	}
 	excess := visibleAt - write.ScheduledAt - floors[write.RegionIndex][o.gateway.RegionIndex]
 	o.excess.Record(excess)
+	if write.ID%writesPerSample == 0 {
+		o.samples = append(o.samples, visibilitySample{write.ID, int32(min(excess.Microseconds(), math.MaxInt32))})
+	}
 	if outage != nil && outage.fault != "" {
 		o.faultSamples[outage] = append(o.faultSamples[outage], latencySample{visibleAt - excess, excess})
 	}

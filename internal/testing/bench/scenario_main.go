@@ -97,6 +97,7 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	run.addGroupFigures("joiner", fleet.observers)
 	observers = append(observers, fleet.observers...)
 	run.AddVisibilityFigures(observers)
+	run.addSlowestWritesTable(observers, load, fleet.joiners)
 	run.addMinuteFigures(observers, load.MeasuredFrom)
 	run.AddVisibilitySeries(observers, load, load.MeasuredFrom)
 	run.AddJoinFigures(fleet.joiners)
