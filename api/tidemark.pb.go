@@ -258,6 +258,63 @@ func (WriteCode) EnumDescriptor() ([]byte, []int) {
 	return file_api_tidemark_proto_rawDescGZIP(), []int{2}
 }
 
+type AgentState int32
+
+const (
+	AgentState_AGENT_STATE_UNSPECIFIED AgentState = 0
+	AgentState_AGENT_STATE_REGISTERED  AgentState = 1
+	// The row has expired, was removed or names another stream. The agent registers again.
+	AgentState_AGENT_STATE_LOST AgentState = 2
+	// The registration exceeds a limit, or the cluster has format version 3. The agent tries again later.
+	AgentState_AGENT_STATE_REFUSED      AgentState = 3
+	AgentState_AGENT_STATE_DEREGISTERED AgentState = 4
+)
+
+// Enum value maps for AgentState.
+var (
+	AgentState_name = map[int32]string{
+		0: "AGENT_STATE_UNSPECIFIED",
+		1: "AGENT_STATE_REGISTERED",
+		2: "AGENT_STATE_LOST",
+		3: "AGENT_STATE_REFUSED",
+		4: "AGENT_STATE_DEREGISTERED",
+	}
+	AgentState_value = map[string]int32{
+		"AGENT_STATE_UNSPECIFIED":  0,
+		"AGENT_STATE_REGISTERED":   1,
+		"AGENT_STATE_LOST":         2,
+		"AGENT_STATE_REFUSED":      3,
+		"AGENT_STATE_DEREGISTERED": 4,
+	}
+)
+
+func (x AgentState) Enum() *AgentState {
+	p := new(AgentState)
+	*p = x
+	return p
+}
+
+func (x AgentState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AgentState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tidemark_proto_enumTypes[3].Descriptor()
+}
+
+func (AgentState) Type() protoreflect.EnumType {
+	return &file_api_tidemark_proto_enumTypes[3]
+}
+
+func (x AgentState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AgentState.Descriptor instead.
+func (AgentState) EnumDescriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{3}
+}
+
 // Header says which state a response shows.
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1706,8 +1763,11 @@ type FleetOptions struct {
 	// NodeStatus.fleet_timeout_ms.
 	TimeoutMs uint64 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Lets the confirmation succeed although some nodes have expired. Set it only if you look at FleetConfirmation.expired_count.
-	// Otherwise an expired node makes the confirmation fail, without waiting for that node. The default is false, and over HTTP true.
+	// Otherwise an expired node makes the confirmation fail, without waiting for that node.
+	// The same holds for an expired agent that holds one of the keys.
 	AcceptExpired *bool `protobuf:"varint,3,opt,name=accept_expired,json=acceptExpired,proto3,oneof" json:"accept_expired,omitempty"`
+	// No agent counts. That suits a change of permissions, which the consumers of an agent do not enforce.
+	IgnoreAgents  bool `protobuf:"varint,4,opt,name=ignore_agents,json=ignoreAgents,proto3" json:"ignore_agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1823,13 @@ func (x *FleetOptions) GetAcceptExpired() bool {
 	return false
 }
 
+func (x *FleetOptions) GetIgnoreAgents() bool {
+	if x != nil {
+		return x.IgnoreAgents
+	}
+	return false
+}
+
 type WaitFleetRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cursor  uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1772,7 +1839,7 @@ type WaitFleetRequest struct {
 	// By default a confirmation also covers every write and permission change that
 	// was saved before the call. This omits the commit latency which that costs.
 	CursorOnly bool `protobuf:"varint,4,opt,name=cursor_only,json=cursorOnly,proto3" json:"cursor_only,omitempty"`
-	// If either is not empty, only the mirrors that hold one of these keys, or a key with one of these prefixes, count.
+	// If either is not empty, only the mirrors and agents that hold one of these keys, or a key with one of these prefixes, count.
 	// Every node counts in any case. Together they have at most 10,000 elements.
 	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	Prefixes      [][]byte `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
@@ -1871,7 +1938,13 @@ type FleetConfirmation struct {
 	// The names of up to 20 of those, the latest first.
 	Expired []string `protobuf:"bytes,8,rep,name=expired,proto3" json:"expired,omitempty"`
 	// The regions that have a node which has not confirmed, sorted by name.
-	Regions       []*RegionConfirmation `protobuf:"bytes,9,rep,name=regions,proto3" json:"regions,omitempty"`
+	Regions []*RegionConfirmation `protobuf:"bytes,9,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The number of agents that hold one of the keys, and the number of those whose consumers have activated cursor.
+	// The other agents also count as nodes do in unconfirmed, expired, expired_count and regions.
+	AgentCount          uint32 `protobuf:"varint,10,opt,name=agent_count,json=agentCount,proto3" json:"agent_count,omitempty"`
+	ConfirmedAgentCount uint32 `protobuf:"varint,11,opt,name=confirmed_agent_count,json=confirmedAgentCount,proto3" json:"confirmed_agent_count,omitempty"`
+	// Up to 100 of those other agents: first those that reject the change, then those that lag, then the expired ones.
+	Agents        []*AgentConfirmation `protobuf:"bytes,12,rep,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +2042,98 @@ func (x *FleetConfirmation) GetRegions() []*RegionConfirmation {
 	return nil
 }
 
+func (x *FleetConfirmation) GetAgentCount() uint32 {
+	if x != nil {
+		return x.AgentCount
+	}
+	return 0
+}
+
+func (x *FleetConfirmation) GetConfirmedAgentCount() uint32 {
+	if x != nil {
+		return x.ConfirmedAgentCount
+	}
+	return 0
+}
+
+func (x *FleetConfirmation) GetAgents() []*AgentConfirmation {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+// AgentConfirmation says why an agent has not confirmed.
+type AgentConfirmation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// "rejecting", "lagging", "silent" or "expired".
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// For people. It has the agent's own text only if the caller may read all prefixes of that agent.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentConfirmation) Reset() {
+	*x = AgentConfirmation{}
+	mi := &file_api_tidemark_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentConfirmation) ProtoMessage() {}
+
+func (x *AgentConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentConfirmation.ProtoReflect.Descriptor instead.
+func (*AgentConfirmation) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AgentConfirmation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AgentConfirmation) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AgentConfirmation) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *AgentConfirmation) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // RegionConfirmation counts the nodes of one region that have not confirmed.
 type RegionConfirmation struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1982,7 +2147,7 @@ type RegionConfirmation struct {
 
 func (x *RegionConfirmation) Reset() {
 	*x = RegionConfirmation{}
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2159,7 @@ func (x *RegionConfirmation) String() string {
 func (*RegionConfirmation) ProtoMessage() {}
 
 func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[23]
+	mi := &file_api_tidemark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2172,7 @@ func (x *RegionConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionConfirmation.ProtoReflect.Descriptor instead.
 func (*RegionConfirmation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegionConfirmation) GetRegion() string {
@@ -2050,7 +2215,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2227,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[24]
+	mi := &file_api_tidemark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2240,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupRequest) GetOptions() *ReadOptions {
@@ -2109,7 +2274,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2286,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[25]
+	mi := &file_api_tidemark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2299,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupResponse) GetHeader() *Header {
@@ -2182,7 +2347,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2359,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[26]
+	mi := &file_api_tidemark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2372,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupRecord) GetKey() []byte {
@@ -2276,7 +2441,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2453,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[27]
+	mi := &file_api_tidemark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2466,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupEnd) GetRecordCount() uint64 {
@@ -2356,7 +2521,7 @@ type GetClusterStateRequest struct {
 
 func (x *GetClusterStateRequest) Reset() {
 	*x = GetClusterStateRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2533,7 @@ func (x *GetClusterStateRequest) String() string {
 func (*GetClusterStateRequest) ProtoMessage() {}
 
 func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[28]
+	mi := &file_api_tidemark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2546,7 @@ func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
@@ -2406,7 +2571,7 @@ type GetClusterStateResponse struct {
 
 func (x *GetClusterStateResponse) Reset() {
 	*x = GetClusterStateResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2583,7 @@ func (x *GetClusterStateResponse) String() string {
 func (*GetClusterStateResponse) ProtoMessage() {}
 
 func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2596,7 @@ func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetClusterStateResponse) GetHeader() *Header {
@@ -2472,7 +2637,7 @@ type ExportRequestIDsRequest struct {
 
 func (x *ExportRequestIDsRequest) Reset() {
 	*x = ExportRequestIDsRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2649,7 @@ func (x *ExportRequestIDsRequest) String() string {
 func (*ExportRequestIDsRequest) ProtoMessage() {}
 
 func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2662,7 @@ func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequestIDsRequest) GetOptions() *ReadOptions {
@@ -2519,7 +2684,7 @@ type ExportRequestIDsResponse struct {
 
 func (x *ExportRequestIDsResponse) Reset() {
 	*x = ExportRequestIDsResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2696,7 @@ func (x *ExportRequestIDsResponse) String() string {
 func (*ExportRequestIDsResponse) ProtoMessage() {}
 
 func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2709,7 @@ func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportRequestIDsResponse) GetChunk() []byte {
@@ -2578,7 +2743,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2755,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2768,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2660,7 +2825,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2837,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2850,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2721,7 +2886,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2898,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2911,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2781,7 +2946,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2958,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2971,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -2841,7 +3006,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3018,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3031,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -2911,7 +3076,7 @@ type PrefixState struct {
 
 func (x *PrefixState) Reset() {
 	*x = PrefixState{}
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3088,7 @@ func (x *PrefixState) String() string {
 func (*PrefixState) ProtoMessage() {}
 
 func (x *PrefixState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3101,7 @@ func (x *PrefixState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixState.ProtoReflect.Descriptor instead.
 func (*PrefixState) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PrefixState) GetPrefix() []byte {
@@ -2973,7 +3138,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3150,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3163,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -3039,7 +3204,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3216,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3229,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -3128,7 +3293,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3305,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3318,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -3220,7 +3385,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3397,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3410,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
 }
 
 type NodeStatus struct {
@@ -3304,7 +3469,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3481,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3494,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3531,7 +3696,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3708,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3721,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -3612,7 +3777,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3789,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3802,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -3688,7 +3853,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3865,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3878,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Event) GetKey() []byte {
@@ -3773,7 +3938,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3950,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3963,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -3846,7 +4011,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4023,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4036,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -3929,7 +4094,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4106,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4119,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -3983,7 +4148,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4160,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4173,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -4036,7 +4201,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4213,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4226,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -4122,14 +4287,16 @@ type SubscribeRequest struct {
 	Digest *MirrorDigest `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Says that no read will use a lease of this stream again. Set it only after that is true. The node then ends the stream.
 	// Without it the node counts the lease until it ends, whatever happens to the stream, and confirmations wait for that.
-	Surrender     bool `protobuf:"varint,5,opt,name=surrender,proto3" json:"surrender,omitempty"`
+	Surrender bool `protobuf:"varint,5,opt,name=surrender,proto3" json:"surrender,omitempty"`
+	// Only for an agent, and only after the stream's first commit. Once it is set, set it in each later heartbeat too.
+	Agent         *AgentReport `protobuf:"bytes,6,opt,name=agent,proto3" json:"agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4308,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4321,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4192,6 +4359,266 @@ func (x *SubscribeRequest) GetSurrender() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetAgent() *AgentReport {
+	if x != nil {
+		return x.Agent
+	}
+	return nil
+}
+
+// AgentReport comes from a mirror that passes its records on to consumers which cannot check a lease.
+// Such a mirror has a row in the journal, and confirmations wait until its consumers have activated a change.
+type AgentReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks the node to make the agent's row name this stream. It answers with an AgentStatus.
+	Registration *AgentRegistration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Every consumer enforces the records of this position or of a later one, and never goes back. Absent if that holds for no position.
+	Activated *MirrorPosition `protobuf:"bytes,2,opt,name=activated,proto3" json:"activated,omitempty"`
+	// The index of the latest state that a consumer has rejected, or 0. Confirmations do not wait for the agent until its keys change again.
+	RejectedIndex uint64 `protobuf:"varint,3,opt,name=rejected_index,json=rejectedIndex,proto3" json:"rejected_index,omitempty"`
+	// Why a later state than activated is not active, for people. The node keeps its first 300 bytes.
+	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Asks the node to remove the row, because no consumer enforces anything any longer. The row must name this stream.
+	Deregister bool `protobuf:"varint,5,opt,name=deregister,proto3" json:"deregister,omitempty"`
+	// If set, the row keeps this number of consumers, so that a later process of the agent knows how many to wait for.
+	ConsumerCount *uint32 `protobuf:"varint,6,opt,name=consumer_count,json=consumerCount,proto3,oneof" json:"consumer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentReport) Reset() {
+	*x = AgentReport{}
+	mi := &file_api_tidemark_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentReport) ProtoMessage() {}
+
+func (x *AgentReport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
+func (*AgentReport) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *AgentReport) GetRegistration() *AgentRegistration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *AgentReport) GetActivated() *MirrorPosition {
+	if x != nil {
+		return x.Activated
+	}
+	return nil
+}
+
+func (x *AgentReport) GetRejectedIndex() uint64 {
+	if x != nil {
+		return x.RejectedIndex
+	}
+	return 0
+}
+
+func (x *AgentReport) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *AgentReport) GetDeregister() bool {
+	if x != nil {
+		return x.Deregister
+	}
+	return false
+}
+
+func (x *AgentReport) GetConsumerCount() uint32 {
+	if x != nil && x.ConsumerCount != nil {
+		return *x.ConsumerCount
+	}
+	return 0
+}
+
+type AgentRegistration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 255 bytes without control characters. The name in the caller's certificate, name and directory_id identify the row.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The same after a restart with the same consumers, and different for any other agent of that name.
+	DirectoryId uint64 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// Random for each start, and not 0.
+	ProcessId uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Greater than that of each earlier registration of the process, on any stream, and so at least 1.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRegistration) Reset() {
+	*x = AgentRegistration{}
+	mi := &file_api_tidemark_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRegistration) ProtoMessage() {}
+
+func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRegistration.ProtoReflect.Descriptor instead.
+func (*AgentRegistration) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *AgentRegistration) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AgentRegistration) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *AgentRegistration) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *AgentRegistration) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// AgentStatus is the state of the latest registration of a stream.
+type AgentStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	State    AgentState             `protobuf:"varint,2,opt,name=state,proto3,enum=tidemark.v1.AgentState" json:"state,omitempty"`
+	// With AGENT_STATE_REGISTERED: the agent must not begin to deliver from a commit with a lower index.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// With AGENT_STATE_LOST, the process that has taken the row, or 0.
+	OtherProcessId uint64 `protobuf:"fixed64,4,opt,name=other_process_id,json=otherProcessId,proto3" json:"other_process_id,omitempty"`
+	// With AGENT_STATE_REFUSED, why.
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With AGENT_STATE_REGISTERED, the number in the row. The node sends the status again when that changes.
+	ConsumerCount uint32 `protobuf:"varint,6,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentStatus) Reset() {
+	*x = AgentStatus{}
+	mi := &file_api_tidemark_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentStatus) ProtoMessage() {}
+
+func (x *AgentStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
+func (*AgentStatus) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *AgentStatus) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetState() AgentState {
+	if x != nil {
+		return x.State
+	}
+	return AgentState_AGENT_STATE_UNSPECIFIED
+}
+
+func (x *AgentStatus) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetOtherProcessId() uint64 {
+	if x != nil {
+		return x.OtherProcessId
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AgentStatus) GetConsumerCount() uint32 {
+	if x != nil {
+		return x.ConsumerCount
+	}
+	return 0
+}
+
 type SubscribeStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 5,000 prefixes, of at most 1 MiB together. They may overlap, and an empty one selects every key.
@@ -4213,7 +4640,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4652,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4665,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -4302,7 +4729,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4741,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4754,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -4356,7 +4783,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4795,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4808,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -4436,14 +4863,16 @@ type SubscribeResponse struct {
 	NodeAddresses []string `protobuf:"bytes,11,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	// Beside denial: a batch that has the withdrawal. Pass at least this index in SubscribeStart.position, so
 	// that a node which still has the grant does not accept the mirror.
-	DenialIndex   uint64 `protobuf:"varint,12,opt,name=denial_index,json=denialIndex,proto3" json:"denial_index,omitempty"`
+	DenialIndex uint64 `protobuf:"varint,12,opt,name=denial_index,json=denialIndex,proto3" json:"denial_index,omitempty"`
+	// Only after an AgentReport with a registration.
+	AgentStatus   *AgentStatus `protobuf:"bytes,13,opt,name=agent_status,json=agentStatus,proto3" json:"agent_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4884,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4897,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -4555,6 +4984,13 @@ func (x *SubscribeResponse) GetDenialIndex() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetAgentStatus() *AgentStatus {
+	if x != nil {
+		return x.AgentStatus
+	}
+	return nil
+}
+
 type SnapshotStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These go into the next SubscribeStart, once the snapshot is committed.
@@ -4568,7 +5004,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +5016,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +5029,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -4647,7 +5083,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +5095,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +5108,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -4770,7 +5206,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +5218,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +5231,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -4816,7 +5252,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +5264,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +5277,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -4884,7 +5320,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +5332,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +5345,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -5076,12 +5512,13 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12retry_after_cursor\x18\x04 \x01(\x04R\x10retryAfterCursor\x128\n" +
 	"\n" +
 	"wait_fleet\x18\x05 \x01(\v2\x19.tidemark.v1.FleetOptionsR\twaitFleet\x12.\n" +
-	"\x13first_attempt_epoch\x18\x06 \x01(\x04R\x11firstAttemptEpoch\"\x86\x01\n" +
+	"\x13first_attempt_epoch\x18\x06 \x01(\x04R\x11firstAttemptEpoch\"\xab\x01\n" +
 	"\fFleetOptions\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12*\n" +
-	"\x0eaccept_expired\x18\x03 \x01(\bH\x00R\racceptExpired\x88\x01\x01B\x11\n" +
+	"\x0eaccept_expired\x18\x03 \x01(\bH\x00R\racceptExpired\x88\x01\x01\x12#\n" +
+	"\rignore_agents\x18\x04 \x01(\bR\fignoreAgentsB\x11\n" +
 	"\x0f_accept_expired\"\xcf\x01\n" +
 	"\x10WaitFleetRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x123\n" +
@@ -5091,7 +5528,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\vcursor_only\x18\x04 \x01(\bR\n" +
 	"cursorOnly\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\fR\bprefixes\"\xbe\x02\n" +
+	"\bprefixes\x18\x06 \x03(\fR\bprefixes\"\xcb\x03\n" +
 	"\x11FleetConfirmation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12'\n" +
@@ -5101,7 +5538,17 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12#\n" +
 	"\rexpired_count\x18\a \x01(\x04R\fexpiredCount\x12\x18\n" +
 	"\aexpired\x18\b \x03(\tR\aexpired\x129\n" +
-	"\aregions\x18\t \x03(\v2\x1f.tidemark.v1.RegionConfirmationR\aregions\"\xa1\x01\n" +
+	"\aregions\x18\t \x03(\v2\x1f.tidemark.v1.RegionConfirmationR\aregions\x12\x1f\n" +
+	"\vagent_count\x18\n" +
+	" \x01(\rR\n" +
+	"agentCount\x122\n" +
+	"\x15confirmed_agent_count\x18\v \x01(\rR\x13confirmedAgentCount\x126\n" +
+	"\x06agents\x18\f \x03(\v2\x1e.tidemark.v1.AgentConfirmationR\x06agents\"m\n" +
+	"\x11AgentConfirmation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa1\x01\n" +
 	"\x12RegionConfirmation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ffenced_count\x18\x02 \x01(\x04R\vfencedCount\x12#\n" +
@@ -5279,14 +5726,38 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x8c\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xbc\x02\n" +
 	"\x10SubscribeRequest\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tidemark.v1.SubscribeStartR\x05start\x12*\n" +
 	"\x0eheartbeat_time\x18\x02 \x01(\x04H\x00R\rheartbeatTime\x88\x01\x01\x125\n" +
 	"\aapplied\x18\x03 \x01(\v2\x1b.tidemark.v1.MirrorPositionR\aapplied\x121\n" +
 	"\x06digest\x18\x04 \x01(\v2\x19.tidemark.v1.MirrorDigestR\x06digest\x12\x1c\n" +
-	"\tsurrender\x18\x05 \x01(\bR\tsurrenderB\x11\n" +
-	"\x0f_heartbeat_time\"\x8a\x02\n" +
+	"\tsurrender\x18\x05 \x01(\bR\tsurrender\x12.\n" +
+	"\x05agent\x18\x06 \x01(\v2\x18.tidemark.v1.AgentReportR\x05agentB\x11\n" +
+	"\x0f_heartbeat_time\"\xac\x02\n" +
+	"\vAgentReport\x12B\n" +
+	"\fregistration\x18\x01 \x01(\v2\x1e.tidemark.v1.AgentRegistrationR\fregistration\x129\n" +
+	"\tactivated\x18\x02 \x01(\v2\x1b.tidemark.v1.MirrorPositionR\tactivated\x12%\n" +
+	"\x0erejected_index\x18\x03 \x01(\x04R\rrejectedIndex\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x1e\n" +
+	"\n" +
+	"deregister\x18\x05 \x01(\bR\n" +
+	"deregister\x12*\n" +
+	"\x0econsumer_count\x18\x06 \x01(\rH\x00R\rconsumerCount\x88\x01\x01B\x11\n" +
+	"\x0f_consumer_count\"\x85\x01\n" +
+	"\x11AgentRegistration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd7\x01\n" +
+	"\vAgentStatus\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.tidemark.v1.AgentStateR\x05state\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
+	"\x10other_process_id\x18\x04 \x01(\x06R\x0eotherProcessId\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12%\n" +
+	"\x0econsumer_count\x18\x06 \x01(\rR\rconsumerCount\"\x8a\x02\n" +
 	"\x0eSubscribeStart\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
@@ -5304,7 +5775,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"M\n" +
 	"\fMirrorDigest\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\x96\x04\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xd3\x04\n" +
 	"\x11SubscribeResponse\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.tidemark.v1.SnapshotStartR\bsnapshot\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.tidemark.v1.MirrorRecordR\arecords\x121\n" +
@@ -5319,7 +5790,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06denial\x18\n" +
 	" \x01(\tR\x06denial\x12%\n" +
 	"\x0enode_addresses\x18\v \x03(\tR\rnodeAddresses\x12!\n" +
-	"\fdenial_index\x18\f \x01(\x04R\vdenialIndex\"j\n" +
+	"\fdenial_index\x18\f \x01(\x04R\vdenialIndex\x12;\n" +
+	"\fagent_status\x18\r \x01(\v2\x18.tidemark.v1.AgentStatusR\vagentStatus\"j\n" +
 	"\rSnapshotStart\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -5388,7 +5860,14 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x18WRITE_CODE_RESULT_MISSED\x10\v\x12\x1a\n" +
 	"\x16WRITE_CODE_NOT_INTEGER\x10\f\x12\x17\n" +
 	"\x13WRITE_CODE_OVERFLOW\x10\r\x12\x1e\n" +
-	"\x1aWRITE_CODE_SCHEMA_VIOLATED\x10\x0e2\xb6\f\n" +
+	"\x1aWRITE_CODE_SCHEMA_VIOLATED\x10\x0e*\x92\x01\n" +
+	"\n" +
+	"AgentState\x12\x1b\n" +
+	"\x17AGENT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16AGENT_STATE_REGISTERED\x10\x01\x12\x14\n" +
+	"\x10AGENT_STATE_LOST\x10\x02\x12\x17\n" +
+	"\x13AGENT_STATE_REFUSED\x10\x03\x12\x1c\n" +
+	"\x18AGENT_STATE_DEREGISTERED\x10\x042\xb6\f\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -5426,188 +5905,199 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 	return file_api_tidemark_proto_rawDescData
 }
 
-var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),                // 0: tidemark.v1.OperationType
 	(Outcome)(0),                      // 1: tidemark.v1.Outcome
 	(WriteCode)(0),                    // 2: tidemark.v1.WriteCode
-	(*Header)(nil),                    // 3: tidemark.v1.Header
-	(*Record)(nil),                    // 4: tidemark.v1.Record
-	(*ReadOptions)(nil),               // 5: tidemark.v1.ReadOptions
-	(*GetRequest)(nil),                // 6: tidemark.v1.GetRequest
-	(*GetResponse)(nil),               // 7: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),           // 8: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),          // 9: tidemark.v1.MultiGetResponse
-	(*ListRequest)(nil),               // 10: tidemark.v1.ListRequest
-	(*ListResponse)(nil),              // 11: tidemark.v1.ListResponse
-	(*ListHistoryRequest)(nil),        // 12: tidemark.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),       // 13: tidemark.v1.ListHistoryResponse
-	(*PlanRevertRequest)(nil),         // 14: tidemark.v1.PlanRevertRequest
-	(*PlanRevertResponse)(nil),        // 15: tidemark.v1.PlanRevertResponse
-	(*ListRevertChangesRequest)(nil),  // 16: tidemark.v1.ListRevertChangesRequest
-	(*ListRevertChangesResponse)(nil), // 17: tidemark.v1.ListRevertChangesResponse
-	(*RevertChange)(nil),              // 18: tidemark.v1.RevertChange
-	(*ListSchemasRequest)(nil),        // 19: tidemark.v1.ListSchemasRequest
-	(*ListSchemasResponse)(nil),       // 20: tidemark.v1.ListSchemasResponse
-	(*Schema)(nil),                    // 21: tidemark.v1.Schema
-	(*WriteOptions)(nil),              // 22: tidemark.v1.WriteOptions
-	(*FleetOptions)(nil),              // 23: tidemark.v1.FleetOptions
-	(*WaitFleetRequest)(nil),          // 24: tidemark.v1.WaitFleetRequest
-	(*FleetConfirmation)(nil),         // 25: tidemark.v1.FleetConfirmation
-	(*RegionConfirmation)(nil),        // 26: tidemark.v1.RegionConfirmation
-	(*BackupRequest)(nil),             // 27: tidemark.v1.BackupRequest
-	(*BackupResponse)(nil),            // 28: tidemark.v1.BackupResponse
-	(*BackupRecord)(nil),              // 29: tidemark.v1.BackupRecord
-	(*BackupEnd)(nil),                 // 30: tidemark.v1.BackupEnd
-	(*GetClusterStateRequest)(nil),    // 31: tidemark.v1.GetClusterStateRequest
-	(*GetClusterStateResponse)(nil),   // 32: tidemark.v1.GetClusterStateResponse
-	(*ExportRequestIDsRequest)(nil),   // 33: tidemark.v1.ExportRequestIDsRequest
-	(*ExportRequestIDsResponse)(nil),  // 34: tidemark.v1.ExportRequestIDsResponse
-	(*PutRequest)(nil),                // 35: tidemark.v1.PutRequest
-	(*IncrementRequest)(nil),          // 36: tidemark.v1.IncrementRequest
-	(*DeleteRequest)(nil),             // 37: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),       // 38: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),           // 39: tidemark.v1.TransactRequest
-	(*PrefixState)(nil),               // 40: tidemark.v1.PrefixState
-	(*Condition)(nil),                 // 41: tidemark.v1.Condition
-	(*Operation)(nil),                 // 42: tidemark.v1.Operation
-	(*WriteResponse)(nil),             // 43: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),          // 44: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),                // 45: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),              // 46: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 47: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 48: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 49: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 50: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 51: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 52: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 53: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 54: tidemark.v1.SubscribeRequest
-	(*SubscribeStart)(nil),            // 55: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 56: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 57: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 58: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 59: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 60: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 61: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 62: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 63: tidemark.v1.Renewal
-	(*timestamppb.Timestamp)(nil),     // 64: google.protobuf.Timestamp
+	(AgentState)(0),                   // 3: tidemark.v1.AgentState
+	(*Header)(nil),                    // 4: tidemark.v1.Header
+	(*Record)(nil),                    // 5: tidemark.v1.Record
+	(*ReadOptions)(nil),               // 6: tidemark.v1.ReadOptions
+	(*GetRequest)(nil),                // 7: tidemark.v1.GetRequest
+	(*GetResponse)(nil),               // 8: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),           // 9: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),          // 10: tidemark.v1.MultiGetResponse
+	(*ListRequest)(nil),               // 11: tidemark.v1.ListRequest
+	(*ListResponse)(nil),              // 12: tidemark.v1.ListResponse
+	(*ListHistoryRequest)(nil),        // 13: tidemark.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),       // 14: tidemark.v1.ListHistoryResponse
+	(*PlanRevertRequest)(nil),         // 15: tidemark.v1.PlanRevertRequest
+	(*PlanRevertResponse)(nil),        // 16: tidemark.v1.PlanRevertResponse
+	(*ListRevertChangesRequest)(nil),  // 17: tidemark.v1.ListRevertChangesRequest
+	(*ListRevertChangesResponse)(nil), // 18: tidemark.v1.ListRevertChangesResponse
+	(*RevertChange)(nil),              // 19: tidemark.v1.RevertChange
+	(*ListSchemasRequest)(nil),        // 20: tidemark.v1.ListSchemasRequest
+	(*ListSchemasResponse)(nil),       // 21: tidemark.v1.ListSchemasResponse
+	(*Schema)(nil),                    // 22: tidemark.v1.Schema
+	(*WriteOptions)(nil),              // 23: tidemark.v1.WriteOptions
+	(*FleetOptions)(nil),              // 24: tidemark.v1.FleetOptions
+	(*WaitFleetRequest)(nil),          // 25: tidemark.v1.WaitFleetRequest
+	(*FleetConfirmation)(nil),         // 26: tidemark.v1.FleetConfirmation
+	(*AgentConfirmation)(nil),         // 27: tidemark.v1.AgentConfirmation
+	(*RegionConfirmation)(nil),        // 28: tidemark.v1.RegionConfirmation
+	(*BackupRequest)(nil),             // 29: tidemark.v1.BackupRequest
+	(*BackupResponse)(nil),            // 30: tidemark.v1.BackupResponse
+	(*BackupRecord)(nil),              // 31: tidemark.v1.BackupRecord
+	(*BackupEnd)(nil),                 // 32: tidemark.v1.BackupEnd
+	(*GetClusterStateRequest)(nil),    // 33: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil),   // 34: tidemark.v1.GetClusterStateResponse
+	(*ExportRequestIDsRequest)(nil),   // 35: tidemark.v1.ExportRequestIDsRequest
+	(*ExportRequestIDsResponse)(nil),  // 36: tidemark.v1.ExportRequestIDsResponse
+	(*PutRequest)(nil),                // 37: tidemark.v1.PutRequest
+	(*IncrementRequest)(nil),          // 38: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),             // 39: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),       // 40: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),           // 41: tidemark.v1.TransactRequest
+	(*PrefixState)(nil),               // 42: tidemark.v1.PrefixState
+	(*Condition)(nil),                 // 43: tidemark.v1.Condition
+	(*Operation)(nil),                 // 44: tidemark.v1.Operation
+	(*WriteResponse)(nil),             // 45: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),          // 46: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),                // 47: tidemark.v1.NodeStatus
+	(*WatchRequest)(nil),              // 48: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 49: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 50: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 51: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 52: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 53: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 54: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 55: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 56: tidemark.v1.SubscribeRequest
+	(*AgentReport)(nil),               // 57: tidemark.v1.AgentReport
+	(*AgentRegistration)(nil),         // 58: tidemark.v1.AgentRegistration
+	(*AgentStatus)(nil),               // 59: tidemark.v1.AgentStatus
+	(*SubscribeStart)(nil),            // 60: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 61: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 62: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 63: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 64: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 65: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 66: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 67: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 68: tidemark.v1.Renewal
+	(*timestamppb.Timestamp)(nil),     // 69: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
-	5,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 1: tidemark.v1.GetResponse.header:type_name -> tidemark.v1.Header
-	4,  // 2: tidemark.v1.GetResponse.record:type_name -> tidemark.v1.Record
-	5,  // 3: tidemark.v1.MultiGetRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 4: tidemark.v1.MultiGetResponse.header:type_name -> tidemark.v1.Header
-	4,  // 5: tidemark.v1.MultiGetResponse.records:type_name -> tidemark.v1.Record
-	5,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
-	4,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	64, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	64, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	48, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
-	3,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
-	39, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
-	5,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 17: tidemark.v1.ListRevertChangesResponse.header:type_name -> tidemark.v1.Header
-	18, // 18: tidemark.v1.ListRevertChangesResponse.changes:type_name -> tidemark.v1.RevertChange
-	5,  // 19: tidemark.v1.ListSchemasRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 20: tidemark.v1.ListSchemasResponse.header:type_name -> tidemark.v1.Header
-	21, // 21: tidemark.v1.ListSchemasResponse.schemas:type_name -> tidemark.v1.Schema
-	23, // 22: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
-	23, // 23: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
-	26, // 24: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
-	5,  // 25: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 26: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
-	29, // 27: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
-	29, // 28: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
-	30, // 29: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
-	5,  // 30: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 31: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
-	5,  // 32: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
-	22, // 33: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	22, // 34: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	22, // 35: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	22, // 36: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	41, // 37: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	42, // 38: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	22, // 39: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	40, // 40: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 41: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 42: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 43: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	25, // 44: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	3,  // 45: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	48, // 46: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	64, // 47: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	5,  // 48: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	3,  // 49: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	51, // 50: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	39, // 51: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	3,  // 52: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	43, // 53: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	55, // 54: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	56, // 55: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	57, // 56: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	56, // 57: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	59, // 58: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	60, // 59: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	57, // 60: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	61, // 61: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	56, // 62: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	63, // 63: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	62, // 64: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	6,  // 65: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	8,  // 66: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	10, // 67: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	12, // 68: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	14, // 69: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	16, // 70: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
-	19, // 71: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
-	35, // 72: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	36, // 73: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	37, // 74: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	38, // 75: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	39, // 76: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	24, // 77: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	27, // 78: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	31, // 79: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	33, // 80: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	44, // 81: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	46, // 82: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	54, // 83: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	49, // 84: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	52, // 85: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	7,  // 86: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	9,  // 87: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	11, // 88: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	13, // 89: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	15, // 90: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	17, // 91: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
-	20, // 92: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
-	43, // 93: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	43, // 94: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	43, // 95: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	43, // 96: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	43, // 97: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	25, // 98: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	28, // 99: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	32, // 100: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	34, // 101: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	45, // 102: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	47, // 103: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	58, // 104: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	50, // 105: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	53, // 106: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	86, // [86:107] is the sub-list for method output_type
-	65, // [65:86] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	6,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 1: tidemark.v1.GetResponse.header:type_name -> tidemark.v1.Header
+	5,  // 2: tidemark.v1.GetResponse.record:type_name -> tidemark.v1.Record
+	6,  // 3: tidemark.v1.MultiGetRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 4: tidemark.v1.MultiGetResponse.header:type_name -> tidemark.v1.Header
+	5,  // 5: tidemark.v1.MultiGetResponse.records:type_name -> tidemark.v1.Record
+	6,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
+	5,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
+	69, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	69, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	6,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
+	50, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	4,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
+	41, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
+	6,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 17: tidemark.v1.ListRevertChangesResponse.header:type_name -> tidemark.v1.Header
+	19, // 18: tidemark.v1.ListRevertChangesResponse.changes:type_name -> tidemark.v1.RevertChange
+	6,  // 19: tidemark.v1.ListSchemasRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 20: tidemark.v1.ListSchemasResponse.header:type_name -> tidemark.v1.Header
+	22, // 21: tidemark.v1.ListSchemasResponse.schemas:type_name -> tidemark.v1.Schema
+	24, // 22: tidemark.v1.WriteOptions.wait_fleet:type_name -> tidemark.v1.FleetOptions
+	24, // 23: tidemark.v1.WaitFleetRequest.options:type_name -> tidemark.v1.FleetOptions
+	28, // 24: tidemark.v1.FleetConfirmation.regions:type_name -> tidemark.v1.RegionConfirmation
+	27, // 25: tidemark.v1.FleetConfirmation.agents:type_name -> tidemark.v1.AgentConfirmation
+	6,  // 26: tidemark.v1.BackupRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 27: tidemark.v1.BackupResponse.header:type_name -> tidemark.v1.Header
+	31, // 28: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
+	31, // 29: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
+	32, // 30: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
+	6,  // 31: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 32: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	6,  // 33: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
+	23, // 34: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 35: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 36: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 37: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	43, // 38: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	44, // 39: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	23, // 40: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	42, // 41: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 42: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 43: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 44: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	26, // 45: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	4,  // 46: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	50, // 47: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	69, // 48: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 49: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 50: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	53, // 51: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	41, // 52: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	4,  // 53: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	45, // 54: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	60, // 55: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	61, // 56: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	62, // 57: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	57, // 58: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
+	58, // 59: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
+	61, // 60: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
+	3,  // 61: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
+	61, // 62: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	64, // 63: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	65, // 64: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	62, // 65: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	66, // 66: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	61, // 67: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	68, // 68: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	59, // 69: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
+	67, // 70: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	7,  // 71: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	9,  // 72: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	11, // 73: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	13, // 74: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	15, // 75: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	17, // 76: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	20, // 77: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
+	37, // 78: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	38, // 79: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	39, // 80: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	40, // 81: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	41, // 82: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	25, // 83: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	29, // 84: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	33, // 85: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	35, // 86: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	46, // 87: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	48, // 88: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	56, // 89: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	51, // 90: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	54, // 91: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	8,  // 92: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	10, // 93: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	12, // 94: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	14, // 95: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	16, // 96: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	18, // 97: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	21, // 98: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
+	45, // 99: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	45, // 100: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	45, // 101: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	45, // 102: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	45, // 103: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	26, // 104: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	30, // 105: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	34, // 106: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	36, // 107: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	47, // 108: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	49, // 109: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	63, // 110: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	52, // 111: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	55, // 112: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	92, // [92:113] is the sub-list for method output_type
+	71, // [71:92] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -5617,22 +6107,23 @@ func file_api_tidemark_proto_init() {
 	}
 	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[32].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[60].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[46].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   61,
+			NumEnums:      4,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,7 +44,10 @@ type Options struct {
 	ClusterID string
 	// AcceptExpired lets a confirmation succeed although some nodes are expired, and may still serve the earlier
 	// state. Set it only if you read Confirmation.ExpiredCount. By default such a confirmation fails with ErrUnconfirmed.
+	// The same holds for expired agents.
 	AcceptExpired bool
+	// IgnoreAgents leaves all agents out of confirmations. That suits a change of permissions, which their consumers do not enforce.
+	IgnoreAgents bool
 }
 
 // Client is a connection to a Tidemark cluster. It is safe for concurrent use.

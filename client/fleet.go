@@ -29,8 +29,19 @@ type Confirmation struct {
 	Expired []string
 	// Regions counts every node that has not confirmed. It is sorted by region.
 	Regions []RegionConfirmation
+	// AgentCount agents hold one of the keys, and the consumers of ConfirmedAgentCount have activated Cursor.
+	// The others also count as nodes do in Unconfirmed, ExpiredCount, Expired and Regions. Agents explains up to 100 of them.
+	AgentCount, ConfirmedAgentCount int
+	Agents                          []AgentConfirmation
 	// Values is Result.Values after TransactAndWaitFleet.
 	Values []int64
+}
+
+// AgentConfirmation says why an agent has not confirmed.
+type AgentConfirmation struct {
+	Name, Region string
+	// State is "rejecting", "lagging", "silent" or "expired".
+	State, Reason string
 }
 
 // RegionConfirmation counts the nodes of one region that have not confirmed.
@@ -40,8 +51,8 @@ type RegionConfirmation struct {
 }
 
 // WaitFleet returns nil once no node, and no mirror with a lease, can answer a read from before cursor, or without a
-// write or permission change that was saved before the call. If regions are given, only their nodes count.
-// An expired node is an error as soon as the others have answered, except with Options.AcceptExpired.
+// write or permission change that was saved before the call, and the consumers of every agent have activated it. If regions are given, only their nodes count.
+// An expired node or agent is an error as soon as the others have answered, except with Options.AcceptExpired.
 //
 // Shortly before the deadline of ctx it returns ErrUnconfirmed, together with the names of the nodes in
 // doubt. Without a deadline, the node waits for as long as a silent member can take to expire, and at least 15 s.
@@ -49,7 +60,7 @@ func (c *Client) WaitFleet(ctx context.Context, cursor uint64, regions ...string
 	return c.WaitFleetForPrefixes(ctx, cursor, nil, regions...)
 }
 
-// WaitFleetForPrefixes is WaitFleet, but covers only the mirrors' keys with one of prefixes, if there is any. Every node counts in any case.
+// WaitFleetForPrefixes is WaitFleet, but covers only the mirrors' and agents' keys with one of prefixes, if there is any. Every node counts in any case.
 func (c *Client) WaitFleetForPrefixes(ctx context.Context, cursor uint64, prefixes []string, regions ...string) (Confirmation, error) {
 	request := &api.WaitFleetRequest{Cursor: cursor, Options: c.newFleetOptions(regions)}
 	for _, prefix := range prefixes {
@@ -59,11 +70,11 @@ func (c *Client) WaitFleetForPrefixes(ctx context.Context, cursor uint64, prefix
 }
 
 func (c *Client) newFleetOptions(regions []string) *api.FleetOptions {
-	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(c.options.AcceptExpired)}
+	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(c.options.AcceptExpired), IgnoreAgents: c.options.IgnoreAgents}
 }
 
 // TransactAndWaitFleet is Transact followed by WaitFleet, but is faster by one commit latency.
-// Of the mirrors, it waits only for those that hold a key of the transaction's operations.
+// Of the mirrors and agents, it waits only for those that hold a key of the transaction's operations.
 // An error is either the *WriteError of Transact, or matches ErrUnconfirmed: the
 // write is then saved at Confirmation.Cursor.
 func (c *Client) TransactAndWaitFleet(ctx context.Context, transaction Transaction, regions ...string) (Confirmation, error) {
@@ -106,6 +117,10 @@ func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (
 	confirmation := Confirmation{
 		Cursor: request.Cursor, ConfirmedCount: int(response.GetConfirmedCount()), Fenced: response.GetFenced(), Unconfirmed: response.GetUnconfirmed(),
 		ExpiredCount: int(response.GetExpiredCount()), Expired: response.GetExpired(),
+		AgentCount: int(response.GetAgentCount()), ConfirmedAgentCount: int(response.GetConfirmedAgentCount()),
+	}
+	for _, agent := range response.GetAgents() {
+		confirmation.Agents = append(confirmation.Agents, AgentConfirmation{agent.Name, agent.Region, agent.State, agent.Reason})
 	}
 	for _, region := range response.GetRegions() {
 		confirmation.Regions = append(confirmation.Regions, RegionConfirmation{

@@ -64,6 +64,8 @@ type MirrorOptions struct {
 	ClusterID string
 	// UseOnlyEndpoints keeps the Mirror from connecting to other addresses than Endpoints.
 	UseOnlyEndpoints bool
+	// Agent, if set, makes confirmations wait for the consumers to which the caller passes the records.
+	Agent *AgentOptions
 }
 
 func (o *MirrorOptions) validateFields() error {
@@ -78,7 +80,7 @@ func (o *MirrorOptions) validateFields() error {
 	if o.MaxMemory < 0 {
 		return fmt.Errorf("MaxMemory is %d, expected a positive number of bytes or 0 for the default", o.MaxMemory)
 	}
-	return validateEndpoints(o.Endpoints)
+	return cmp.Or(o.Agent.validateFields(), validateEndpoints(o.Endpoints))
 }
 
 // Mirror is a replica of some prefixes in this process's memory. It is safe for concurrent use.
@@ -90,6 +92,7 @@ type Mirror struct {
 	state atomic.Pointer[mirror.State]
 	// changed is broadcast after each store to state.
 	changed syncutil.Signal
+	isAgent bool
 
 	// mutex guards machine, timer and host. No read takes it.
 	mutex   sync.Mutex
@@ -104,11 +107,11 @@ func OpenMirror(ctx context.Context, options MirrorOptions) (*Mirror, error) {
 	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
-	m := new(Mirror)
+	m := &Mirror{isAgent: options.Agent != nil}
 	m.host = mirrorHost{mirror: m, tlsConfig: options.TLS, calls: map[mirror.StreamID]*subscribeCall{}}
 	m.machine = mirror.NewMachine(mirror.Options{
 		Endpoints: options.Endpoints, Prefixes: options.Prefixes, ClusterID: options.ClusterID, MaxMemory: cmp.Or(options.MaxMemory, DefaultMirrorMemory),
-		AllowStale: options.AllowStale, UseOnlyEndpoints: options.UseOnlyEndpoints,
+		AllowStale: options.AllowStale, UseOnlyEndpoints: options.UseOnlyEndpoints, Agent: options.Agent.convertOptions(),
 		Host: &m.host, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	m.runStep(m.machine.Tick)

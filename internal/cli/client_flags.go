@@ -40,6 +40,8 @@ type clientFlags struct {
 	// tlsConfig is the result of the first loadNetwork.
 	tlsConfig *tls.Config
 	flagSet   *pflag.FlagSet
+	// ignoresAgents is true for the confirmation of a change of permissions.
+	ignoresAgents bool
 	// acceptsExpired is false unless the command has the flag --accept-expired.
 	acceptsExpired bool
 }
@@ -194,7 +196,9 @@ func (f *clientFlags) runWithClient(run func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Options{Endpoints: endpoints, TLS: network.TLS, ClusterID: f.clusterID, GetConnections: 1, AcceptExpired: f.acceptsExpired})
+	c, err := client.New(client.Options{
+		Endpoints: endpoints, TLS: network.TLS, ClusterID: f.clusterID, GetConnections: 1, AcceptExpired: f.acceptsExpired, IgnoreAgents: f.ignoresAgents,
+	})
 	if err != nil {
 		return newUsageError("%w", err)
 	}

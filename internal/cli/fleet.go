@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,7 @@ const maxListedNameCount = 10
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
-		Short: "List every node, silent ones first, or wait until all enforce a change",
+		Short: "List every node, silent ones first, and the agents that lag, or wait until all enforce a change",
 		Args:  cobra.NoArgs,
 	}
 	command.AddCommand(newFleetWaitCommand(), newFleetRemoveCommand(), newFleetRejoinCommand())
@@ -73,6 +74,37 @@ func printFleet(output io.Writer, report statuspage.Report) error {
 		}
 		cells[1] = strings.Repeat("  ", node.Depth) + cells[1]
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return printAgents(output, report)
+}
+
+// printAgents prints nothing for a cluster without agents.
+func printAgents(output io.Writer, report statuspage.Report) error {
+	const maxRowCount = 20
+	if len(report.AgentCounts) == 0 {
+		return nil
+	}
+	var counts []string
+	for _, state := range slices.Sorted(maps.Keys(report.AgentCounts)) {
+		counts = append(counts, fmt.Sprint(report.AgentCounts[state], " ", quoteUnprintable(state)))
+	}
+	fmt.Fprintf(output, "\nagents: %s\n", strings.Join(counts, ", "))
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if len(report.Agents) > 0 {
+		fmt.Fprintln(table, "REGION\tAGENT\tSTATE\tNODE\tREASON")
+	}
+	for _, agent := range report.Agents[:min(len(report.Agents), maxRowCount)] {
+		cells := []string{agent.Region, agent.Name, agent.State, agent.Node, agent.Reason}
+		for i, cell := range cells {
+			cells[i] = quoteUnprintable(cell)
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	if len(report.Agents) > maxRowCount {
+		fmt.Fprintln(table, "--output json lists more")
 	}
 	return table.Flush()
 }

@@ -24,9 +24,10 @@ const removalTimeout = 20 * time.Second
 func newFleetRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove [NAME...]",
-		Short: "Remove nodes that are gone from the roster and from the expired members",
-		Long: `Remove nodes that are gone, so that confirmations neither wait for them nor report them. You attest that
+		Short: "Remove nodes and agents that are gone",
+		Long: `Remove nodes and agents that are gone, so that confirmations neither wait for them nor report them. You attest that
 they are stopped, and not merely cut off. A node that still reports is refused. One that returns registers again.
+For an agent, you attest that its consumers are stopped too.
 A name that the cluster does not have is no error, so the command can be repeated.
 
 "pending" names the nodes that have a staleness bound. They leave the roster by themselves once it has passed.`,
@@ -35,7 +36,7 @@ A name that the cluster does not have is no error, so the command can be repeate
 	}
 	flags := addClientFlags(command)
 	flags.timeout, command.Flag("timeout").DefValue = removalTimeout, removalTimeout.String()
-	silentFor := command.Flags().Duration("silent-for", 0, "remove only nodes that have been silent for this `duration`; without NAME, all such nodes")
+	silentFor := command.Flags().Duration("silent-for", 0, "remove only nodes and agents that have been silent for this `duration`; without NAME, all of those")
 	isDataErased := command.Flags().Bool("data-erased", false, "attest that the nodes' data directories are gone, which the entry of an earlier release's node with --serve-stale requires")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if *silentFor < 0 || len(names) == 0 && *silentFor == 0 {
@@ -98,7 +99,7 @@ DURATION behind. No node then serves those keys from before a confirmation, but 
 when the quorum is lost. 0, the default, is no bound. "pending" names the nodes that have not adopted
 the setting yet. Confirmations fail until each has adopted it, or is gone and removed with "fleet remove".
 
-member-timeout is the time within which a silent node without max-staleness expires. Confirmations then report
+member-timeout is the time within which a silent agent, or a node without max-staleness, expires. Confirmations then report
 it, and no longer wait for it. The default is ` + roster.DefaultMemberTimeout.String() + `. With 0 no node expires.`,
 		Example:   "  tidemark admin set max-staleness 30s --prefix access/\n  tidemark admin set member-timeout 1m",
 		Args:      cobra.ExactArgs(2),

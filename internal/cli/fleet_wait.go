@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/replica/roster"
 )
 
 // summaryNameCount is the number of names beside the counts of a summary.
@@ -20,7 +22,7 @@ const summaryNameCount = 3
 
 // addFleetFlags registers the flags of a confirmation, and returns the value of --fleet-regions.
 func (f *clientFlags) addFleetFlags(command *cobra.Command) *[]string {
-	command.Flags().BoolVar(&f.acceptsExpired, "accept-expired", false, "let the confirmation succeed although it reports expired nodes, which may serve old data marked stale")
+	command.Flags().BoolVar(&f.acceptsExpired, "accept-expired", false, "let the confirmation succeed although it reports expired nodes or agents, which may serve old data")
 	return command.Flags().StringSlice("fleet-regions", nil, "wait only for the nodes of these `regions`")
 }
 
@@ -34,13 +36,14 @@ saved before the command began. At --timeout it names the nodes in doubt, and ex
 A node that stays silent expires, and is no longer waited for. It may still serve the earlier state, so the status
 is then 6 too, except with --accept-expired. Without --timeout, the command waits for as long as an expiry can take.
 
-It also waits for every mirror that has a lease and lacks a change, or with --prefix for those that hold such a key.`,
+It also waits for every mirror that has a lease and lacks a change, and for every agent whose consumers have not activated it.
+With --prefix, only the mirrors and agents that hold such a key count.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(command)
 	regions := flags.addFleetFlags(command)
-	prefixes := command.Flags().StringArray("prefix", nil, "of the mirrors, wait only for those that hold a key with this `prefix`; repeatable")
+	prefixes := command.Flags().StringArray("prefix", nil, "of the mirrors and agents, wait only for those that hold a key with this `prefix`; repeatable")
 	flags.addClusterFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var cursor uint64
@@ -91,7 +94,18 @@ type confirmationReport struct {
 	ExpiredCount   int            `json:"expired_count"`
 	Expired        []string       `json:"expired"`
 	Regions        []regionReport `json:"regions"`
+	// The agents that have not confirmed also count in the fields above.
+	AgentCount          int           `json:"agent_count"`
+	ConfirmedAgentCount int           `json:"confirmed_agent_count"`
+	Agents              []agentReport `json:"agents"`
 	incrementReport
+}
+
+type agentReport struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	State  string `json:"state"`
+	Reason string `json:"reason"`
 }
 
 type regionReport struct {
@@ -106,6 +120,10 @@ func newConfirmationReport(outcome string, confirmation client.Confirmation) con
 		Outcome: outcome, Cursor: confirmation.Cursor, ConfirmedCount: confirmation.ConfirmedCount,
 		Fenced: confirmation.Fenced, Unconfirmed: confirmation.Unconfirmed, incrementReport: newIncrementReport(confirmation.Values),
 		ExpiredCount: confirmation.ExpiredCount, Expired: confirmation.Expired,
+		AgentCount: confirmation.AgentCount, ConfirmedAgentCount: confirmation.ConfirmedAgentCount,
+	}
+	for _, agent := range confirmation.Agents {
+		report.Agents = append(report.Agents, agentReport(agent))
 	}
 	for _, region := range confirmation.Regions {
 		report.Regions = append(report.Regions, regionReport(region))
@@ -140,11 +158,15 @@ func printConfirmation(output io.Writer, confirmation client.Confirmation) error
 	for _, region := range confirmation.Regions {
 		silentCount += region.FencedCount + region.UnconfirmedCount
 	}
-	nodeCount := confirmation.ConfirmedCount + silentCount + confirmation.ExpiredCount
+	nodeCount := confirmation.ConfirmedCount + silentCount + confirmation.ExpiredCount - (confirmation.AgentCount - confirmation.ConfirmedAgentCount)
 	if nodeCount == 0 {
 		return nil // The node gave no result.
 	}
-	_, err := fmt.Fprintf(output, "%d of %d nodes confirmed cursor %d\n", confirmation.ConfirmedCount, nodeCount, confirmation.Cursor)
+	holders := fmt.Sprintf("%d of %d nodes", confirmation.ConfirmedCount, nodeCount)
+	if confirmation.AgentCount > 0 {
+		holders += fmt.Sprintf(" and %d of %d agents", confirmation.ConfirmedAgentCount, confirmation.AgentCount)
+	}
+	_, err := fmt.Fprintf(output, "%s confirmed cursor %d\n", holders, confirmation.Cursor)
 	printNodes := func(status string, names []string, getCount func(client.RegionConfirmation) int) {
 		if len(names) <= maxListedNameCount || len(confirmation.Regions) == 0 {
 			for _, name := range names {
@@ -164,8 +186,14 @@ func printConfirmation(output io.Writer, confirmation client.Confirmation) error
 	printNodes("fenced", confirmation.Fenced, func(r client.RegionConfirmation) int { return r.FencedCount })
 	printNodes("unconfirmed", confirmation.Unconfirmed, func(r client.RegionConfirmation) int { return r.UnconfirmedCount })
 	printNodes("expired", confirmation.Expired, func(r client.RegionConfirmation) int { return r.ExpiredCount })
-	if confirmation.ExpiredCount > 0 {
+	for _, agent := range confirmation.Agents[:min(len(confirmation.Agents), maxListedNameCount)] {
+		fmt.Fprintln(output, quoteUnprintable(fmt.Sprintf("agent %s is %s: %s", agent.Name, agent.State, agent.Reason)))
+	}
+	if confirmation.ExpiredCount > 0 && nodeCount > confirmation.ConfirmedCount {
 		fmt.Fprintln(output, "an expired node that still runs may serve the earlier state, marked stale")
+	}
+	if slices.ContainsFunc(confirmation.Agents, func(agent client.AgentConfirmation) bool { return agent.State == roster.AgentExpired.String() }) {
+		fmt.Fprintln(output, "the consumers of an expired agent may still enforce the earlier state")
 	}
 	return err
 }

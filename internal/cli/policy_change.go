@@ -66,6 +66,7 @@ func (f *policyChangeFlags) confirmChange(report policyChangeReport, change *pee
 // It accepts no expired node, because a stale mark does not stop a caller whose access has ended.
 func (f *policyChangeFlags) waitForFleet(cursor uint64) (client.Confirmation, error) {
 	confirmation := client.Confirmation{Cursor: cursor}
+	f.ignoresAgents = true
 	err := f.runWithClient(func(c *client.Client) (err error) {
 		ctx, cancel := f.withFleetTimeout(f.command.Context(), c)
 		defer cancel()

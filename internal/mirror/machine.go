@@ -37,6 +37,7 @@ type Options struct {
 	ClusterID                    string
 	MaxMemory                    int64
 	AllowStale, UseOnlyEndpoints bool
+	Agent                        *AgentOptions
 
 	Host   Host
 	Random *rand.Rand
@@ -72,12 +73,14 @@ type Machine struct {
 	// lastAddress is that of the latest stream with a commit.
 	lastAddress string
 	isClosed    bool
+	// agent is nil without Options.Agent.
+	agent *agent
 }
 
 // NewMachine returns a machine that does nothing until its first Tick.
 func NewMachine(options Options) *Machine {
 	return &Machine{
-		options: options, isChanged: true, denialTime: never, orphanedLeaseEnd: never,
+		options: options, isChanged: true, denialTime: never, orphanedLeaseEnd: never, agent: newAgent(options.Agent),
 		addresses: addressBook{random: options.Random, endpoints: slices.Clone(options.Endpoints)},
 		state:     State{prefixes: newPrefixSet(options.Prefixes), staleReason: "the mirror has no snapshot yet", safeTime: never, leaseError: errNoRenewal},
 	}
@@ -101,7 +104,7 @@ func (m *Machine) GetDeadline() time.Duration {
 	if m.isClosed {
 		return noDeadline
 	}
-	deadline := min(m.getStateDeadline(), m.getAttemptTime())
+	deadline := min(m.getStateDeadline(), m.getAttemptTime(), m.getAgentDeadline())
 	for _, s := range m.streams {
 		if deadline = min(deadline, s.responseTime+s.getSilenceTimeout()); s.hasResponded {
 			deadline = min(deadline, s.nextHeartbeatTime)
@@ -189,6 +192,7 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 		s.healthyTime = now
 	}
 	m.applyRouting(s, response, isFirst, now)
+	m.applyAgentStatus(s, response.AgentStatus, now)
 	return nil
 }
 
@@ -203,6 +207,9 @@ func (m *Machine) applyCommit(s *stream, response *api.SubscribeResponse, now ti
 	state.safeTime = max(state.safeTime, s.applyCommit(response, now))
 	m.isChanged, m.lastAddress = true, s.address.hostPort
 	if s.position.Index >= state.Index {
+		if m.agent != nil {
+			m.observeAgentCommit(s, response, now)
+		}
 		state.Records, state.Index, state.Cursor = s.committed, s.position.Index, s.position.Cursor
 		state.bounds, state.ttlClock, state.leaseError = s.bounds, s.ttlClock, errNoRenewal
 		if state.safeTime >= m.denialTime {
@@ -221,6 +228,9 @@ func (m *Machine) adoptCluster(s *stream, position *api.MirrorPosition, now time
 	}
 	if state.ClusterID != "" {
 		m.surrenderStreams(now, func(other *stream) bool { return other != s })
+	}
+	if m.agent != nil {
+		m.agent.forgetCluster()
 	}
 	state.ClusterID, state.Index, state.safeTime = s.clusterID, 0, never
 	m.lineageID, m.minIndex, m.orphanedLeaseEnd = s.lineageID, 0, never
@@ -283,11 +293,18 @@ func (m *Machine) surrenderStreams(now time.Duration, isSelected func(*stream) b
 // flushEffects ends every input. The State is published before any acknowledgement of it is sent.
 func (m *Machine) flushEffects(now time.Duration) {
 	m.retireStreams(now)
+	if m.agent != nil {
+		m.stepAgent(now)
+	}
 	if m.isChanged {
 		m.publishState(now)
 	}
 	for _, s := range m.streams {
-		if request := s.takeRequest(now); request != nil {
+		request := s.takeRequest(now)
+		if m.agent != nil {
+			request = m.addAgentReport(s, request, now)
+		}
+		if request != nil {
 			m.options.Host.SendRequest(s.id, request)
 		}
 	}

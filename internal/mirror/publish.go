@@ -27,7 +27,11 @@ func (m *Machine) publishState(now time.Duration) {
 		state.StaleCount, state.LastStaleReason = state.StaleCount+1, reason
 	}
 	m.isChanged, m.publishTime, m.wasLive = false, now, reason == ""
-	m.options.Host.PublishState(new(*state))
+	published := new(*state)
+	if m.agent != nil && state.refusal == nil && state.Cursor != 0 {
+		published.refusal = m.agent.refusal
+	}
+	m.options.Host.PublishState(published)
 }
 
 // countSilence publishes a stale period that time alone has begun, before an input can end it.

@@ -21,6 +21,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 	}
 	if n.voter != nil {
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
+		sources.ListAgents = n.roster.ListAgents
 		sources.GetMissingVoters = n.voter.ListMissingVoters
 	}
 	if n.credentials != nil {

@@ -33,6 +33,8 @@ type FleetNode struct {
 	Err    error
 	// Member is nil for a node that is neither in the roster nor expired.
 	Member *peerpb.FleetMember
+	// Agents is what a voter knows about the agents, and nil for any other node.
+	Agents *peerpb.FleetAgents
 }
 
 // SplitExpired separates the expired members, which a walk lists last and does not probe, from the other nodes.
@@ -169,6 +171,7 @@ func fetchRoster(ctx context.Context, pool *transport.Pool, nodes []FleetNode) *
 	callNodes(ctx, pool, nodes, func(ctx context.Context, index int) error {
 		return pool.UseConnection(nodes[index].Peer.Address, func(connection *grpc.ClientConn) (err error) {
 			responses[index], err = peerpb.NewFleetClient(connection).ListMembers(ctx, &peerpb.ListMembersRequest{})
+			nodes[index].Agents = responses[index].GetAgents()
 			return err
 		})
 	})

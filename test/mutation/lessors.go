@@ -10,7 +10,7 @@ const (
 
 var lessorMutations = []mutation{
 	{"confirm without the mirrors of the lessors",
-		[]edit{{"replica/roster/confirmation.go", ", lessors: table.lessors.slots}", "}"}},
+		[]edit{{"replica/roster/confirmation.go", ", lessors: table.lessors.slots,", ","}},
 		outlastEntryTest},
 	{"remove the row of a lessor while its leases run",
 		[]edit{{lessorTableFile, "now-lessor.evictionTime > LeaseTimeout", "now-lessor.evictionTime > LeaseTimeout/2"}},

@@ -29,6 +29,8 @@ type Features struct {
 	HasGrantRows bool
 	// HasMirrorLeases: every node's confirmations wait for the mirrors of the lessors, so a node may grant leases.
 	HasMirrorLeases bool
+	// HasAgents: the table of agents exists, and every node's confirmations wait for them (I19).
+	HasAgents bool
 	// HasSchemas: every node validates the values that it forwards against the schemas of their prefixes.
 	HasSchemas bool
 }
@@ -50,6 +52,7 @@ func (c Cluster) GetFeatures() Features {
 		HasProgressReports:  isVersion4,
 		HasGrantRows:        isVersion4,
 		HasMirrorLeases:     isVersion4,
+		HasAgents:           isVersion4,
 		HasSchemas:          isVersion4,
 	}
 }

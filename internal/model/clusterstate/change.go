@@ -34,6 +34,8 @@ const (
 	Lessors
 	// Schemas has a row for each prefix with a JSON Schema. It needs format version 4.
 	Schemas
+	// Agents holds the mirrors whose consumers cannot check a lease (I19). It needs format version 4.
+	Agents
 
 	tableCount
 )

@@ -28,6 +28,8 @@ type Rows struct {
 	removalVersion uint64
 	// latestVersion is that of the latest change.
 	latestVersion uint64
+	// latestChange is nil except in Agents, the one large table that nodes decode and follow.
+	latestChange *changeRecord
 }
 
 type versionedValue struct {
@@ -125,6 +127,9 @@ func (r *Rows) applyChange(change Change) (digestDelta uint64) {
 		previous, _ = r.values.Set(change.Key, versionedValue{change.Value, change.Version})
 		digestDelta += change.computeHash()
 	}
+	if change.Table == Agents {
+		r.latestChange = r.latestChange.appendKey(change.Key)
+	}
 	change.Value, change.Version = previous.value, previous.version
 	return digestDelta - change.computeHash()
 }
@@ -139,7 +144,7 @@ func (r *Rows) clone() *Rows {
 	}
 	r.copyMutex.Lock()
 	defer r.copyMutex.Unlock()
-	return &Rows{values: r.values.Copy(), removalVersion: r.removalVersion, latestVersion: r.latestVersion}
+	return &Rows{values: r.values.Copy(), removalVersion: r.removalVersion, latestVersion: r.latestVersion, latestChange: r.latestChange}
 }
 
 // GetValue returns the value of key, or "" if it is absent.

@@ -20,9 +20,10 @@ type Sources struct {
 	GetPendingWrites func() int
 	Admission        *admission.Controller
 	Endpoint         *datagram.Endpoint
-	// These three are nil on a replica.
+	// These four are nil on a replica.
 	GetArchive       func() archive.Stats
 	ListMembers      func() *peerpb.ListMembersResponse
+	ListAgents       func() *peerpb.FleetAgents
 	GetMissingVoters func() []string
 	// GetSecurity is nil without TLS.
 	GetSecurity func() Security
@@ -42,6 +43,9 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("pending_writes", "Writes and read barriers that wait for an outcome on this node.", float64(s.GetPendingWrites()))
 	if s.ListMembers != nil {
 		output.addFleet(s.ListMembers(), status.FleetTimeout)
+	}
+	if s.ListAgents != nil {
+		output.addAgents(s.ListAgents())
 	}
 	if s.GetArchive != nil {
 		stats := s.GetArchive()

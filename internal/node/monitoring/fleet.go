@@ -46,6 +46,13 @@ func (m metricSink) addFleet(fleet *peerpb.ListMembersResponse, waitTimeout time
 	}
 }
 
+func (m metricSink) addAgents(agents *peerpb.FleetAgents) {
+	description := prometheus.NewDesc("tidemark_fleet_agents", "Registered agents in each state. Any but live can make confirmations of their keys fail.", []string{"state"}, nil)
+	for state, count := range agents.StateCounts {
+		m <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), state)
+	}
+}
+
 // addRegionGauge requires a region that is valid UTF-8, as every string of a protocol buffer should be. It omits any other.
 func (m metricSink) addRegionGauge(name, help, region string, value uint64) {
 	description := prometheus.NewDesc("tidemark_"+name, help, []string{"member_region"}, nil)

@@ -82,6 +82,9 @@ func (h *handler) getPage(ctx context.Context) page {
 
 func buildPage(observer string, report Report) page {
 	result := page{Report: report, Observer: observer, StateCounts: map[string]int{}}
+	for _, row := range report.Expired {
+		result.StateCounts[stateExpired] += int(max(1, row.MergedCount))
+	}
 	var current *section
 	for _, row := range report.Nodes {
 		title, isSilent := row.Region, row.SilentSeconds > 0

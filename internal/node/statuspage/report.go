@@ -36,6 +36,9 @@ type Report struct {
 	Nodes []Row `json:"nodes"`
 	// Expired has the nodes that confirmations no longer wait for, the latest first.
 	Expired []Row `json:"expired"`
+	// AgentCounts maps each state that has an agent to their number. Agents has up to 1,000 of those that are not live.
+	AgentCounts map[string]uint64 `json:"agent_counts"`
+	Agents      []AgentRow        `json:"agents"`
 }
 
 // Row is one row of a Report.
@@ -86,6 +89,7 @@ func BuildReport(fleet []replica.FleetNode) Report {
 		ClusterID: hex.EncodeToString(newest.GetClusterId()), Writer: newest.GetWriterName(),
 		Epoch: newest.GetHead().GetEpoch(), Cursor: newest.GetHead().GetCursor(), KeyCount: newest.GetKeyCount(),
 	}
+	report.AgentCounts, report.Agents = describeAgents(fleet)
 	fleet, expired := replica.SplitExpired(fleet)
 	report.Expired = DescribeExpired(expired)
 	slices.SortStableFunc(fleet, func(a, b replica.FleetNode) int {

@@ -87,6 +87,7 @@ func (s adminServer) RemoveMembers(ctx context.Context, request *peerpb.RemoveMe
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	removal := Removal{RemoveMembersRequest: request, MayRemovePlaceholders: caller.Role == "" || caller.Role == identity.RoleAdministrator}
+	a.waitForAgentSilence(ctx, removal)
 	if err := a.findRunningMembers(ctx, &removal, index); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}

@@ -32,7 +32,9 @@ type Aggregator struct {
 	own       batch.Position
 	// ownLessor is nil unless the node is a lessor.
 	ownLessor *peerpb.LessorPosition
-	children  []childReport
+	// ownHost is nil unless the node is the host of an agent.
+	ownHost  *peerpb.HostPosition
+	children []childReport
 	// requestIndex is the latest batch that has requested reports, and answeredIndex the latest that the whole subtree has answered.
 	requestIndex, answeredIndex uint64
 	// confirmationIndex is requestIndex without the writer's heartbeats, which ask nothing of mirrors.
@@ -90,6 +92,14 @@ func (a *Aggregator) SetLessorPosition(position *peerpb.LessorPosition, now time
 	a.ownLessor = position
 }
 
+// SetHostPosition records the position of the node's agents, or nil. The caller must not modify it.
+func (a *Aggregator) SetHostPosition(position *peerpb.HostPosition, now time.Duration) {
+	if position != nil && sumHostProgress(position, a.confirmationIndex) != sumHostProgress(a.ownHost, a.confirmationIndex) {
+		a.markNews(now)
+	}
+	a.ownHost = position
+}
+
 // ObserveChild replaces a child's report. It drops one that has come around a cycle, as the tree can have while it changes.
 func (a *Aggregator) ObserveChild(report *peerpb.FleetReport, now time.Duration) {
 	a.RemoveChild(report.SenderId)
@@ -130,7 +140,11 @@ func (a *Aggregator) TakeReport(now time.Duration) *peerpb.FleetReport {
 	if a.ownLessor != nil {
 		report.LessorPositions = append(report.LessorPositions, a.ownLessor)
 	}
+	if a.ownHost != nil {
+		report.HostPositions = append(report.HostPositions, a.ownHost)
+	}
 	for _, child := range a.children {
+		report.HostPositions = append(report.HostPositions, child.HostPositions...)
 		report.LessorPositions = append(report.LessorPositions, child.LessorPositions...)
 		for _, position := range child.Positions {
 			addPosition(report, position)
@@ -158,6 +172,9 @@ func (a *Aggregator) TakeRecipients(report *peerpb.FleetReport, now time.Duratio
 			for _, position := range report.LessorPositions {
 				progress += sumLessorProgress(position, r.requestIndex)
 			}
+			for _, position := range report.HostPositions {
+				progress += sumHostProgress(position, r.requestIndex)
+			}
 		}
 		if now < r.expiryTime && progress != r.sentProgress {
 			r.sentProgress, locations = progress, append(locations, r.location)
@@ -183,4 +200,9 @@ func sumLessorProgress(position *peerpb.LessorPosition, requestIndex uint64) uin
 		}
 	}
 	return sum
+}
+
+// sumHostProgress is sumProgress for the agents of one host. position may be nil.
+func sumHostProgress(position *peerpb.HostPosition, requestIndex uint64) uint64 {
+	return min(position.GetIndex(), requestIndex) + xxh3.HashSeed(position.GetGroups(), position.GetRowVersion())
 }

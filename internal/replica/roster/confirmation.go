@@ -16,8 +16,12 @@ type Target struct {
 	Regions []string
 	// AcceptsExpired is for a caller that sees Result.ExpiredCount. For any other, an expired member is a failure.
 	AcceptsExpired bool
-	// Keys, unless it is nil, selects the mirrors that count: those that hold one of the keys. Every member counts in any case.
+	// Keys, unless it is nil, selects the mirrors and agents that count: those that hold one of the keys. Every member counts in any case.
 	Keys *kv.RangeSet
+	// IgnoresAgents is for a change that the consumers of agents do not enforce.
+	IgnoresAgents bool
+	// MayRead, unless it is nil, limits the agents whose own text the result shows to those whose prefixes it accepts.
+	MayRead func(kv.Range) bool
 }
 
 type memberStatus uint8
@@ -44,6 +48,12 @@ type Confirmation struct {
 	settledCount int
 	// lessors are the rows at the start too, without the leading ones whose mirrors have confirmed. A later lessor has passed the target.
 	lessors []*slot
+	// Agents count as they are at the table's latest head, if they had a row at startVersion.
+	table        *PositionTable
+	startVersion uint64
+	blockingHost *host
+	// agents is their part of the result, once none is left to wait for.
+	agents *Result
 }
 
 // NewConfirmation starts a confirmation at the head of table, which must have reached target.
@@ -51,7 +61,11 @@ func NewConfirmation(target Target, table *PositionTable, now time.Duration) *Co
 	if table.head.Index < target.Index || table.head.Cursor < target.Cursor {
 		panic(fmt.Sprintf("head %v is before the target %+v of a confirmation", table.head.Position, target))
 	}
-	return &Confirmation{target: target, startTime: now, members: table.members, expired: table.getExpired(), lessors: table.lessors.slots}
+	table.getHosts() // Every current row then has an addedVersion of at most startVersion.
+	return &Confirmation{
+		target: target, startTime: now, members: table.members, expired: table.getExpired(), lessors: table.lessors.slots,
+		table: table, startVersion: table.head.State.GetVersion(),
+	}
 }
 
 // selectsMember is true for a placeholder without a region, whose nodes may be in any.
@@ -70,7 +84,7 @@ func (c *Confirmation) IsComplete(now time.Duration) bool {
 	for len(c.lessors) > 0 && !c.waitsForLessor(c.lessors[0], now) {
 		c.lessors = c.lessors[1:]
 	}
-	return len(c.lessors) == 0
+	return len(c.lessors) == 0 && c.areAgentsSettled()
 }
 
 func (c *Confirmation) getStatus(m member, now time.Duration) memberStatus {
@@ -90,12 +104,15 @@ func (c *Confirmation) hasConfirmed(reported *record) bool {
 	return reported.index >= max(c.target.Index, 1) && reported.cursor >= c.target.Cursor
 }
 
-// getBlocker returns the member or lessor that the last IsComplete has stopped at, if that returned false.
+// getBlocker returns the member, lessor or host that the last IsComplete has stopped at, if that returned false.
 func (c *Confirmation) getBlocker() *slot {
-	if c.settledCount == len(c.members) {
+	switch {
+	case c.settledCount < len(c.members):
+		return c.members[c.settledCount].slot
+	case len(c.lessors) > 0:
 		return c.lessors[0]
 	}
-	return c.members[c.settledCount].slot
+	return &c.blockingHost.slot
 }
 
 // GetResult returns the status of every selected member. settings are the current ones.
@@ -113,6 +130,7 @@ func (c *Confirmation) GetResult(settings Settings, now time.Duration) Result {
 		result.addMember(m.Entry, status)
 	}
 	c.addUnconfirmedLessors(&result, now)
+	c.addAgents(&result)
 	for _, expired := range c.expired.selectResults(c.target.Regions) {
 		lacksBound = lacksBound || len(expired.Unconfirmed) > 0
 		result.addResult(expired)
@@ -120,15 +138,23 @@ func (c *Confirmation) GetResult(settings Settings, now time.Duration) Result {
 	result.sortNames()
 	switch {
 	case len(result.Unconfirmed) > 0:
-		var remedy string
+		remedy := result.explainAgents(false)
 		if lacksBound {
-			remedy = "; some nodes expired before adopting the current max-staleness, so run tidemark fleet remove for those that are gone"
+			remedy += "; some nodes expired before adopting the current max-staleness, so run tidemark fleet remove for those that are gone"
 		}
 		result.Err = fmt.Errorf("%s may still answer from before cursor %d%s", joinFirstNames(result.Unconfirmed, result.getUnconfirmedCount()), c.target.Cursor, remedy)
 	case result.ExpiredCount > 0 && !c.target.AcceptsExpired:
-		result.Err = fmt.Errorf("%s expired, and may still answer from before cursor %d with the stale mark; run tidemark fleet remove for the nodes that are gone, "+
-			"set max-staleness for all keys so that a silent node is fenced in future, or accept expired nodes (--accept-expired)",
-			joinFirstNames(result.Expired, result.ExpiredCount), c.target.Cursor)
+		result.Err = newExpiryError(result, c.target.Cursor)
 	}
 	return result
+}
+
+func newExpiryError(result Result, cursor uint64) error {
+	names := joinFirstNames(result.Expired, result.ExpiredCount)
+	if result.ExpiredCount == result.AgentCount-result.ConfirmedAgentCount {
+		return fmt.Errorf("%s expired, and the consumers of an expired agent may still enforce the state before cursor %d; "+
+			"run tidemark fleet remove for the agents that are gone with their consumers, or accept expired agents (--accept-expired)", names, cursor)
+	}
+	return fmt.Errorf("%s expired, and may still answer from before cursor %d with the stale mark; run tidemark fleet remove for the nodes that are gone, "+
+		"set max-staleness for all keys so that a silent node is fenced in future, or accept expired nodes (--accept-expired)%s", names, cursor, result.explainAgents(true))
 }

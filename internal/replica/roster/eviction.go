@@ -56,6 +56,7 @@ func (t *PositionTable) PlanEvictions(now time.Duration, random *rand.Rand) (upd
 		buildUpdates(t.head.State, fenced, func(change update, s *slot) { t.completeEviction(change, s, now) }),
 		t.planMerge(),
 		t.planLessorEvictions(now, random),
+		t.planAgentExpiries(memberTimeout),
 	)
 }
 

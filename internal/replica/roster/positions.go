@@ -35,6 +35,8 @@ type PositionTable struct {
 	records map[string]map[uint64]*record
 	expired *expiredTable
 	lessors lessorTable
+	// hostTable may be behind head. getHosts updates it.
+	hostTable hostTable
 
 	earlyReports    []earlyReport
 	earlyReportSize int
@@ -81,7 +83,7 @@ type earlyReport struct {
 	deadline time.Duration
 }
 
-// reportedPosition is a *peerpb.ConfirmedPosition or a *peerpb.LessorPosition.
+// reportedPosition is a *peerpb.ConfirmedPosition, a *peerpb.LessorPosition or a *peerpb.HostPosition.
 type reportedPosition interface {
 	GetIndex() uint64
 	SizeVT() int
@@ -189,6 +191,9 @@ func (t *PositionTable) ObserveReport(report *peerpb.FleetReport, owner string, 
 	for _, position := range report.Positions {
 		t.observePosition(owner, position, now)
 	}
+	for _, position := range report.HostPositions {
+		t.observePosition(owner, position, now)
+	}
 	for _, position := range report.LessorPositions {
 		t.observePosition(owner, position, now)
 	}
@@ -210,6 +215,8 @@ func (t *PositionTable) recordPosition(owner string, position reportedPosition, 
 		t.recordMembers(owner, position, now)
 	case *peerpb.LessorPosition:
 		t.lessors.recordPosition(owner, position, t.head.Position)
+	case *peerpb.HostPosition:
+		t.recordHost(owner, position)
 	}
 }
 

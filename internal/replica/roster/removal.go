@@ -49,6 +49,11 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 	if err != nil {
 		return RemovalPlan{}, err
 	}
+	agentRows, runningNames := t.selectAgents(removal)
+	if len(runningNames) > 0 {
+		return RemovalPlan{}, newRunningAgentError(runningNames[0])
+	}
+	rows = append(rows, agentRows...)
 	for _, row := range rows {
 		switch {
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:

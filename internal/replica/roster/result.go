@@ -24,6 +24,9 @@ type Result struct {
 	Expired      []string
 	// Regions is sorted, and omits the regions whose members have all confirmed.
 	Regions []RegionResult
+	// AgentCount agents hold one of the keys. Those that have not confirmed also count in the fields above, and Agents has up to maxNameCount of them.
+	AgentCount, ConfirmedAgentCount int
+	Agents                          []AgentResult
 	// Err is nil if no selected node can answer a read from before the target any more, apart from those that Target.AcceptsExpired allows.
 	Err error
 }

@@ -14,7 +14,7 @@
 // removes it once the member's bounds have passed. A member takes no safe time from a state
 // that has its mark, so the bounds run out whether or not it sees the mark. One that does registers again.
 //
-// Mirrors are not members. lessor.go has the proof for them.
+// Mirrors and agents are not members. lessor.go and host_table.go have the proofs for them.
 //
 // Member, Lessor, Aggregator, PositionTable and Confirmation make the decisions, without a network or a real clock. Agent runs them in a process.
 // Package servingstate turns what a Member knows into what its node may answer.

@@ -56,5 +56,9 @@ func (s fleetServer) ListMembers(_ context.Context, request *peerpb.ListMembersR
 	if len(request.MemberIds) > 0 {
 		return selectMembers(s.agent.ListMembers(), request.MemberIds), nil
 	}
-	return s.agent.ListMembers(), nil
+	response := s.agent.ListMembers()
+	if s.agent.options.Entry.IsVoter {
+		response.Agents = s.agent.ListAgents()
+	}
+	return response, nil
 }

@@ -41,6 +41,7 @@ type progressTracker struct {
 // markChanged records that next, which follows the current step, changes the topic.
 func (i *interest) markChanged(next *step) {
 	s := i.subscription
+	s.lastChangeIndex = max(next.head.Index, s.hub.current.head.Index+1)
 	if !s.takesLease || s.isReleased {
 		return
 	}

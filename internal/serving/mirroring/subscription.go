@@ -64,6 +64,8 @@ type Subscription struct {
 	staleReason string
 	// moveReason is not empty until it is sent.
 	moveReason string
+	// lastChangeIndex is for an agent's host, and only the goroutine of Advance uses it.
+	lastChangeIndex uint64
 
 	// denial is the loss of a grant, which becomes err at denialDeadline.
 	denial         error

@@ -49,13 +49,19 @@ func convertFleetKeys(request *api.WaitFleetRequest) (ranges []kv.Range, _ error
 }
 
 func convertFleetOptions(options *api.FleetOptions) service.FleetOptions {
-	return service.FleetOptions{Regions: options.GetRegions(), Timeout: convertMilliseconds(options.GetTimeoutMs()), AcceptsExpired: options.GetAcceptExpired()}
+	return service.FleetOptions{
+		Regions: options.GetRegions(), Timeout: convertMilliseconds(options.GetTimeoutMs()), AcceptsExpired: options.GetAcceptExpired(), IgnoresAgents: options.GetIgnoreAgents(),
+	}
 }
 
 func convertConfirmation(cursor uint64, result roster.Result) *api.FleetConfirmation {
 	confirmation := &api.FleetConfirmation{
 		Cursor: cursor, Confirmed: result.Err == nil, ConfirmedCount: uint32(result.ConfirmedCount), Fenced: result.Fenced, Unconfirmed: result.Unconfirmed,
 		ExpiredCount: uint64(result.ExpiredCount), Expired: result.Expired,
+		AgentCount: uint32(result.AgentCount), ConfirmedAgentCount: uint32(result.ConfirmedAgentCount),
+	}
+	for _, agent := range result.Agents {
+		confirmation.Agents = append(confirmation.Agents, &api.AgentConfirmation{Name: agent.Name, Region: agent.Region, State: agent.State.String(), Reason: agent.Reason})
 	}
 	for _, region := range result.Regions {
 		confirmation.Regions = append(confirmation.Regions, &api.RegionConfirmation{

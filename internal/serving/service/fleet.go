@@ -33,8 +33,8 @@ type FleetOptions struct {
 	Regions []string
 	// Timeout, if not 0, ends the wait before the caller's deadline does.
 	Timeout time.Duration
-	// AcceptsExpired is as in roster.Target.
-	AcceptsExpired bool
+	// AcceptsExpired and IgnoresAgents are as in roster.Target.
+	AcceptsExpired, IgnoresAgents bool
 }
 
 // FleetRequest asks for a confirmation.
@@ -45,7 +45,7 @@ type FleetRequest struct {
 	Cursor    uint64
 	// IsCursorOnly omits the barrier that makes the confirmation cover everything saved before the call.
 	IsCursorOnly bool
-	// Keys, if not empty, selects the mirrors that count: those that hold a key in one of the ranges.
+	// Keys, if not empty, selects the mirrors and agents that count: those that hold a key in one of the ranges.
 	Keys []kv.Range
 }
 
@@ -66,7 +66,7 @@ func (s *Service) WaitFleet(ctx context.Context, request FleetRequest) (roster.R
 	ctx, cancel := context.WithTimeout(ctx, s.getFleetTimeout(ctx, request.Timeout))
 	defer cancel()
 	agent, target := s.options.Roster, roster.Target{Cursor: request.Cursor, Regions: request.Regions, AcceptsExpired: request.AcceptsExpired}
-	target.Keys = newKeySet(request.Keys)
+	target.Keys, target.IgnoresAgents, target.MayRead = newKeySet(request.Keys), request.IgnoresAgents, s.options.Permissions.GetAccess(ctx).CanRead
 	if !request.IsCursorOnly {
 		target.Index, err = agent.PassBarrier(ctx)
 		if err != nil {

@@ -62,14 +62,20 @@ func (s *Service) runMirrors(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var reported *peerpb.LessorPosition
+	var reportedHost *peerpb.HostPosition
 	for ctx.Err() == nil {
 		storeChanged, livenessChanged := s.options.Store.GetChangeChannel(), s.options.Liveness.GetChangeChannel()
 		position, isActive := s.mirrors.Advance()
+		hostPosition, hasAgents := s.agents.Advance(s.mirrors.GetStep())
+		if hostPosition != reportedHost {
+			reportedHost = hostPosition
+			s.options.Roster.ReportHostPosition(hostPosition)
+		}
 		if position != reported {
 			reported = position
 			s.options.Roster.ReportLessorPosition(position)
 		}
-		if isActive {
+		if isActive || hasAgents {
 			timer.Reset(activeHubInterval)
 			time.Sleep(min(minStepInterval+time.Duration(s.mirrors.GetStats().StreamCount)*stepIntervalPerMirror, maxStepInterval))
 		} else {

@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/agenthost"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
@@ -92,6 +93,9 @@ type Service struct {
 	mirrors       *mirroring.Hub
 	// mirrorsChanged wakes runMirrors.
 	mirrorsChanged syncutil.Wakeup
+	agents         *agenthost.Host
+	// agentRowsChanged wakes keepAgentRows.
+	agentRowsChanged syncutil.Wakeup
 	// allowedRenewals remembers the large leases whose keys need no further check.
 	allowedRenewals cache[renewal, struct{}]
 	schemas         schema.Cache
@@ -114,7 +118,8 @@ func New(options Options) *Service {
 		dispatcher:      dispatcher{store: options.Store, events: events, liveness: options.Liveness, hasWork: syncutil.NewWakeup(), groups: newRangeIndex()},
 		mirrorsChanged:  syncutil.NewWakeup(),
 	}
-	s.mirrors = s.newMirrorHub()
+	s.mirrors, s.agentRowsChanged = s.newMirrorHub(), syncutil.NewWakeup()
+	s.agents = s.newAgentHost()
 	return s
 }
 
@@ -127,6 +132,7 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.dispatcher.dispatchChanges(ctx) })
 	tasks.Go(func() { s.events.history.runReadAhead(ctx) })
 	tasks.Go(func() { s.runMirrors(ctx) })
+	tasks.Go(func() { s.keepAgentRows(ctx) })
 	<-ctx.Done()
 	s.serving.Stop(context.Cause(ctx).Error())
 	s.endLifetime()

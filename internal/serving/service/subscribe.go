@@ -14,8 +14,10 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/agenthost"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
@@ -44,14 +46,19 @@ func (s *Service) RunSubscription(ctx context.Context, stream MirrorStream) erro
 		return ignoreEOF(err)
 	}
 	defer subscription.Close()
+	agent := s.agents.NewSession(subscription, peerpb.FormatOwner(s.options.Permissions.GetAccess(ctx).GetClient()))
+	defer agent.Close()
 	go func() {
 		for {
 			request, err := stream.ReceiveRequest()
+			if err == nil {
+				subscription.Receive(request)
+				err = agent.Receive(request.Agent)
+			}
 			if err != nil {
 				subscription.End(err)
 				return
 			}
-			subscription.Receive(request)
 		}
 	}()
 	moveDelay := time.Until(auth.GetExpiryTime(ctx).Add(-certificateMoveTime))
@@ -60,7 +67,7 @@ func (s *Service) RunSubscription(ctx context.Context, stream MirrorStream) erro
 	}
 	for err == nil {
 		<-ready
-		err = s.sendResponses(ctx, subscription, stream)
+		err = s.sendResponses(ctx, subscription, agent, stream)
 	}
 	return ignoreEOF(err)
 }
@@ -134,7 +141,7 @@ func (s *Service) selectNodeAddresses(excludesSelf bool) []string {
 }
 
 // sendResponses returns nil when the subscription has nothing more to send. Snapshots take turns with other bulk work, so changes go first.
-func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Subscription, stream MirrorStream) error {
+func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Subscription, agent *agenthost.Session, stream MirrorStream) error {
 	work := admission.StartBulkWork(ctx)
 	defer work.Finish()
 	for {
@@ -149,6 +156,7 @@ func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Sub
 			response.Message.NodeAddresses = s.selectNodeAddresses(true)
 		}
 		if !response.IsEmpty {
+			response.Message.AgentStatus = agent.TakeStatus()
 			if err := stream.SendResponse(response); err != nil {
 				return err
 			}

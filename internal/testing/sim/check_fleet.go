@@ -48,14 +48,16 @@ type confirmation struct {
 	key string
 }
 
+func newFleetChecker() fleetChecker {
+	return fleetChecker{isEnabled: true, strictIndexes: map[*machine]uint64{}, waiters: map[roster.Location]*machine{}, mutedUntil: map[*machine]time.Duration{}}
+}
+
 func (s *simulation) startFleetChecker(seed uint64) {
 	if seed&FleetSeedBit == 0 {
 		return
 	}
-	s.fleet = fleetChecker{
-		isEnabled: true, usesPrefixes: s.drawChance(0.4), restartRate: drawElement(s.random, 0, 0, 0.1, 0.3, 0.6),
-		strictIndexes: map[*machine]uint64{}, waiters: map[roster.Location]*machine{}, mutedUntil: map[*machine]time.Duration{},
-	}
+	s.fleet = newFleetChecker()
+	s.fleet.usesPrefixes, s.fleet.restartRate = s.drawChance(0.4), drawElement(s.random, 0, 0, 0.1, 0.3, 0.6)
 	s.scenario.replicaCount += 2
 	changeRate, faultRate := drawElement(s.random, 0, 0.1, 0.3), drawElement(s.random, 0, 0.1)
 	// An eviction needs a writer for many seconds, and a wrong one shows only if a confirmation then succeeds.
@@ -102,6 +104,7 @@ func (p *process) reviewConfirmation(c *confirmation) (hasEnded bool) {
 	}
 	settings := roster.GetSettings(p.store.GetHead().State)
 	result := c.GetResult(settings, p.GetElapsed())
+	s.recordAgentConfirmation(c.key, c.index, result)
 	if result.Err != nil {
 		return true
 	}

@@ -110,7 +110,7 @@ func (s *simulation) drawConfirmedKey() (string, *kv.RangeSet) {
 
 // recordMirrorConfirmation takes a successful confirmation of the batch at index, for the key of drawConfirmedKey.
 func (s *simulation) recordMirrorConfirmation(key string, index uint64) {
-	if !s.mirrors.isEnabled {
+	if !s.mirrors.isEnabled || s.agents.isLarge {
 		return
 	}
 	cursor := s.journal.positions[index].Cursor

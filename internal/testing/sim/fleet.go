@@ -75,6 +75,7 @@ func (p *process) startFleetMember() error {
 	p.fleet, f.aggregator = f, roster.NewAggregator(entry.MemberId)
 	s.addFleetMachine(p.machine)
 	p.startMirrorServer()
+	p.startAgentHost(entry)
 	p.store.SetStateObserver(p.observeStateChanges)
 	if p.isVoter() {
 		p.scheduleStep(fleetHeartbeatInterval, p.runFleetWriter)

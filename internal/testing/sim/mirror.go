@@ -29,6 +29,13 @@ type mirrorProcess struct {
 	// No step runs before pausedUntil, and no message passes before isolatedUntil.
 	pausedUntil, isolatedUntil time.Duration
 	isKilled                   bool
+
+	// consumer is nil unless the mirror is an agent, and its consumer runs.
+	consumer *consumer
+	// delivered is the latest state that the consumer was given. hasSkippedState is true if a later one had other records.
+	delivered       *mirror.State
+	hasSkippedState bool
+	activated       mirror.Position
 }
 
 // startMirrors lets the first nodes start before the mirrors do.
@@ -39,6 +46,10 @@ func (s *simulation) startMirrors() {
 		s.scheduleEvent(s.drawDuration(time.Second, 3*time.Second), func() { s.startMirror(index) })
 	}
 	s.scheduleMirrorFaults(drawElement(s.random, 0, 0.05, 0.2))
+	if s.seed&AgentSeedBit != 0 {
+		s.agents = agentChecker{isEnabled: true, confirmedCursors: map[string]uint64{}}
+		s.scheduleAgentRemovals()
+	}
 }
 
 // startMirror replaces the mirror at index with an empty one.
@@ -54,6 +65,9 @@ func (s *simulation) startMirror(index int) {
 	}
 	for _, index := range s.random.Perm(len(s.machines)) {
 		m.options.Endpoints = append(m.options.Endpoints, s.machines[index].getSlot().Address)
+	}
+	if s.agents.isEnabled && (index > 0 || s.agents.isLarge) {
+		s.attachConsumer(m, s.mirrors.processes[index])
 	}
 	s.writeTrace("%s starts on %s with prefixes %q, allows stale reads: %t", m.name, m.location, m.options.Prefixes, m.options.AllowStale)
 	m.machine, s.mirrors.processes[index] = mirror.NewMachine(m.options), m
@@ -75,6 +89,9 @@ func (m *mirrorProcess) runStep(step func(now time.Duration)) {
 		return
 	}
 	step(m.getElapsed())
+	if m.consumer != nil {
+		m.consumer.deliverState()
+	}
 	delay := min(max(m.machine.GetDeadline()-m.getElapsed(), 0), time.Minute)
 	if tickTime := s.now + delay + delay/500 + time.Microsecond; tickTime < m.tickTime { // The addition covers clockDrift.
 		m.tickTime = tickTime
@@ -97,7 +114,9 @@ func (m *mirrorProcess) runTick(now time.Duration) {
 func (m *mirrorProcess) PublishState(state *mirror.State) {
 	previous := m.state
 	m.state = state
-	m.checkPublication(previous)
+	if !m.sim.agents.isLarge {
+		m.checkPublication(previous)
+	}
 }
 
 func (m *mirrorProcess) OpenStream(id mirror.StreamID, address string, request *api.SubscribeRequest) {
@@ -132,6 +151,8 @@ func (s *simulation) scheduleMirrorFaults(faultRate float64) {
 		m.checkReads()
 		if s.hasFaults && s.drawChance(faultRate) {
 			s.injectMirrorFault(index)
+		} else if m.consumer != nil && s.hasFaults && s.drawChance(0.03) {
+			s.injectConsumerFault(index)
 		}
 	})
 }

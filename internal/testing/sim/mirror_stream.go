@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/replica/roster"
+	"github.com/dosmark/tidemark/internal/serving/agenthost"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
 )
@@ -29,6 +30,9 @@ type mirrorServer struct {
 	// woken holds the streams that may have a response.
 	woken        []*mirrorStream
 	isSubmitting bool
+	// agents is nil unless the seed has AgentSeedBit. stepTime is the earliest time of the next step.
+	agents   *hostServer
+	stepTime time.Duration
 }
 
 func (p *process) startMirrorServer() {
@@ -45,10 +49,14 @@ func (p *process) startMirrorServer() {
 // stepMirrorServer runs after every input of the process.
 func (p *process) stepMirrorServer() {
 	server := p.mirrorServer
-	if server == nil {
+	if server == nil || p.sim.now < server.stepTime {
 		return
 	}
+	if p.sim.agents.isLarge {
+		server.stepTime = p.sim.now + 10*time.Millisecond
+	}
 	position, _ := server.hub.Advance()
+	p.stepAgentHost()
 	p.fleet.aggregator.SetLessorPosition(position, p.GetElapsed())
 	if update := server.lessor.NewUpdate(p.store.GetHead()); update != nil && !server.isSubmitting && !p.sim.isMuted(p.machine) {
 		server.isSubmitting = true
@@ -69,6 +77,7 @@ type mirrorStream struct {
 	hasArrived   bool
 	server       *process
 	subscription *mirroring.Subscription
+	session      *agenthost.Session
 	// staleReason is that of the latest response.
 	staleReason         string
 	requests, responses messageQueue
@@ -137,9 +146,12 @@ func (t *mirrorStream) connectNode(request *api.SubscribeRequest) {
 		})
 		if err != nil {
 			t.sendEnd(err)
-		} else {
-			t.sendResponse(first)
+			return
 		}
+		if server.agents != nil {
+			t.session = server.agents.NewSession(t.subscription, "client agents")
+		}
+		t.sendResponse(first)
 	})
 }
 
@@ -150,6 +162,7 @@ func (t *mirrorStream) sendRequest(request *api.SubscribeRequest) {
 			t.endSubscription(io.EOF)
 		} else if t.subscription != nil {
 			t.subscription.Receive(request)
+			t.mirror.sim.requireNoError(t.session.Receive(request.Agent), "receive the report of an agent")
 		}
 	})
 }
@@ -168,6 +181,9 @@ func (t *mirrorStream) sendResponses() {
 		case response == nil:
 			return
 		case !response.IsEmpty:
+			if t.session != nil {
+				response.Message.AgentStatus = t.session.TakeStatus()
+			}
 			message, err := response.DecodeMessage()
 			t.mirror.sim.requireNoError(err, "decode a response")
 			t.sendResponse(message)
@@ -189,6 +205,9 @@ func (t *mirrorStream) sendResponse(response *api.SubscribeResponse) {
 
 func (t *mirrorStream) endSubscription(err error) {
 	if t.subscription != nil {
+		if t.session != nil {
+			t.session.Close()
+		}
 		t.subscription.Close()
 		t.subscription = nil
 		t.sendEnd(err)

@@ -27,6 +27,7 @@ type Result struct {
 	Coverage    Coverage
 	Fleet       FleetCoverage
 	Mirrors     MirrorCoverage
+	Agents      AgentCoverage
 	Transitions TransitionCoverage
 	// LongestWriteOutage is the longest time between two saved writes under lasting faults.
 	LongestWriteOutage time.Duration
@@ -53,6 +54,7 @@ type simulation struct {
 	changes  voterChanges
 	fleet    fleetChecker
 	mirrors  mirrorChecker
+	agents   agentChecker
 	// attempts holds every request that was submitted, by its tag in the journal.
 	attempts     attemptTable
 	requestCount int
@@ -124,6 +126,7 @@ func (s *simulation) runRandomFaults() {
 	s.runUntil(s.scenario.faultDuration)
 	s.checkRecovery()
 	s.checkFleetRecovery()
+	s.checkAgentRecovery()
 	s.checkMirrorRecovery()
 	if hasLastingFaults {
 		s.checkLastingFaults()

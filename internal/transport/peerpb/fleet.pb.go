@@ -300,8 +300,10 @@ type FleetReport struct {
 	Positions   []*ConfirmedPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
 	// One for each of those nodes that is a lessor.
 	LessorPositions []*LessorPosition `protobuf:"bytes,5,rep,name=lessor_positions,json=lessorPositions,proto3" json:"lessor_positions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each of those nodes that is the host of an agent.
+	HostPositions []*HostPosition `protobuf:"bytes,6,rep,name=host_positions,json=hostPositions,proto3" json:"host_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetReport) Reset() {
@@ -369,6 +371,355 @@ func (x *FleetReport) GetLessorPositions() []*LessorPosition {
 	return nil
 }
 
+func (x *FleetReport) GetHostPositions() []*HostPosition {
+	if x != nil {
+		return x.HostPositions
+	}
+	return nil
+}
+
+// AgentEntry is the value of a row of the table of agents. Its key is the result of FormatAgentKey.
+type AgentEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that the agent's consumers may enforce. Sorted, and none covers another.
+	Prefixes [][]byte `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// As in the agent's latest registration.
+	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The member that reports for the agent, or 0 once the agent has expired. The next three fields are those of its RosterEntry.
+	HostId    uint64 `protobuf:"fixed64,4,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	HostOwner string `protobuf:"bytes,5,opt,name=host_owner,json=hostOwner,proto3" json:"host_owner,omitempty"`
+	HostName  string `protobuf:"bytes,6,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	Region    string `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	// Stands for the row in the host's reports.
+	Serial uint32 `protobuf:"varint,8,opt,name=serial,proto3" json:"serial,omitempty"`
+	// For an expired agent, the cluster's uptime at its last report.
+	ReportUptimeNanos int64 `protobuf:"varint,9,opt,name=report_uptime_nanos,json=reportUptimeNanos,proto3" json:"report_uptime_nanos,omitempty"`
+	// The latest api.AgentReport.consumer_count of any process.
+	ConsumerCount uint32 `protobuf:"varint,10,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentEntry) Reset() {
+	*x = AgentEntry{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentEntry) ProtoMessage() {}
+
+func (x *AgentEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentEntry.ProtoReflect.Descriptor instead.
+func (*AgentEntry) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AgentEntry) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *AgentEntry) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetHostOwner() string {
+	if x != nil {
+		return x.HostOwner
+	}
+	return ""
+}
+
+func (x *AgentEntry) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
+}
+
+func (x *AgentEntry) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AgentEntry) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetReportUptimeNanos() int64 {
+	if x != nil {
+		return x.ReportUptimeNanos
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetConsumerCount() uint32 {
+	if x != nil {
+		return x.ConsumerCount
+	}
+	return 0
+}
+
+// HostPosition says that the consumers of the agents of one process have activated every change of their keys through a batch, apart from the listed agents.
+// It covers the rows that name the process at that batch. Their versions are at most row_version, and that of any later row is greater.
+type HostPosition struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MemberId   uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Index      uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Cursor     uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	RowVersion uint64                 `protobuf:"varint,4,opt,name=row_version,json=rowVersion,proto3" json:"row_version,omitempty"`
+	// An encoded AgentGroups, which a parent merges without decoding.
+	Groups        []byte `protobuf:"bytes,5,opt,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostPosition) Reset() {
+	*x = HostPosition{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostPosition) ProtoMessage() {}
+
+func (x *HostPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostPosition.ProtoReflect.Descriptor instead.
+func (*HostPosition) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostPosition) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *HostPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HostPosition) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *HostPosition) GetRowVersion() uint64 {
+	if x != nil {
+		return x.RowVersion
+	}
+	return 0
+}
+
+func (x *HostPosition) GetGroups() []byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type AgentGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*AgentGroup          `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentGroups) Reset() {
+	*x = AgentGroups{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentGroups) ProtoMessage() {}
+
+func (x *AgentGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentGroups.ProtoReflect.Descriptor instead.
+func (*AgentGroups) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AgentGroups) GetGroups() []*AgentGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// AgentGroup lists agents that are in the same condition.
+type AgentGroup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Serials []uint32               `protobuf:"varint,1,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	// If is_lagging, the earlier batch for which the HostPosition holds for these agents.
+	IsLagging bool   `protobuf:"varint,2,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	Index     uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Cursor    uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A consumer has rejected the newest state of the agent's keys.
+	IsRejecting bool `protobuf:"varint,5,opt,name=is_rejecting,json=isRejecting,proto3" json:"is_rejecting,omitempty"`
+	// The agent has no stream to its host, or has sent nothing for 3 s.
+	IsSilent      bool   `protobuf:"varint,6,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
+	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentGroup) Reset() {
+	*x = AgentGroup{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentGroup) ProtoMessage() {}
+
+func (x *AgentGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentGroup.ProtoReflect.Descriptor instead.
+func (*AgentGroup) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AgentGroup) GetSerials() []uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+func (x *AgentGroup) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+func (x *AgentGroup) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AgentGroup) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *AgentGroup) GetIsRejecting() bool {
+	if x != nil {
+		return x.IsRejecting
+	}
+	return false
+}
+
+func (x *AgentGroup) GetIsSilent() bool {
+	if x != nil {
+		return x.IsSilent
+	}
+	return false
+}
+
+func (x *AgentGroup) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // LessorPosition says that no mirror with a lease from one process ever again answers a read of a
 // key from before a batch, apart from the keys that have a lagging prefix.
 type LessorPosition struct {
@@ -383,7 +734,7 @@ type LessorPosition struct {
 
 func (x *LessorPosition) Reset() {
 	*x = LessorPosition{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +746,7 @@ func (x *LessorPosition) String() string {
 func (*LessorPosition) ProtoMessage() {}
 
 func (x *LessorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +759,7 @@ func (x *LessorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LessorPosition.ProtoReflect.Descriptor instead.
 func (*LessorPosition) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LessorPosition) GetMemberId() uint64 {
@@ -451,7 +802,7 @@ type LaggingPrefix struct {
 
 func (x *LaggingPrefix) Reset() {
 	*x = LaggingPrefix{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +814,7 @@ func (x *LaggingPrefix) String() string {
 func (*LaggingPrefix) ProtoMessage() {}
 
 func (x *LaggingPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +827,7 @@ func (x *LaggingPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingPrefix.ProtoReflect.Descriptor instead.
 func (*LaggingPrefix) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LaggingPrefix) GetPrefix() []byte {
@@ -513,7 +864,7 @@ type ConfirmedPosition struct {
 
 func (x *ConfirmedPosition) Reset() {
 	*x = ConfirmedPosition{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +876,7 @@ func (x *ConfirmedPosition) String() string {
 func (*ConfirmedPosition) ProtoMessage() {}
 
 func (x *ConfirmedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +889,7 @@ func (x *ConfirmedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedPosition.ProtoReflect.Descriptor instead.
 func (*ConfirmedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfirmedPosition) GetIndex() uint64 {
@@ -570,7 +921,7 @@ type SendReportsResponse struct {
 
 func (x *SendReportsResponse) Reset() {
 	*x = SendReportsResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +933,7 @@ func (x *SendReportsResponse) String() string {
 func (*SendReportsResponse) ProtoMessage() {}
 
 func (x *SendReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +946,7 @@ func (x *SendReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendReportsResponse.ProtoReflect.Descriptor instead.
 func (*SendReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 type ListMembersRequest struct {
@@ -608,7 +959,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +971,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +984,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListMembersRequest) GetMemberIds() []uint64 {
@@ -651,14 +1002,16 @@ type ListMembersResponse struct {
 	// The cluster setting, or 0 for none.
 	MaxStalenessNanos int64 `protobuf:"varint,3,opt,name=max_staleness_nanos,json=maxStalenessNanos,proto3" json:"max_staleness_nanos,omitempty"`
 	// The expired members, the latest first.
-	Expired       []*FleetMember `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []*FleetMember `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
+	// Only a voter sets it.
+	Agents        *FleetAgents `protobuf:"bytes,5,opt,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +1023,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +1036,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMembersResponse) GetIndex() uint64 {
@@ -714,6 +1067,153 @@ func (x *ListMembersResponse) GetExpired() []*FleetMember {
 	return nil
 }
 
+func (x *ListMembersResponse) GetAgents() *FleetAgents {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+// FleetAgents describes the table of agents.
+type FleetAgents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of agents in each state: "live", "lagging", "rejecting", "silent" or "expired".
+	StateCounts map[string]uint64 `protobuf:"bytes,1,rep,name=state_counts,json=stateCounts,proto3" json:"state_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Up to 1,000 agents that are not live, in the order of a confirmation's result.
+	Listed        []*FleetAgent `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetAgents) Reset() {
+	*x = FleetAgents{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetAgents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetAgents) ProtoMessage() {}
+
+func (x *FleetAgents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetAgents.ProtoReflect.Descriptor instead.
+func (*FleetAgents) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FleetAgents) GetStateCounts() map[string]uint64 {
+	if x != nil {
+		return x.StateCounts
+	}
+	return nil
+}
+
+func (x *FleetAgents) GetListed() []*FleetAgent {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+type FleetAgent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The role and name in its certificate, or empty without TLS.
+	Owner         string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	HostName      string `protobuf:"bytes,4,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	State         string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetAgent) Reset() {
+	*x = FleetAgent{}
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetAgent) ProtoMessage() {}
+
+func (x *FleetAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetAgent.ProtoReflect.Descriptor instead.
+func (*FleetAgent) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FleetAgent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FleetAgent) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *FleetAgent) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *FleetAgent) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
+}
+
+func (x *FleetAgent) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *FleetAgent) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type FleetMember struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *RosterEntry           `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -730,7 +1230,7 @@ type FleetMember struct {
 
 func (x *FleetMember) Reset() {
 	*x = FleetMember{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +1242,7 @@ func (x *FleetMember) String() string {
 func (*FleetMember) ProtoMessage() {}
 
 func (x *FleetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +1255,7 @@ func (x *FleetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetMember.ProtoReflect.Descriptor instead.
 func (*FleetMember) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FleetMember) GetEntry() *RosterEntry {
@@ -808,7 +1308,7 @@ type RemoveMembersRequest struct {
 
 func (x *RemoveMembersRequest) Reset() {
 	*x = RemoveMembersRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1320,7 @@ func (x *RemoveMembersRequest) String() string {
 func (*RemoveMembersRequest) ProtoMessage() {}
 
 func (x *RemoveMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1333,7 @@ func (x *RemoveMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMembersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveMembersRequest) GetNames() []string {
@@ -875,7 +1375,7 @@ type RemoveMembersResponse struct {
 
 func (x *RemoveMembersResponse) Reset() {
 	*x = RemoveMembersResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1387,7 @@ func (x *RemoveMembersResponse) String() string {
 func (*RemoveMembersResponse) ProtoMessage() {}
 
 func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1400,7 @@ func (x *RemoveMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMembersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveMembersResponse) GetRemovedNames() []string {
@@ -928,7 +1428,7 @@ type SetMaxStalenessRequest struct {
 
 func (x *SetMaxStalenessRequest) Reset() {
 	*x = SetMaxStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1440,7 @@ func (x *SetMaxStalenessRequest) String() string {
 func (*SetMaxStalenessRequest) ProtoMessage() {}
 
 func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1453,7 @@ func (x *SetMaxStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetMaxStalenessRequest) GetMaxStalenessNanos() int64 {
@@ -982,7 +1482,7 @@ type SetPrefixStalenessRequest struct {
 
 func (x *SetPrefixStalenessRequest) Reset() {
 	*x = SetPrefixStalenessRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1494,7 @@ func (x *SetPrefixStalenessRequest) String() string {
 func (*SetPrefixStalenessRequest) ProtoMessage() {}
 
 func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1507,7 @@ func (x *SetPrefixStalenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefixStalenessRequest.ProtoReflect.Descriptor instead.
 func (*SetPrefixStalenessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetPrefixStalenessRequest) GetPrefix() []byte {
@@ -1041,7 +1541,7 @@ type SetMaxStalenessResponse struct {
 
 func (x *SetMaxStalenessResponse) Reset() {
 	*x = SetMaxStalenessResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1553,7 @@ func (x *SetMaxStalenessResponse) String() string {
 func (*SetMaxStalenessResponse) ProtoMessage() {}
 
 func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1566,7 @@ func (x *SetMaxStalenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxStalenessResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxStalenessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetMaxStalenessResponse) GetPendingNames() []string {
@@ -1087,7 +1587,7 @@ type SetMemberTimeoutRequest struct {
 
 func (x *SetMemberTimeoutRequest) Reset() {
 	*x = SetMemberTimeoutRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1599,7 @@ func (x *SetMemberTimeoutRequest) String() string {
 func (*SetMemberTimeoutRequest) ProtoMessage() {}
 
 func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1612,7 @@ func (x *SetMemberTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetMemberTimeoutRequest) GetMemberTimeoutNanos() int64 {
@@ -1137,7 +1637,7 @@ type SetMemberTimeoutResponse struct {
 
 func (x *SetMemberTimeoutResponse) Reset() {
 	*x = SetMemberTimeoutResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1649,7 @@ func (x *SetMemberTimeoutResponse) String() string {
 func (*SetMemberTimeoutResponse) ProtoMessage() {}
 
 func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1662,7 @@ func (x *SetMemberTimeoutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMemberTimeoutResponse.ProtoReflect.Descriptor instead.
 func (*SetMemberTimeoutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 type AllowRejoinRequest struct {
@@ -1175,7 +1675,7 @@ type AllowRejoinRequest struct {
 
 func (x *AllowRejoinRequest) Reset() {
 	*x = AllowRejoinRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1687,7 @@ func (x *AllowRejoinRequest) String() string {
 func (*AllowRejoinRequest) ProtoMessage() {}
 
 func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1700,7 @@ func (x *AllowRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinRequest.ProtoReflect.Descriptor instead.
 func (*AllowRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AllowRejoinRequest) GetClusterId() string {
@@ -1218,7 +1718,7 @@ type AllowRejoinResponse struct {
 
 func (x *AllowRejoinResponse) Reset() {
 	*x = AllowRejoinResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1730,7 @@ func (x *AllowRejoinResponse) String() string {
 func (*AllowRejoinResponse) ProtoMessage() {}
 
 func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1743,7 @@ func (x *AllowRejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowRejoinResponse.ProtoReflect.Descriptor instead.
 func (*AllowRejoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 type ForwardRegistrationRequest struct {
@@ -1256,7 +1756,7 @@ type ForwardRegistrationRequest struct {
 
 func (x *ForwardRegistrationRequest) Reset() {
 	*x = ForwardRegistrationRequest{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1768,7 @@ func (x *ForwardRegistrationRequest) String() string {
 func (*ForwardRegistrationRequest) ProtoMessage() {}
 
 func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[20]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1781,7 @@ func (x *ForwardRegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForwardRegistrationRequest) GetUpdate() *StateUpdate {
@@ -1306,7 +1806,7 @@ type ForwardRegistrationResponse struct {
 
 func (x *ForwardRegistrationResponse) Reset() {
 	*x = ForwardRegistrationResponse{}
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1818,7 @@ func (x *ForwardRegistrationResponse) String() string {
 func (*ForwardRegistrationResponse) ProtoMessage() {}
 
 func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[21]
+	mi := &file_internal_transport_peerpb_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1831,7 @@ func (x *ForwardRegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRegistrationResponse.ProtoReflect.Descriptor instead.
 func (*ForwardRegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_peerpb_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 var File_internal_transport_peerpb_fleet_proto protoreflect.FileDescriptor
@@ -1363,13 +1863,48 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x13max_staleness_nanos\x18\x02 \x01(\x03R\x11maxStalenessNanos\"[\n" +
 	"\fPrefixBounds\x125\n" +
 	"\x06bounds\x18\x01 \x03(\v2\x1d.tidemark.peer.v1.PrefixBoundR\x06bounds\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x02\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xca\x02\n" +
 	"\vFleetReport\x12\x1b\n" +
 	"\tsender_id\x18\x01 \x01(\x06R\bsenderId\x12#\n" +
 	"\rrequest_index\x18\x02 \x01(\x04R\frequestIndex\x12\"\n" +
 	"\ris_for_parent\x18\x03 \x01(\bR\visForParent\x12A\n" +
 	"\tpositions\x18\x04 \x03(\v2#.tidemark.peer.v1.ConfirmedPositionR\tpositions\x12K\n" +
-	"\x10lessor_positions\x18\x05 \x03(\v2 .tidemark.peer.v1.LessorPositionR\x0flessorPositions\"\x96\x01\n" +
+	"\x10lessor_positions\x18\x05 \x03(\v2 .tidemark.peer.v1.LessorPositionR\x0flessorPositions\x12E\n" +
+	"\x0ehost_positions\x18\x06 \x03(\v2\x1e.tidemark.peer.v1.HostPositionR\rhostPositions\"\xbf\x02\n" +
+	"\n" +
+	"AgentEntry\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x17\n" +
+	"\ahost_id\x18\x04 \x01(\x06R\x06hostId\x12\x1d\n" +
+	"\n" +
+	"host_owner\x18\x05 \x01(\tR\thostOwner\x12\x1b\n" +
+	"\thost_name\x18\x06 \x01(\tR\bhostName\x12\x16\n" +
+	"\x06region\x18\a \x01(\tR\x06region\x12\x16\n" +
+	"\x06serial\x18\b \x01(\rR\x06serial\x12.\n" +
+	"\x13report_uptime_nanos\x18\t \x01(\x03R\x11reportUptimeNanos\x12%\n" +
+	"\x0econsumer_count\x18\n" +
+	" \x01(\rR\rconsumerCount\"\x92\x01\n" +
+	"\fHostPosition\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12\x1f\n" +
+	"\vrow_version\x18\x04 \x01(\x04R\n" +
+	"rowVersion\x12\x16\n" +
+	"\x06groups\x18\x05 \x01(\fR\x06groups\"C\n" +
+	"\vAgentGroups\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.tidemark.peer.v1.AgentGroupR\x06groups\"\xcd\x01\n" +
+	"\n" +
+	"AgentGroup\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\rR\aserials\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x02 \x01(\bR\tisLagging\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12!\n" +
+	"\fis_rejecting\x18\x05 \x01(\bR\visRejecting\x12\x1b\n" +
+	"\tis_silent\x18\x06 \x01(\bR\bisSilent\x12\x18\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\x96\x01\n" +
 	"\x0eLessorPosition\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1387,12 +1922,27 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x13SendReportsResponse\"3\n" +
 	"\x12ListMembersRequest\x12\x1d\n" +
 	"\n" +
-	"member_ids\x18\x01 \x03(\x06R\tmemberIds\"\xcd\x01\n" +
+	"member_ids\x18\x01 \x03(\x06R\tmemberIds\"\x84\x02\n" +
 	"\x13ListMembersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\amembers\x12.\n" +
 	"\x13max_staleness_nanos\x18\x03 \x01(\x03R\x11maxStalenessNanos\x127\n" +
-	"\aexpired\x18\x04 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\aexpired\"\xd2\x01\n" +
+	"\aexpired\x18\x04 \x03(\v2\x1d.tidemark.peer.v1.FleetMemberR\aexpired\x125\n" +
+	"\x06agents\x18\x05 \x01(\v2\x1d.tidemark.peer.v1.FleetAgentsR\x06agents\"\xd6\x01\n" +
+	"\vFleetAgents\x12Q\n" +
+	"\fstate_counts\x18\x01 \x03(\v2..tidemark.peer.v1.FleetAgents.StateCountsEntryR\vstateCounts\x124\n" +
+	"\x06listed\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.FleetAgentR\x06listed\x1a>\n" +
+	"\x10StateCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x01\n" +
+	"\n" +
+	"FleetAgent\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1b\n" +
+	"\thost_name\x18\x04 \x01(\tR\bhostName\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd2\x01\n" +
 	"\vFleetMember\x123\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1d.tidemark.peer.v1.RosterEntryR\x05entry\x12)\n" +
 	"\x10confirmed_cursor\x18\x02 \x01(\x04R\x0fconfirmedCursor\x12#\n" +
@@ -1455,68 +2005,80 @@ func file_internal_transport_peerpb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_fleet_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_transport_peerpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_transport_peerpb_fleet_proto_goTypes = []any{
 	(*RosterEntry)(nil),                 // 0: tidemark.peer.v1.RosterEntry
 	(*PrefixBound)(nil),                 // 1: tidemark.peer.v1.PrefixBound
 	(*PrefixBounds)(nil),                // 2: tidemark.peer.v1.PrefixBounds
 	(*FleetReport)(nil),                 // 3: tidemark.peer.v1.FleetReport
-	(*LessorPosition)(nil),              // 4: tidemark.peer.v1.LessorPosition
-	(*LaggingPrefix)(nil),               // 5: tidemark.peer.v1.LaggingPrefix
-	(*ConfirmedPosition)(nil),           // 6: tidemark.peer.v1.ConfirmedPosition
-	(*SendReportsResponse)(nil),         // 7: tidemark.peer.v1.SendReportsResponse
-	(*ListMembersRequest)(nil),          // 8: tidemark.peer.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),         // 9: tidemark.peer.v1.ListMembersResponse
-	(*FleetMember)(nil),                 // 10: tidemark.peer.v1.FleetMember
-	(*RemoveMembersRequest)(nil),        // 11: tidemark.peer.v1.RemoveMembersRequest
-	(*RemoveMembersResponse)(nil),       // 12: tidemark.peer.v1.RemoveMembersResponse
-	(*SetMaxStalenessRequest)(nil),      // 13: tidemark.peer.v1.SetMaxStalenessRequest
-	(*SetPrefixStalenessRequest)(nil),   // 14: tidemark.peer.v1.SetPrefixStalenessRequest
-	(*SetMaxStalenessResponse)(nil),     // 15: tidemark.peer.v1.SetMaxStalenessResponse
-	(*SetMemberTimeoutRequest)(nil),     // 16: tidemark.peer.v1.SetMemberTimeoutRequest
-	(*SetMemberTimeoutResponse)(nil),    // 17: tidemark.peer.v1.SetMemberTimeoutResponse
-	(*AllowRejoinRequest)(nil),          // 18: tidemark.peer.v1.AllowRejoinRequest
-	(*AllowRejoinResponse)(nil),         // 19: tidemark.peer.v1.AllowRejoinResponse
-	(*ForwardRegistrationRequest)(nil),  // 20: tidemark.peer.v1.ForwardRegistrationRequest
-	(*ForwardRegistrationResponse)(nil), // 21: tidemark.peer.v1.ForwardRegistrationResponse
-	(*CommandHeader)(nil),               // 22: tidemark.peer.v1.CommandHeader
-	(*StateUpdate)(nil),                 // 23: tidemark.peer.v1.StateUpdate
+	(*AgentEntry)(nil),                  // 4: tidemark.peer.v1.AgentEntry
+	(*HostPosition)(nil),                // 5: tidemark.peer.v1.HostPosition
+	(*AgentGroups)(nil),                 // 6: tidemark.peer.v1.AgentGroups
+	(*AgentGroup)(nil),                  // 7: tidemark.peer.v1.AgentGroup
+	(*LessorPosition)(nil),              // 8: tidemark.peer.v1.LessorPosition
+	(*LaggingPrefix)(nil),               // 9: tidemark.peer.v1.LaggingPrefix
+	(*ConfirmedPosition)(nil),           // 10: tidemark.peer.v1.ConfirmedPosition
+	(*SendReportsResponse)(nil),         // 11: tidemark.peer.v1.SendReportsResponse
+	(*ListMembersRequest)(nil),          // 12: tidemark.peer.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 13: tidemark.peer.v1.ListMembersResponse
+	(*FleetAgents)(nil),                 // 14: tidemark.peer.v1.FleetAgents
+	(*FleetAgent)(nil),                  // 15: tidemark.peer.v1.FleetAgent
+	(*FleetMember)(nil),                 // 16: tidemark.peer.v1.FleetMember
+	(*RemoveMembersRequest)(nil),        // 17: tidemark.peer.v1.RemoveMembersRequest
+	(*RemoveMembersResponse)(nil),       // 18: tidemark.peer.v1.RemoveMembersResponse
+	(*SetMaxStalenessRequest)(nil),      // 19: tidemark.peer.v1.SetMaxStalenessRequest
+	(*SetPrefixStalenessRequest)(nil),   // 20: tidemark.peer.v1.SetPrefixStalenessRequest
+	(*SetMaxStalenessResponse)(nil),     // 21: tidemark.peer.v1.SetMaxStalenessResponse
+	(*SetMemberTimeoutRequest)(nil),     // 22: tidemark.peer.v1.SetMemberTimeoutRequest
+	(*SetMemberTimeoutResponse)(nil),    // 23: tidemark.peer.v1.SetMemberTimeoutResponse
+	(*AllowRejoinRequest)(nil),          // 24: tidemark.peer.v1.AllowRejoinRequest
+	(*AllowRejoinResponse)(nil),         // 25: tidemark.peer.v1.AllowRejoinResponse
+	(*ForwardRegistrationRequest)(nil),  // 26: tidemark.peer.v1.ForwardRegistrationRequest
+	(*ForwardRegistrationResponse)(nil), // 27: tidemark.peer.v1.ForwardRegistrationResponse
+	nil,                                 // 28: tidemark.peer.v1.FleetAgents.StateCountsEntry
+	(*CommandHeader)(nil),               // 29: tidemark.peer.v1.CommandHeader
+	(*StateUpdate)(nil),                 // 30: tidemark.peer.v1.StateUpdate
 }
 var file_internal_transport_peerpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: tidemark.peer.v1.RosterEntry.prefix_bounds:type_name -> tidemark.peer.v1.PrefixBound
 	1,  // 1: tidemark.peer.v1.PrefixBounds.bounds:type_name -> tidemark.peer.v1.PrefixBound
-	6,  // 2: tidemark.peer.v1.FleetReport.positions:type_name -> tidemark.peer.v1.ConfirmedPosition
-	4,  // 3: tidemark.peer.v1.FleetReport.lessor_positions:type_name -> tidemark.peer.v1.LessorPosition
-	5,  // 4: tidemark.peer.v1.LessorPosition.lagging:type_name -> tidemark.peer.v1.LaggingPrefix
-	10, // 5: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
-	10, // 6: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
-	0,  // 7: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
-	22, // 8: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	22, // 9: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	22, // 10: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	22, // 11: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	23, // 12: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
-	3,  // 13: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
-	8,  // 14: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
-	20, // 15: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
-	11, // 16: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
-	13, // 17: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
-	14, // 18: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
-	16, // 19: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
-	18, // 20: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
-	7,  // 21: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
-	9,  // 22: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
-	21, // 23: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
-	12, // 24: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
-	15, // 25: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	15, // 26: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
-	17, // 27: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
-	19, // 28: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 2: tidemark.peer.v1.FleetReport.positions:type_name -> tidemark.peer.v1.ConfirmedPosition
+	8,  // 3: tidemark.peer.v1.FleetReport.lessor_positions:type_name -> tidemark.peer.v1.LessorPosition
+	5,  // 4: tidemark.peer.v1.FleetReport.host_positions:type_name -> tidemark.peer.v1.HostPosition
+	7,  // 5: tidemark.peer.v1.AgentGroups.groups:type_name -> tidemark.peer.v1.AgentGroup
+	9,  // 6: tidemark.peer.v1.LessorPosition.lagging:type_name -> tidemark.peer.v1.LaggingPrefix
+	16, // 7: tidemark.peer.v1.ListMembersResponse.members:type_name -> tidemark.peer.v1.FleetMember
+	16, // 8: tidemark.peer.v1.ListMembersResponse.expired:type_name -> tidemark.peer.v1.FleetMember
+	14, // 9: tidemark.peer.v1.ListMembersResponse.agents:type_name -> tidemark.peer.v1.FleetAgents
+	28, // 10: tidemark.peer.v1.FleetAgents.state_counts:type_name -> tidemark.peer.v1.FleetAgents.StateCountsEntry
+	15, // 11: tidemark.peer.v1.FleetAgents.listed:type_name -> tidemark.peer.v1.FleetAgent
+	0,  // 12: tidemark.peer.v1.FleetMember.entry:type_name -> tidemark.peer.v1.RosterEntry
+	29, // 13: tidemark.peer.v1.RemoveMembersRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	29, // 14: tidemark.peer.v1.SetMaxStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	29, // 15: tidemark.peer.v1.SetPrefixStalenessRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	29, // 16: tidemark.peer.v1.SetMemberTimeoutRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	30, // 17: tidemark.peer.v1.ForwardRegistrationRequest.update:type_name -> tidemark.peer.v1.StateUpdate
+	3,  // 18: tidemark.peer.v1.Fleet.SendReports:input_type -> tidemark.peer.v1.FleetReport
+	12, // 19: tidemark.peer.v1.Fleet.ListMembers:input_type -> tidemark.peer.v1.ListMembersRequest
+	26, // 20: tidemark.peer.v1.Fleet.ForwardRegistration:input_type -> tidemark.peer.v1.ForwardRegistrationRequest
+	17, // 21: tidemark.peer.v1.FleetAdmin.RemoveMembers:input_type -> tidemark.peer.v1.RemoveMembersRequest
+	19, // 22: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:input_type -> tidemark.peer.v1.SetMaxStalenessRequest
+	20, // 23: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:input_type -> tidemark.peer.v1.SetPrefixStalenessRequest
+	22, // 24: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:input_type -> tidemark.peer.v1.SetMemberTimeoutRequest
+	24, // 25: tidemark.peer.v1.FleetAdmin.AllowRejoin:input_type -> tidemark.peer.v1.AllowRejoinRequest
+	11, // 26: tidemark.peer.v1.Fleet.SendReports:output_type -> tidemark.peer.v1.SendReportsResponse
+	13, // 27: tidemark.peer.v1.Fleet.ListMembers:output_type -> tidemark.peer.v1.ListMembersResponse
+	27, // 28: tidemark.peer.v1.Fleet.ForwardRegistration:output_type -> tidemark.peer.v1.ForwardRegistrationResponse
+	18, // 29: tidemark.peer.v1.FleetAdmin.RemoveMembers:output_type -> tidemark.peer.v1.RemoveMembersResponse
+	21, // 30: tidemark.peer.v1.FleetAdmin.SetMaxStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	21, // 31: tidemark.peer.v1.FleetAdmin.SetPrefixStaleness:output_type -> tidemark.peer.v1.SetMaxStalenessResponse
+	23, // 32: tidemark.peer.v1.FleetAdmin.SetMemberTimeout:output_type -> tidemark.peer.v1.SetMemberTimeoutResponse
+	25, // 33: tidemark.peer.v1.FleetAdmin.AllowRejoin:output_type -> tidemark.peer.v1.AllowRejoinResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_fleet_proto_init() }
@@ -1532,7 +2094,7 @@ func file_internal_transport_peerpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_fleet_proto_rawDesc), len(file_internal_transport_peerpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -176,10 +176,11 @@ func (a *authorizer) lacksSlot(voterName string) bool {
 	return a.policy.IsInJournal && !a.membership.HasVoter(voterName)
 }
 
-// isAdministrative reports whether write changes the cluster. Replicas maintain their own entries in the roster.
+// isAdministrative reports whether write changes the cluster. Replicas maintain their own entries in the roster, and the rows of their agents.
 func isAdministrative(write *peerpb.ForwardedWrite) bool {
 	return write.GetUpgradeVersion() != 0 || slices.ContainsFunc(write.GetStateUpdate().GetChanges(), func(row *peerpb.StateRow) bool {
-		return !clusterstate.Table(row.Table).HoldsMembers()
+		table := clusterstate.Table(row.Table)
+		return !table.HoldsMembers() && table != clusterstate.Agents
 	})
 }
 

@@ -17,6 +17,10 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 	if err := checkSchemaUpdate(s.builder.GetCluster(), update); err != nil {
 		return batch.OutcomeForbidden, []byte(err.Error())
 	}
+	rows := peerpb.DecodeStateRows(update.Changes)
+	if err := s.agentQuota.CheckUpdate(s.builder.GetCluster(), rows); err != nil {
+		return batch.OutcomeForbidden, []byte(err.Error())
+	}
 	if update.GrantEdit != nil {
 		edit, _ := DecodeGrantEdit(update.GrantEdit) // validateWrite has accepted it.
 		changes, err := edit.ListChanges(state, s.authorizer.getCallerRights())
@@ -27,7 +31,7 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 		s.recordAuditEntries(getGrantCategory(client), client, edit.DescribeRows())
 	}
 	s.recordAuditEntries(audit.RevocationsAndSettings, client, describeChanges(update))
-	s.builder.ChangeState(peerpb.DecodeStateRows(update.Changes)...)
+	s.builder.ChangeState(rows...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)
 	return batch.OutcomeApplied, nil
 }

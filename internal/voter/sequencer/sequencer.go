@@ -15,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/schema"
 	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/replica/roster/ownership"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -57,6 +58,7 @@ type Sequencer struct {
 	executor   executor
 	duplicates duplicateFilter
 	authorizer authorizer
+	agentQuota ownership.AgentQuota
 	scanQueue  scanQueue
 	leases     leaseTimers
 	expiry     expiryPacer

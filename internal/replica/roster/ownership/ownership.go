@@ -25,6 +25,12 @@ func AuthorizeUpdate(cluster batch.Cluster, sender identity.Client, update *peer
 			}
 			continue
 		}
+		if change.Table == clusterstate.Agents {
+			if !mayChangeAgent(cluster.State, owner, change) {
+				return fmt.Errorf("%w: %v may only become the host of an agent, and expire or remove the agents of its own name", access.ErrDenied, sender)
+			}
+			continue
+		}
 		// An expired member keeps its location, or the next member to expire there would replace its row.
 		for _, table := range clusterstate.MemberTables {
 			if !IsWritableBy(peerpb.DecodeRosterEntry(cluster.State.GetRows(table).GetValue(change.Key)), owner) {

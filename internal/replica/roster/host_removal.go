@@ -1,0 +1,62 @@
+package roster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+// agentSilenceWait is the time in which a voter learns that an agent, or its host, has stopped without closing its connection.
+const agentSilenceWait = minMissedCount*heartbeatInterval + 2*heartbeatInterval
+
+// selectAgents returns the rows of agents that removal removes, and the names that it has to refuse. Several agents can share a name,
+// and only the silent ones are removed. The silence of an agent that has not expired is known only to be shorter than the member timeout.
+func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runningNames []string) {
+	isNamed, isRemoved := map[string]bool{}, map[string]bool{}
+	for _, name := range removal.Names {
+		isNamed[name] = true
+	}
+	for _, h := range t.getHosts().hosts {
+		h.agents.Scan(func(key string, row *agentRow) bool {
+			name := row.getName()
+			if len(removal.Names) > 0 && !isNamed[name] {
+				return true
+			}
+			state, silence := t.getCurrentState(row), SilenceTimeout
+			if state == AgentExpired {
+				silence = max(t.head.Uptime-time.Duration(row.ReportUptimeNanos), silence)
+			}
+			switch {
+			case silence < time.Duration(removal.SilentForNanos):
+			case state == AgentSilent || state == AgentExpired:
+				rows, isRemoved[name] = append(rows, removedRow{clusterstate.Agents, Entry{Location(key), &peerpb.RosterEntry{Name: name}}}), true
+			case isNamed[name]:
+				runningNames = append(runningNames, name)
+			}
+			return true
+		})
+	}
+	return rows, slices.DeleteFunc(runningNames, func(name string) bool { return isRemoved[name] })
+}
+
+func newRunningAgentError(name string) error {
+	return fmt.Errorf("agent %q is running; stop it and its consumers first", name)
+}
+
+// waitForAgentSilence gives the named agents, which may have stopped a moment ago, the time to become silent.
+func (a *Agent) waitForAgentSilence(ctx context.Context, removal Removal) {
+	ctx, cancel := context.WithTimeout(ctx, agentSilenceWait)
+	defer cancel()
+	for {
+		var runningNames []string
+		a.usePositions(func(time.Duration) { _, runningNames = a.positions.selectAgents(removal) })
+		if len(runningNames) == 0 || !clock.Sleep(ctx, heartbeatInterval/4) {
+			return
+		}
+	}
+}
