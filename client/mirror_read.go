@@ -26,26 +26,38 @@ func (m *Mirror) GetView() (View, error) {
 	return view, nil
 }
 
-func (m *Mirror) takeView() View {
-	// The clock is read first, so that a pause between the two steps cannot make an old state look expired.
-	now := clock.System{}.GetElapsed()
-	state := m.state.Load()
-	reason := state.GetStaleReason(now)
-	return View{Header{ClusterID: state.ClusterID, Cursor: state.Cursor, Stale: reason != "", StaleReason: reason}, state, now}
+// loadState reads the clock first, so that a pause between the two steps cannot make an old state look expired.
+func (m *Mirror) loadState() (_ *mirror.State, now time.Duration) {
+	now = clock.System{}.GetElapsed()
+	return m.state.Load(), now
+}
+
+func (m *Mirror) takeView() (view View) {
+	view.state, view.readTime = m.loadState()
+	view.setState(view.state, view.readTime)
+	return view
+}
+
+func (h *Header) setState(state *mirror.State, now time.Duration) {
+	h.ClusterID, h.Cursor, h.StaleReason = state.ClusterID, state.Cursor, state.GetStaleReason(now)
+	h.Stale = h.StaleReason != ""
 }
 
 // Get reads one key. An absent key is not an error: its Version is 0. It takes no lock and
 // allocates nothing, so all readers share the Value and none may modify it.
-func (m *Mirror) Get(key string) (GetResult, error) {
-	view, err := m.GetView()
+func (m *Mirror) Get(key string) (result GetResult, _ error) {
+	// This fills result in place, since the copies of a View and of a Record would take a third of the time.
+	state, now := m.loadState()
+	stored, remainingTTL, err := state.GetRecord(key, now)
 	if err != nil {
 		return GetResult{}, err
 	}
-	record, err := view.Get(key)
-	if err != nil {
-		return GetResult{}, err
+	result.setState(state, now)
+	result.Key = key
+	if stored != nil {
+		result.setStored(stored, remainingTTL)
 	}
-	return GetResult{view.Header, record}, nil
+	return result, nil
 }
 
 // List returns the records under prefix in key order. It allocates only Page.Records.
@@ -93,6 +105,11 @@ func (v View) VisitRange(prefix, startKey string, visit func(Record) bool) error
 	})
 }
 
-func convertStoredRecord(stored *recordset.Record, remainingTTL time.Duration) Record {
-	return Record{Key: stored.Key, Value: stored.Value, Version: stored.Version, HasLease: stored.HasLease, TTL: remainingTTL}
+func convertStoredRecord(stored *recordset.Record, remainingTTL time.Duration) (record Record) {
+	record.setStored(stored, remainingTTL)
+	return record
+}
+
+func (r *Record) setStored(stored *recordset.Record, remainingTTL time.Duration) {
+	r.Key, r.Value, r.Version, r.HasLease, r.TTL = stored.Key, stored.Value, stored.Version, stored.HasLease, remainingTTL
 }

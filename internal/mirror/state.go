@@ -30,7 +30,7 @@ type State struct {
 	StaleCount      uint64
 	LastStaleReason string
 
-	prefixes prefixSet
+	prefixes *prefixSet
 	// refusal, if not nil, fails every read.
 	refusal error
 	// Reads fail with leaseError from leaseEnd on.

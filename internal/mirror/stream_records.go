@@ -22,7 +22,7 @@ type streamRecords struct {
 }
 
 // stageResponse applies the fields of response that precede its commit, and checks the digest.
-func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes prefixSet, maxMemory int64) error {
+func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes *prefixSet, maxMemory int64) error {
 	if response.Snapshot != nil {
 		r.staged, r.isInSnapshot = recordset.NewBuilder(recordset.Set{}), true
 	}
@@ -46,7 +46,7 @@ func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes 
 	return nil
 }
 
-func (r *streamRecords) stageChange(change *api.MirrorRecord, prefixes prefixSet) error {
+func (r *streamRecords) stageChange(change *api.MirrorRecord, prefixes *prefixSet) error {
 	key := string(change.Key)
 	switch {
 	case !prefixes.containsKey(key):

@@ -38,7 +38,7 @@ func (b *Builder) PutRecord(record *Record) {
 	b.Size += record.getSize()
 	b.Count++
 	b.Checksum += record.Checksum
-	b.root = b.root.putEntry(b.id, 0, trieEntry{hash, record})
+	b.root = b.root.putEntry(b.id, 0, newTrieEntry(hash, record))
 }
 
 // DeleteRecord does nothing if key is absent.

@@ -26,6 +26,15 @@ type Record struct {
 	HasLease bool
 	// Checksum is the record's term in Set.Checksum.
 	Checksum uint32
+	// keyCopy begins with Key, if that fits. A lookup then has one cache miss for both, and Record has 128 bytes.
+	keyCopy [64]byte
+}
+
+func (r *Record) hasKey(key string) bool {
+	if len(r.Key) > len(r.keyCopy) {
+		return r.Key == key
+	}
+	return string(r.keyCopy[:len(r.Key)]) == key
 }
 
 func (r *Record) getSize() int64 { return int64(len(r.Key) + len(r.Value) + recordOverhead) }

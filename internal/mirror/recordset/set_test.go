@@ -70,8 +70,8 @@ func TestKeysWithOneHashShareALeaf(t *testing.T) {
 	var root trieNode
 	var records []*Record
 	for index := range 3 * maxLeafLength {
-		records = append(records, &Record{Key: fmt.Sprint(index)})
-		root = root.putEntry(1, 0, trieEntry{hash, records[index]})
+		records = append(records, &Record{Key: strings.Repeat("\x00", 2*index)}) // Some are longer than Record.keyCopy.
+		root = root.putEntry(1, 0, newTrieEntry(hash, records[index]))
 	}
 	for _, record := range records {
 		require.Same(t, record, root.findRecord(hash, record.Key))

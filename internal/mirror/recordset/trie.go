@@ -15,6 +15,14 @@ type trieEntry struct {
 	record *Record
 }
 
+// newTrieEntry does not write to a record that is in a Set already.
+func newTrieEntry(hash uint64, record *Record) trieEntry {
+	if !record.hasKey(record.Key) {
+		copy(record.keyCopy[:], record.Key)
+	}
+	return trieEntry{hash, record}
+}
+
 // trieNode has a branch, or is a leaf with entries, which are never changed in place. The zero value is the empty trie.
 // A branch holds its children by value, so that a lookup has no cache miss for the leaf itself.
 type trieNode struct {
@@ -35,7 +43,7 @@ func (n trieNode) findRecord(hash uint64, key string) *Record {
 		n = n.branch.children[path%fanout]
 	}
 	for _, entry := range n.entries {
-		if entry.hash == hash && entry.record.Key == key {
+		if entry.hash == hash && entry.record.hasKey(key) {
 			return entry.record
 		}
 	}
