@@ -73,6 +73,11 @@ keeping "p/.hidden", because --prune spares ignored names
 func TestApplyRefusesAMistakeBeforeItWrites(t *testing.T) {
 	shell := startTestShell(t)
 	shell.runCommand("import -", formatRecords(0, 4, "1"), exitSuccess)
+	shell.runCommand("admin schema set checked/ "+writeTree(t, map[string]string{"schema": `{"type":"string"}`})+"/schema", "", exitSuccess)
+	checkedFiles := map[string]string{"y": `{"allow": [web`, "z": "1"}
+	for i := range 6 {
+		checkedFiles[fmt.Sprint(i)] = `"` + strings.Repeat("x", kv.MaxValueSize-2) + `"`
+	}
 	values, emptyDirectory := shell.readValues(), t.TempDir()
 	for _, step := range []struct {
 		arguments string
@@ -83,6 +88,7 @@ func TestApplyRefusesAMistakeBeforeItWrites(t *testing.T) {
 		{"--prefix policy/ --prune " + writeTree(t, map[string]string{"00000": "2", "a": "", "b": "", "c": ""}), exitRefused, "would delete 3 of the 4 keys"},
 		{"--prefix policy/ --prune --dry-run " + emptyDirectory, exitSuccess, "pass --allow-mass-delete"},
 		{"--prefix policy/ --prune " + emptyDirectory + "/absent", exitFailure, "no such file or directory; nothing was changed"},
+		{"--prefix checked/ --in-parts " + writeTree(t, checkedFiles), exitRefused, `a schema also refuses "checked/z"; nothing was changed`},
 		{"--prefix policy " + emptyDirectory, exitUsage, `expected a trailing slash, as in "policy/"`},
 		{emptyDirectory, exitUsage, "--prefix is missing"},
 		{"--prefix policy/ --include [ " + emptyDirectory, exitUsage, `pattern is "["`},
