@@ -54,11 +54,8 @@ func TestAgentChurn(t *testing.T) {
 
 func (s *simulation) runAgentChurn(agentCount int, duration time.Duration) {
 	const replacementInterval, startDuration = time.Hour / 1200, 10 * time.Second
-	s.scenario.reduceToVoters()
-	s.scenario.voterCount, s.scenario.replicaCount, s.scenario.keyCount = 3, 2+agentCount/1500, 100
-	s.scenario.regionDelay, s.scenario.syncDuration, s.scenario.store.CheckpointInterval = 40*time.Millisecond, time.Millisecond, 64<<20
-	s.scenario.limits.WindowSize, s.scenario.limits.RetainedSize, s.scenario.store.Retention.MaxBytes = 32<<20, 64<<20, 64<<20
-	s.scenario.store.Retention.MaxAge, s.hasFaults = time.Minute, false
+	s.scenario.configureLargeFleet(2 + agentCount/1500)
+	s.hasFaults = false
 	s.fleet = newFleetChecker()
 	s.mirrors = mirrorChecker{isEnabled: true, processes: make([]*mirrorProcess, agentCount), confirmedCursors: map[string]uint64{}}
 	s.agents = agentChecker{isEnabled: true, isLarge: true, confirmedCursors: map[string]uint64{}}

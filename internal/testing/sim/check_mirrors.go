@@ -14,6 +14,10 @@ import (
 // mirrorChecker is the mirrors of a run, and what the confirmations have promised about them (I18).
 type mirrorChecker struct {
 	isEnabled bool
+	// isLarge gives each mirror 1% of the keys, and one prefix that has none.
+	isLarge bool
+	// sortedKeys holds the keys of the journal at the latest call of listKeys.
+	sortedKeys []string
 	// processes has a nil element until that mirror starts.
 	processes []*mirrorProcess
 	// confirmedCursors holds the greatest confirmed cursor of each key, and under "" that of all keys.
@@ -30,12 +34,18 @@ type MirrorCoverage struct {
 
 // listKeys returns, in order, each key of the mirror that the journal has ever had.
 func (m *mirrorProcess) listKeys() (keys []string) {
-	for _, key := range slices.Sorted(maps.Keys(m.sim.journal.model.revisions)) {
-		if slices.ContainsFunc(m.options.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-			keys = append(keys, key)
+	checker, revisions := &m.sim.mirrors, m.sim.journal.model.revisions
+	if len(checker.sortedKeys) != len(revisions) {
+		checker.sortedKeys = slices.Sorted(maps.Keys(revisions))
+	}
+	for _, prefix := range m.options.Prefixes {
+		index, _ := slices.BinarySearch(checker.sortedKeys, prefix)
+		for ; index < len(checker.sortedKeys) && strings.HasPrefix(checker.sortedKeys[index], prefix); index++ {
+			keys = append(keys, checker.sortedKeys[index])
 		}
 	}
-	return keys
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // checkPublication checks that the new state is the saved state of the prefixes at its cursor, which has not decreased.

@@ -63,6 +63,9 @@ func (s *simulation) startMirror(index int) {
 		key := s.drawKey()
 		m.options.Prefixes = append(m.options.Prefixes, string(key[:len(key)-s.random.IntN(3)]))
 	}
+	if s.mirrors.isLarge {
+		m.options.Prefixes = []string{fmt.Sprintf("%s%02d", keyPrefix, index%s.scenario.keyCount), m.name + "/"}
+	}
 	for _, index := range s.random.Perm(len(s.machines)) {
 		m.options.Endpoints = append(m.options.Endpoints, s.machines[index].getSlot().Address)
 	}

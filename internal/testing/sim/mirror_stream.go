@@ -52,7 +52,7 @@ func (p *process) stepMirrorServer() {
 	if server == nil || p.sim.now < server.stepTime {
 		return
 	}
-	if p.sim.agents.isLarge {
+	if p.sim.agents.isLarge || p.sim.mirrors.isLarge {
 		server.stepTime = p.sim.now + 10*time.Millisecond
 	}
 	position, _ := server.hub.Advance()
