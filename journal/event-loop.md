@@ -5,8 +5,7 @@ With six voters at 20,000 writes/s, the writer used 3.0 cores, other voters 1.3-
 At a tenth of that load a follower still used 1.1-1.4 cores, so most of the cost is fixed for each batch. For one batch a follower received the batch and five
 reports, and sent five reports. Each report had a TLS record, a repair, acknowledgements, and five goroutines on its way.
 
-The plan was one loop that owns the sockets, the timers, the core and the apply. **That loop is not built.** The steps below remove events
-instead, largest first. Batches, feeds and forwarded writes still pass through gRPC.
+The first steps below remove events, largest first. [The loop](#the-loop) then removes wake-ups of threads.
 
 ## Measuring
 - `tidemark-bench main` times each region's deepest replica, given `--replicas` or a `--cluster`, and reports each node's context switches.
@@ -74,6 +73,24 @@ Four levels hold 128 replicas instead of 170. While a parent is late, its childr
 A dozen periodic tasks had separate phases, and each wake-up costs about five context switches. Most now wait for multiples of their interval on one clock.
 At 1 write/s on a busy machine, in one run each, a leaf went from 585 switches a second to about 450, before the forwarder's timer joined the others. The target is 100. What remains is ten heartbeat batches a second, their announcements,
 and the status reports of two upstreams.
+
+## The loop
+A trace of a follower's `futex` calls showed who wakes its threads. Half came from the runtime's poller, which had found several ready goroutines: the
+readers of eight shards. Each timer of package `time` woke one thread when it was set, and another when it fired. The runtime also polled every UDP socket, for writing too.
+
+`platform/eventloop` is one goroutine with one epoll instance, for all UDP sockets and a timerfd. A timer waits up to 0.5 ms for a datagram, whose wake-up it shares.
+
+- **It never waits.** A session whose mutex is held, and every bulk session, gets its datagrams through a goroutine (`TestLargePushDelaysNoReport`).
+- **It runs a follower's core** for reports and for the timer. While another cycle runs, it wakes a goroutine instead.
+- **It waits in the runtime's poller,** not in `epoll_wait`. Its thread then runs the goroutine that it has woken. Another thread would first sleep for the timer slack of 1 ms.
+- **Syncs and the apply stay off it.** Both write to a disk, and a stalled disk must not stop reports.
+- Voters of one region have a session for their reports too.
+
+| Same benchmark, three runs each | Writer | Voter beside it | Busiest other voter | Relay |
+|---|---|---|---|---|
+| Before | 2.23-2.31 | 0.91-1.14 | 1.23-1.53 | 1.16-1.18 |
+| **The loop** | 1.94-2.08 | 0.78-0.80 | 1.04-1.07 | 1.09-1.12 |
+| Not taken: the loop with `GOMAXPROCS=2` | 1.75 | 0.83-0.85 | 1.11-1.13 | 1.16-1.19 |
 
 ## The remaining distance
 A follower still makes about 9,000 context switches a second, **at every batch interval.** The Go runtime wakes a spare thread whenever a socket or a goroutine becomes ready, so

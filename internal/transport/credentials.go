@@ -34,6 +34,9 @@ func (d dialingCredentials) ClientHandshake(ctx context.Context, authority strin
 	dialStripe := func(ctx context.Context) (net.Conn, error) {
 		return d.network.Dialer.DialContext(ctx, "tcp", d.target.Address)
 	}
+	if d.target.Region == d.network.Region {
+		dialStripe = nil // Within a region, TCP recovers from a loss sooner than parity does.
+	}
 	secured, info, err := secureConnection(d.network.Endpoint.OpenSession(stream, d.target.Address, d.target.Class, dialStripe), handshake)
 	if errors.Is(err, datagram.ErrNoHello) {
 		err = fmt.Errorf("%w; unless it is stopping, %w", err, peerpb.NewReleaseError(d.target.Address))

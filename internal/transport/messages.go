@@ -18,12 +18,12 @@ func getSession(ctx context.Context) *datagram.Conn {
 	return datagram.GetConn(remote.Addr)
 }
 
-// AcceptMessages lets the client of stream, which has passed the server's checks, also send single datagrams to handle; see
+// AcceptMessages lets the client of stream, which has passed the server's checks, also send single datagrams to handler; see
 // datagram.Conn.SetMessageHandler. They have the authentication of stream. It does nothing on a TCP connection.
 // It must precede the stream's header, and a connection has one such stream at a time.
-func AcceptMessages(stream grpc.ServerStream, handle func(message []byte)) {
+func AcceptMessages(stream grpc.ServerStream, handler datagram.MessageHandler) {
 	if session := getSession(stream.Context()); session != nil {
-		session.SetMessageHandler(handle)
+		session.SetMessageHandler(handler)
 		_ = stream.SetHeader(metadata.Pairs(messagesMetadataKey, "true")) // The next receive reports a broken stream.
 	}
 }

@@ -24,12 +24,14 @@ type Target struct {
 	// Region is empty if it is unknown, which selects TCP.
 	Region string
 	Class  Class
+	// SendsMessages selects a datagram session within a region too.
+	SendsMessages bool
 }
 
 // ConnectTarget is Connect for a stream between nodes. To another region it uses a datagram session.
 func (n Network) ConnectTarget(target Target, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	security := n.newCredentials()
-	if n.Endpoint != nil && target.Region != "" && target.Region != n.Region {
+	if n.Endpoint != nil && target.Region != "" && (target.Region != n.Region || target.SendsMessages) {
 		security = dialingCredentials{security, n, target}
 	}
 	return n.Connect(target.Address, append(options, grpc.WithTransportCredentials(security))...)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/eventloop"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
@@ -67,7 +67,7 @@ type link struct {
 	reportConn     atomic.Pointer[datagram.Conn]
 	reportSchedule reportSchedule
 	// repeatTimer queues latestReport if that was a datagram without a successor.
-	repeatTimer *time.Timer
+	repeatTimer *eventloop.Timer
 	appends     chan queuedAppend
 	queuedSize  atomic.Int64
 	// deltaSender belongs to sendAppends.
@@ -119,7 +119,7 @@ func (s *linkSet) openLink(target transport.Target) *link {
 		recipientTimes: map[string]time.Duration{},
 		permissions:    s.options.Permissions,
 	}
-	l.repeatTimer = time.AfterFunc(math.MaxInt64, func() { trySend(l.reports, l.latestReport.Load()) })
+	l.repeatTimer = eventloop.NewTimer(func() { trySend(l.reports, l.latestReport.Load()) })
 	s.links[target] = l
 	s.senders.Go(func() { l.repeatReports(ctx) })
 	s.senders.Go(func() { s.runConnection(ctx, target, transport.ClassControl, l.sendReports) })
@@ -150,7 +150,7 @@ func (s *linkSet) waitForSenders() { s.senders.Wait() }
 func (s *linkSet) runConnection(
 	ctx context.Context, target transport.Target, class transport.Class, runStream func(context.Context, peerpb.ConsensusClient) error,
 ) {
-	target.Class = class
+	target.Class, target.SendsMessages = class, class == transport.ClassControl
 	var connection *grpc.ClientConn
 	closeConnection := func() {
 		if connection != nil {

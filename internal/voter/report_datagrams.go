@@ -1,12 +1,10 @@
 package voter
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -81,17 +79,20 @@ func (l *link) sendDatagram(report *consensus.Report) (isSent bool) {
 
 // reportInbox holds the latest datagram of each report stream until the next cycle.
 type reportInbox struct {
-	hasReports syncutil.Wakeup
-
 	mutex   sync.Mutex
 	pending []pendingReport
 }
 
-// reportSource is one report stream.
+// reportSource is one report stream. It implements datagram.MessageHandler.
 type reportSource struct {
+	voter      *Voter
 	senderName string
 	decode     func(*peerpb.VoterReport) (consensus.Message, error)
 }
+
+func (s *reportSource) AddMessage(encoded []byte) { s.voter.reportInbox.addReport(s, encoded) }
+
+func (s *reportSource) HandleMessages() { s.voter.handleEvents() }
 
 type pendingReport struct {
 	source  *reportSource
@@ -105,17 +106,17 @@ func (i *reportInbox) addReport(source *reportSource, encoded []byte) {
 	i.pending = slices.DeleteFunc(i.pending, func(report pendingReport) bool { return report.source == source })
 	i.pending = append(i.pending, pendingReport{source: source, encoded: slices.Clone(encoded)})
 	i.mutex.Unlock()
-	i.hasReports.Notify()
 }
 
-// takeReports returns the pending reports that pass the checks of their streams, and takes over the storage of spare.
+// takeReports appends the pending reports that pass the checks of their streams to accepted.
 // It drops the others silently: each stream carries a report soon, and ends with the error.
-func (i *reportInbox) takeReports(spare []pendingReport) []pendingReport {
+func (i *reportInbox) takeReports(accepted []pendingReport) []pendingReport {
+	start := len(accepted)
 	i.mutex.Lock()
-	taken := i.pending
-	i.pending = spare[:0]
+	accepted = append(accepted, i.pending...)
+	i.pending = i.pending[:0]
 	i.mutex.Unlock()
-	accepted := taken[:0]
+	taken, accepted := accepted[start:], accepted[:start]
 	for _, report := range taken {
 		var decoded peerpb.VoterReport
 		err := decoded.UnmarshalVT(report.encoded)
@@ -127,20 +128,4 @@ func (i *reportInbox) takeReports(spare []pendingReport) []pendingReport {
 		}
 	}
 	return accepted
-}
-
-// runReportInbox gives the core all reports that have arrived together in one cycle.
-func (v *Voter) runReportInbox(ctx context.Context) {
-	var reports []pendingReport
-	for v.reportInbox.hasReports.Wait(ctx) {
-		reports = v.reportInbox.takeReports(reports)
-		v.runCycle(func(core *Core) {
-			for _, report := range reports {
-				// A late datagram must not undo Disconnect, which saves the wait for a timeout.
-				if v.inboundCounts[report.source.senderName] > 0 {
-					core.Receive(report.message)
-				}
-			}
-		})
-	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/platform/clock"
-	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
@@ -57,7 +56,7 @@ func startRemotePeer(t *testing.T, acceptsDatagrams bool) *remotePeer {
 
 func (p *remotePeer) SendReports(stream peerpb.Consensus_SendReportsServer) error {
 	if p.acceptsDatagrams {
-		transport.AcceptMessages(stream, func([]byte) { p.datagramCount.Add(1) })
+		transport.AcceptMessages(stream, p)
 	}
 	transport.SendServerID(stream, "peer")
 	for report, err := stream.Recv(); err == nil; report, err = stream.Recv() {
@@ -65,6 +64,9 @@ func (p *remotePeer) SendReports(stream peerpb.Consensus_SendReportsServer) erro
 	}
 	return context.Canceled
 }
+
+func (p *remotePeer) AddMessage([]byte) { p.datagramCount.Add(1) }
+func (p *remotePeer) HandleMessages()   {}
 
 func (p *remotePeer) sendAck(ack uint64) *link {
 	p.links.sendEnvelope(consensus.Envelope{To: "peer", Address: p.address, Region: "there", Message: &consensus.Report{Ack: ack}})
@@ -119,7 +121,7 @@ func TestRedundantReportsAreSentEveryTenMilliseconds(t *testing.T) {
 }
 
 func TestInboxKeepsOnlyTheLatestReportThatItsStreamAccepts(t *testing.T) {
-	inbox := reportInbox{hasReports: syncutil.NewWakeup()}
+	var inbox reportInbox
 	accepted := &reportSource{decode: decodeReport}
 	revoked := &reportSource{decode: func(*peerpb.VoterReport) (consensus.Message, error) { return nil, errDropped }}
 	report := consensus.Report{Name: "peer", Incarnation: newRandomID(), Disk: 1}

@@ -41,8 +41,7 @@ func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) 
 	if err != nil {
 		return err
 	}
-	source := &reportSource{senderName: senderName, decode: v.newReportDecoder(ctx)}
-	transport.AcceptMessages(stream, func(encoded []byte) { v.reportInbox.addReport(source, encoded) })
+	transport.AcceptMessages(stream, &reportSource{voter: v, senderName: senderName, decode: v.newReportDecoder(ctx)})
 	return receiveMessages(v, stream, v.newReportDecoder(ctx))
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/eventloop"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/replica/liveness"
@@ -71,8 +72,8 @@ type Voter struct {
 	resumeRecord consensus.ResumeRecord
 	// isRunning is true from the start of Run until it begins to return.
 	isRunning bool
-	timer     *time.Timer
-	// timerDeadline is when timer fires, or 0 if it is not set.
+	timer     *eventloop.Timer
+	// timerDeadline is when timer fires, or has fired.
 	timerDeadline time.Duration
 	links         *linkSet
 	// inboundCounts is the number of open Consensus streams from each peer.
@@ -92,6 +93,15 @@ type Voter struct {
 	refusalSecret, issuedSecret atomic.Pointer[sequencer.RefusalSecret]
 
 	reportInbox reportInbox
+	// eventMutex guards eventReports, which are taken from reportInbox and wait for a cycle. It is locked before lock.
+	eventMutex   sync.Mutex
+	eventReports []pendingReport
+	// hasTimerFired is true from the call of handleTimer until timer is set again.
+	hasTimerFired atomic.Bool
+	// isWriter is the core's IsWriter after the latest cycle.
+	isWriter atomic.Bool
+	// hasDeferredEvents wakes runDeferredEvents.
+	hasDeferredEvents syncutil.Wakeup
 
 	// Each of these holds at most one request of the core.
 	diskTasks       chan *consensus.DiskTask
@@ -124,7 +134,7 @@ func New(options Options) (*Voter, error) {
 		stopped:         make(chan struct{}),
 
 		storeSyncRequests: syncutil.NewWakeup(),
-		reportInbox:       reportInbox{hasReports: syncutil.NewWakeup()},
+		hasDeferredEvents: syncutil.NewWakeup(),
 	}
 	v.refusalSecret.Store(v.loadRefusalSecret())
 	if options.ResumeFile != nil {
@@ -192,11 +202,12 @@ func (v *Voter) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	v.lock.Run(func() {
 		v.isRunning, v.links = true, newLinkSet(ctx, v.observeRetiredDisk, v.options)
-		v.timer = time.AfterFunc(0, v.handleTimer)
+		v.timer = eventloop.NewTimer(v.handleTimer)
+		v.timer.Reset(0)
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runReportInbox, v.runStoreSync, v.runSecretSync, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
@@ -225,30 +236,30 @@ func (v *Voter) Run(ctx context.Context) error {
 // runCycle gives the core one input and dispatches its output. It returns false,
 // without calling input, unless the voter is running.
 func (v *Voter) runCycle(input func(*Core)) (isRunning bool) {
-	v.lock.Run(func() {
-		isRunning = v.isRunning
-		if !isRunning {
-			return
-		}
-		v.core.Tick(v.options.Clock.GetElapsed())
-		input(v.core)
-		output := v.core.Flush()
-		v.options.Liveness.ObserveProofLifetime(v.core.machine.GetProofLifetime())
-		v.publishProof()
-		v.dispatchOutput(output)
-		if deadline := v.core.GetDeadline(); v.timerDeadline == 0 || deadline < v.timerDeadline {
-			v.timerDeadline = deadline
-			v.timer.Reset(deadline - v.options.Clock.GetElapsed())
-		}
-	})
+	v.lock.Run(func() { isRunning = v.runLockedCycle(input) })
 	return isRunning
+}
+
+// runLockedCycle is runCycle under lock.
+func (v *Voter) runLockedCycle(input func(*Core)) (isRunning bool) {
+	if !v.isRunning {
+		return false
+	}
+	now := v.options.Clock.GetElapsed()
+	v.core.Tick(now)
+	input(v.core)
+	output := v.core.Flush()
+	v.isWriter.Store(v.core.IsWriter())
+	v.options.Liveness.ObserveProofLifetime(v.core.machine.GetProofLifetime())
+	v.publishProof()
+	v.dispatchOutput(output)
+	v.scheduleCycle(now)
+	return true
 }
 
 func (v *Voter) observeRetiredDisk(disk batch.DiskID) {
 	v.runCycle(func(core *Core) { core.machine.ObserveRetiredDisk(disk) })
 }
-
-func (v *Voter) handleTimer() { v.runCycle(func(*Core) { v.timerDeadline = 0 }) }
 
 func (v *Voter) dispatchOutput(output Output) {
 	if err := v.storeResumeRecord(output.ResumeRecord); err != nil {

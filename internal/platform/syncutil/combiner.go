@@ -36,6 +36,22 @@ func (c *Combiner) Run(function func()) {
 	}
 }
 
+// TryRun runs function and returns true, unless another one is running. It neither waits for other functions nor runs them.
+func (c *Combiner) TryRun(function func()) (hasRun bool) {
+	c.mutex.Lock()
+	wasBusy := c.isBusy
+	c.isBusy = true
+	c.mutex.Unlock()
+	if wasBusy {
+		return false
+	}
+	function()
+	if calls := c.takeCallsOrLeave(); calls != nil {
+		go c.runRounds(calls)
+	}
+	return true
+}
+
 // enterOrEnqueue returns nil if the caller has entered the critical section.
 func (c *Combiner) enterOrEnqueue(function func()) (done chan struct{}) {
 	c.mutex.Lock()

@@ -66,3 +66,18 @@ func TestFirstCallerReturnsAfterOneRound(t *testing.T) {
 		require.Len(t, returned, 4)
 	})
 }
+
+func TestTryRunNeitherWaitsNorRunsTheFunctionsOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var combiner Combiner
+		proceed := make(chan struct{})
+		require.True(t, combiner.TryRun(func() {
+			go combiner.Run(func() { <-proceed })
+			synctest.Wait()
+		}))
+		require.False(t, combiner.TryRun(func() { t.Error("two functions run at once") }))
+		close(proceed)
+		synctest.Wait()
+		require.True(t, combiner.TryRun(func() {}))
+	})
+}

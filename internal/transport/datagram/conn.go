@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/eventloop"
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
 	"github.com/dosmark/tidemark/internal/transport/datagram/session"
 )
 
@@ -29,6 +31,7 @@ type Conn struct {
 	localIP       netip.Addr
 	localHello    hello
 	dialStripe    DialFunc
+	inbox         inbox
 
 	mutex       sync.Mutex
 	session     *session.Session
@@ -39,7 +42,7 @@ type Conn struct {
 	// portChangeTime is the earliest time at which a dialer whose UDP is blocked tries another port.
 	portChangeTime time.Duration
 	// timer fires at timerDeadline, which is at or before the session's deadline.
-	timer         *time.Timer
+	timer         *eventloop.Timer
 	timerDeadline time.Duration
 	heartbeat     *time.Timer
 	readers       waitQueue
@@ -52,9 +55,9 @@ type Conn struct {
 	isClosed       bool
 	// isCorked delays the send of a Write until the end of a corkedConn's.
 	isCorked bool
-	// handleMessage is nil until SetMessageHandler.
-	handleMessage func(message []byte)
-	messageBuffer []byte
+	// messageHandler is nil until SetMessageHandler.
+	messageHandler MessageHandler
+	messageBuffer  []byte
 	// err is why the session has ended, or nil.
 	err error
 }
@@ -95,7 +98,7 @@ func (e *Endpoint) newConn(stream net.Conn, dialedAddress string, localHello hel
 	c.session = session.New(session.Options{IsDialer: c.isDialer(), Class: localHello.getClass(), Counters: &e.counters})
 	c.readers.L, c.writers.L = &c.mutex, &c.mutex
 	c.hasFrame[session.Primary].L, c.hasFrame[session.Stripe].L = &c.mutex, &c.mutex
-	c.timer = time.AfterFunc(session.Never, c.handleTimer)
+	c.timer = eventloop.NewTimer(c.handleTimer)
 	c.heartbeat = time.AfterFunc(session.Never, c.sendHeartbeat)
 	return c
 }
@@ -107,6 +110,8 @@ func (c *Conn) startPrimary() {
 }
 
 func (c *Conn) isDialer() bool { return c.dialedAddress != "" }
+
+func (c *Conn) isBulk() bool { return c.localHello.getClass() == congestion.Bulk }
 
 // Authenticate lets the connection use UDP. Until then it carries only a few kilobytes, for a handshake.
 // Both ends pass the secret of that handshake. With an empty one, whoever can read the TCP connection can forge datagrams.

@@ -50,11 +50,21 @@ func (c *Conn) failSession(cause error) {
 	}
 }
 
+// handleTimer leaves the same sessions to a goroutine as deliverDatagrams does.
 func (c *Conn) handleTimer() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.timerDeadline = session.Never
-	c.flushSession()
+	flushAndUnlock := func() {
+		defer c.mutex.Unlock()
+		c.timerDeadline = session.Never
+		c.flushSession()
+	}
+	if !c.isBulk() && c.mutex.TryLock() {
+		flushAndUnlock()
+		return
+	}
+	go func() {
+		c.mutex.Lock()
+		flushAndUnlock()
+	}()
 }
 
 func (c *Conn) sendHeartbeat() {
@@ -89,11 +99,10 @@ func (c *Conn) sendDatagrams() {
 	}
 }
 
-func (c *Conn) receiveDatagrams(datagrams []receivedDatagram) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// receiveDatagrams returns the handler of the messages among datagrams, or nil if there were none. It requires mutex.
+func (c *Conn) receiveDatagrams(datagrams []receivedDatagram) (notified MessageHandler) {
 	if c.err != nil {
-		return
+		return nil
 	}
 	now := getTime()
 	for _, datagram := range datagrams {
@@ -103,9 +112,11 @@ func (c *Conn) receiveDatagrams(datagrams []receivedDatagram) {
 		if verdict == session.AcceptedWithSource && !c.isDialer() {
 			c.target = datagram.source
 		}
-		if verdict == session.AcceptedMessage && c.handleMessage != nil && !c.isClosed {
-			c.handleMessage(c.session.GetMessage())
+		if verdict == session.AcceptedMessage && c.messageHandler != nil && !c.isClosed {
+			c.messageHandler.AddMessage(c.session.GetMessage())
+			notified = c.messageHandler
 		}
 	}
 	c.flushSession()
+	return notified
 }

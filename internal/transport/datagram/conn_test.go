@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/nettest"
 	"golang.org/x/sys/unix"
 
+	"github.com/dosmark/tidemark/internal/platform/eventloop"
 	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
 	"github.com/dosmark/tidemark/internal/transport/datagram/session"
 )
@@ -268,13 +269,18 @@ func TestStalledReaderLosesNothingOfFourSocketBuffers(t *testing.T) {
 	// The test takes the place of the sender's timer and clock, and withholds all acks, so nothing is sent twice.
 	dialed.mutex.Lock()
 	defer dialed.mutex.Unlock()
-	accepted.mutex.Lock()
+	stall := make(chan struct{})
+	eventloop.NewTimer(func() {
+		stall <- struct{}{}
+		<-stall
+	}).Reset(0)
+	<-stall
 	now := getTime()
 	for rest, endTime := make([]byte, size), now+50*time.Millisecond; now < endTime; now += 10 * time.Microsecond {
 		rest = rest[dialed.session.WriteBytes(rest):]
 		dialed.socket.sendBatch(dialed.session.AppendDatagram(nil, now), maxPacketSize, dialed.localIP, dialed.target)
 	}
-	accepted.mutex.Unlock()
+	close(stall)
 	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(20*time.Second)))
 	_, err := io.ReadFull(accepted, make([]byte, size))
 	require.NoError(t, err)

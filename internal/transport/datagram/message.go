@@ -30,10 +30,17 @@ func (c *Conn) SendMessage(message []byte) (isSent bool) {
 	return true
 }
 
-// SetMessageHandler passes the peer's messages to handle, until the connection is closed. The goroutine
-// that reads the socket calls handle, which must not block, retain the message or call a method of c.
-func (c *Conn) SetMessageHandler(handle func(message []byte)) {
+// MessageHandler takes the messages of a connection. The event loop calls its methods, so they must not block.
+type MessageHandler interface {
+	// AddMessage must not retain message, nor call a method of a Conn.
+	AddMessage(message []byte)
+	// HandleMessages follows AddMessage once all datagrams that arrived together are delivered. It may send.
+	HandleMessages()
+}
+
+// SetMessageHandler passes the peer's messages to handler, until the connection is closed.
+func (c *Conn) SetMessageHandler(handler MessageHandler) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.handleMessage = handle
+	c.messageHandler = handler
 }

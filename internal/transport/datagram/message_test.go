@@ -8,11 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type messageCounter struct{ atomic.Int64 }
+
+func (c *messageCounter) AddMessage([]byte) { c.Add(1) }
+func (c *messageCounter) HandleMessages()   {}
+
 // A node closes the connection of a revoked certificate, and the peer need not honor that.
 func TestMessagesArriveOnlyUntilTheReceiverCloses(t *testing.T) {
 	dialed, accepted := openConnPair(t, "127.0.0.1:0", nil)
-	var receivedCount atomic.Int64
-	GetConn(accepted.RemoteAddr()).SetMessageHandler(func([]byte) { receivedCount.Add(1) })
+	var receivedCount messageCounter
+	GetConn(accepted.RemoteAddr()).SetMessageHandler(&receivedCount)
 	dialed.mutex.Lock()
 	lateDatagram := dialed.session.AppendMessage(nil, []byte("late"))
 	dialed.mutex.Unlock()
@@ -21,8 +26,8 @@ func TestMessagesArriveOnlyUntilTheReceiverCloses(t *testing.T) {
 
 	accepted.mutex.Lock()
 	accepted.isClosed = true // Close would also make the peer end the session.
-	accepted.mutex.Unlock()
 	accepted.receiveDatagrams([]receivedDatagram{{lateDatagram, netip.AddrPort{}}})
+	accepted.mutex.Unlock()
 	require.EqualValues(t, 1, receivedCount.Load())
 	accepted.stream.Close()
 }
