@@ -29,9 +29,9 @@ type Path struct {
 	policer, udpPolicer policer
 	// orderedDueAt is when the latest packet arrives, unless it is reordered.
 	orderedDueAt time.Time
-	// inFlight is sorted by dueAt.
-	inFlight    []packet
-	freeBuffers [][]byte
+	// inFlight is sorted by dueAt. It is the end of storage, and moves to its start instead of making garbage.
+	inFlight, storage []packet
+	freeBuffers       [][]byte
 }
 
 type packet struct {
@@ -100,6 +100,10 @@ func (p *Path) insertPacket(data []byte, dueAt time.Time) {
 	var buffer []byte
 	if last := len(p.freeBuffers) - 1; last >= 0 {
 		buffer, p.freeBuffers = p.freeBuffers[last], p.freeBuffers[:last]
+	}
+	if len(p.inFlight) == cap(p.inFlight) {
+		p.storage = slices.Grow(p.storage, 2*len(p.inFlight)+1)
+		p.inFlight = append(p.storage, p.inFlight...)
 	}
 	index := len(p.inFlight)
 	for index > 0 && p.inFlight[index-1].dueAt.After(dueAt) {

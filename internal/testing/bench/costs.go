@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +67,7 @@ func (r *Run) trackCosts(ctx context.Context, measure func() error) error {
 	if err != nil {
 		return err
 	}
-	nodes := append([]Endpoint{{PID: os.Getpid()}}, r.Cluster.GetNodes()...)
+	nodes := r.listProcesses()
 	before := r.sampleCosts(ctx, nodes)
 	if err := measure(); err != nil {
 		return err
@@ -106,8 +105,10 @@ func (r *Run) trackCosts(ctx context.Context, measure func() error) error {
 
 func (r *Run) getRole(node, writer Endpoint) string {
 	switch {
-	case node.Name == "":
+	case node.Name == generatorName:
 		return "generator"
+	case node.Name == emulatorName:
+		return "emulator"
 	case node.Name == writer.Name:
 		return "writer"
 	case node.IsVoter:

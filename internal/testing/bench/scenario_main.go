@@ -19,7 +19,6 @@ import (
 const peakBacklog = time.Second
 
 // mainJobGCPercent spends several GB on rare collections of the load generator.
-// The emulated network runs in the same process, so each of its cycles delays every write.
 const mainJobGCPercent = 1000
 
 const (

@@ -88,10 +88,22 @@ func (u Usage) GetCoresSince(earlier Usage) float64 {
 	return (u.CPUSeconds - earlier.CPUSeconds) / u.SampledAt.Sub(earlier.SampledAt).Seconds()
 }
 
+// The processes of the benchmark itself have these names.
+const generatorName, emulatorName = "load generator", "emulated network"
+
+// listProcesses returns the benchmark's own processes and the initial nodes.
+func (r *Run) listProcesses() []Endpoint {
+	processes := []Endpoint{{Name: generatorName, PID: os.Getpid()}}
+	if r.Network != nil {
+		processes = append(processes, Endpoint{Name: emulatorName, PID: r.Network.GetProcessID()})
+	}
+	return append(processes, r.Cluster.GetNodes()...)
+}
+
 // trackUsage runs measure, and reports the disk's sync latency meanwhile and the resources of the
-// load generator and of every initial node that runs on this machine.
+// benchmark and of every initial node that runs on this machine.
 func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
-	nodes := append([]Endpoint{{Name: "load generator", PID: os.Getpid()}}, r.Cluster.GetNodes()...)
+	nodes := r.listProcesses()
 	earlier := make([]Usage, len(nodes))
 	for index, node := range nodes {
 		earlier[index], _ = SampleUsage(node.PID) // The second sample fails too.

@@ -3,7 +3,7 @@
 //
 // Each host is a network namespace with one veth device. The namespace of this process is the
 // router between them. It forwards directly inside a region, and otherwise through one TUN device
-// for each ordered pair of regions, whose packets a thread captures, delays, drops and writes back:
+// for each ordered pair of regions, whose packets a child process captures, delays, drops and writes back:
 //
 //	host ── veth ── router ── TUN ── netfault.Path ── TUN ── router ── veth ── host
 //
@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -84,6 +83,7 @@ type Network struct {
 
 	regions []string
 	options Options
+	process *pathProcess
 
 	mutex      sync.Mutex
 	hosts      []*Host
@@ -95,24 +95,27 @@ func New(layout topology.Topology, options Options, seed uint64) (*Network, erro
 	if err := errors.Join(options.Validate(), configureRouter()); err != nil {
 		return nil, err
 	}
-	n := &Network{regions: layout.Regions, options: options}
-	// A thread that waits in a system call keeps its processor for a while, so each path gets its own.
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(n.regions)*(len(n.regions)-1))
+	process, err := startPathProcess()
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{regions: layout.Regions, options: options, process: process}
+	var starts errgroup.Group
 	for sourceIndex, source := range n.regions {
 		for targetIndex, target := range n.regions {
 			if source == target {
 				continue
 			}
-			path := &Path{Source: source, Target: target, lateness: newLatenessHistogram()}
-			delay := layout.GetDelay(source, target)
-			path.model = netfault.NewPath(delay, seed+uint64(len(n.Paths)))
-			path.model.Conditions, path.model.Route.BlocksUDP = options.Conditions, options.BlocksUDP
-			err := path.startForwarding(firstRegionID+sourceIndex, firstRegionID+targetIndex, delay)
-			if err != nil {
-				return nil, errors.Join(fmt.Errorf("path from %s to %s: %w", source, target, err), n.Close())
+			path, settings := &Path{Source: source, Target: target, process: process}, PathSettings{
+				SourceRegionID: firstRegionID + sourceIndex, TargetRegionID: firstRegionID + targetIndex,
+				Delay: layout.GetDelay(source, target), Seed: seed + uint64(len(n.Paths)), Options: options,
 			}
 			n.Paths = append(n.Paths, path)
+			starts.Go(func() error { return path.callService("StartPath", settings, &path.index) })
 		}
+	}
+	if err := starts.Wait(); err != nil {
+		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
 }
@@ -157,6 +160,9 @@ func (n *Network) GetPath(source, target string) *Path {
 	return n.Paths[slices.IndexFunc(n.Paths, func(path *Path) bool { return path.Source == source && path.Target == target })]
 }
 
+// GetProcessID returns that of the process that forwards the packets between regions.
+func (n *Network) GetProcessID() int { return n.process.command.Process.Pid }
+
 // Close deletes all hosts and paths.
 func (n *Network) Close() error {
 	n.mutex.Lock()
@@ -166,9 +172,6 @@ func (n *Network) Close() error {
 	for _, host := range n.hosts {
 		deletions.Go(host.Close)
 	}
-	for _, path := range n.Paths {
-		deletions.Go(path.stopForwarding)
-	}
-	defer runtime.SetDefaultGOMAXPROCS()
+	deletions.Go(n.process.stopProcess)
 	return deletions.Wait()
 }
