@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/replica/snapshot"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -21,6 +22,9 @@ const (
 // maxSourceProbeCount ends the probes of a source that has failed while another one feeds the node.
 const maxSourceProbeCount = 20
 
+// heapBytesPerKey is about what an index with short keys, and the garbage of its transfer, add to the heap.
+const heapBytesPerKey = 200
+
 var errNoProgress = fmt.Errorf("no part of a batch has arrived for %v", remoteTimeout)
 
 // installSnapshot replaces the store's index with that of source. Unless it fails, it calls subscribe,
@@ -30,6 +34,7 @@ func (n *Replicator) installSnapshot(ctx context.Context, source *peerpb.NodeSta
 	startedAt := n.options.Clock.GetElapsed()
 	n.options.Logger.Info("copying the index, because the journal cannot be replayed", "source", source.Peer.Name,
 		"key_count", source.KeyCount, "own_index", n.options.Store.GetHead().Index, "source_trim_index", source.TrimIndex)
+	gcpacer.PrepareGrowth(source.KeyCount * heapBytesPerKey)
 	transfer := snapshot.IndexTransfer{
 		Store: n.options.Store, Pool: n.pool, Source: source.Peer, WithRequests: n.options.IsVoter,
 		OnReceive: func(size int) { n.countBootstrapBytes(source.Peer, size) },

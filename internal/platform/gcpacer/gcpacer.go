@@ -37,6 +37,7 @@ const (
 // Start makes each garbage collection begin after about headroomBytes of allocation, for the life of the process. It
 // collects earlier near the memory limit of the process's cgroup. It leaves an explicit GOGC or GOMEMLIMIT alone.
 func Start(headroomBytes uint64) {
+	ownsHeap.Store(true)
 	_, _ = memlimit.Set(memlimit.WithRatio(memoryLimitRatio)) // It fails if the process has no cgroup.
 	if os.Getenv("GOGC") == "" {
 		p := &pacer{headroomBytes: headroomBytes}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -54,6 +55,13 @@ func openStore(b *testing.B) *store.Store {
 	return opened
 }
 
+// releaseMemory makes the next iteration take the page faults of a new process.
+func releaseMemory(b *testing.B) {
+	b.StopTimer()
+	defer b.StartTimer()
+	debug.FreeOSMemory()
+}
+
 func startSource(b *testing.B) singleSource {
 	filled, dataset, builder := openStore(b), workload.Dataset{ValueSize: *valueSize}, batch.NewBuilder(batchtest.ClusterID, batch.Genesis, 1)
 	for number := range uint32(*keyCount) {
@@ -92,6 +100,7 @@ func BenchmarkIndex(b *testing.B) {
 	})
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
+			releaseMemory(b)
 			install := openStore(b).BeginInstall()
 			require.NoError(b, install.AddChunks(chunks))
 			require.NoError(b, install.Commit())
@@ -104,6 +113,7 @@ func BenchmarkJoin(b *testing.B) {
 	source, pool := startSource(b), transport.NewPool(transport.Network{Dialer: &net.Dialer{}})
 	defer pool.Close()
 	for b.Loop() {
+		releaseMemory(b)
 		ctx, cancel := context.WithCancel(b.Context())
 		joiner, startedAt := openStore(b), time.Now()
 		transfer := IndexTransfer{Store: joiner, Pool: pool, Source: source.peer, OnReceive: func(int) {}}
