@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/replica/roster"
@@ -43,16 +44,31 @@ A name that the cluster does not have is no error, so the command can be repeate
 			return newUsageError("--silent-for is %v, expected a positive duration, or at least one NAME without it", *silentFor)
 		}
 		request := &peerpb.RemoveMembersRequest{Names: names, SilentForNanos: int64(*silentFor), IsDataErased: *isDataErased}
-		return flags.callFleetAdmin(command.Context(), func(ctx context.Context, voter peerpb.FleetAdminClient) error {
-			response, err := voter.RemoveMembers(ctx, request)
-			if err != nil {
-				return err
-			}
-			fields := []field{flags.newNamesField("removed", response.RemovedNames), flags.newNamesField("pending", response.PendingNames)}
-			return printFields(command.OutOrStdout(), flags.isJSON(), fields)
-		})
+		removedNames, pendingNames, err := flags.removeMembers(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printFields(command.OutOrStdout(), flags.isJSON(), []field{flags.newNamesField("removed", removedNames), flags.newNamesField("pending", pendingNames)})
 	}
 	return command
+}
+
+// removeMembers repeats a request without names for as long as it may have left some agents.
+func (f *clientFlags) removeMembers(ctx context.Context, request *peerpb.RemoveMembersRequest) (removedNames, pendingNames []string, _ error) {
+	for {
+		var response *peerpb.RemoveMembersResponse
+		err := f.callFleetAdmin(ctx, func(ctx context.Context, voter peerpb.FleetAdminClient) (err error) {
+			response, err = voter.RemoveMembers(ctx, proto.CloneOf(request))
+			return err
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		removedNames = append(removedNames, response.RemovedNames...)
+		if len(request.Names) > 0 || len(response.RemovedNames) < roster.MaxUnnamedRemovalCount {
+			return removedNames, response.PendingNames, nil
+		}
+	}
 }
 
 func newFleetRejoinCommand() *cobra.Command {

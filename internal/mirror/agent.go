@@ -13,6 +13,8 @@ import (
 const (
 	// registrationTimeout is how long a node may take to register the agent, before the agent looks for another.
 	registrationTimeout = 5 * time.Second
+	// registrationRetryDelay is the mean pause after a refusal. The agent also moves, since the limit may be that of its node.
+	registrationRetryDelay = 10 * time.Second
 	// staleStartDelay is how long an agent that allows stale reads withholds its records for its first registration.
 	staleStartDelay = 2 * time.Second
 	// minReportInterval bounds the messages of an agent whose keys change often.
@@ -140,7 +142,7 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 		}
 		a.stream, a.rivalID, a.attemptTime = nil, cmp.Or(status.OtherProcessId, a.rivalID), now
 	default:
-		a.stream, a.attemptTime, s.isMoving = nil, now+addJitter(m.options.Random, refusalRetryDelay), true
+		a.stream, a.attemptTime, s.isMoving = nil, now+addJitter(m.options.Random, registrationRetryDelay), true
 		if a.refusal != nil {
 			a.refusal, m.isChanged = fmt.Errorf("%w: %s", ErrNotRegistered, status.Reason), true
 		}

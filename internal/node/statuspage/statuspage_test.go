@@ -74,6 +74,23 @@ func TestPageOfALargeFleetExpandsOnlyTheSilentMembers(t *testing.T) {
 	require.Equal(t, 6, strings.Count(collapsed, "<details >"))
 }
 
+func TestHeadlineCountsExpiredNodesAndAgents(t *testing.T) {
+	voter := newMember(newPeer("voter", "east"), &peerpb.NodeStatus{Head: &peerpb.JournalPosition{Index: 9}})
+	voter.Agents = &peerpb.FleetAgents{
+		StateCounts: map[string]uint64{"live": 7, "rejecting": 1, "silent": 0},
+		Listed:      []*peerpb.FleetAgent{{Name: "opa", State: "rejecting", Reason: "<b>syntax</b>"}},
+	}
+	expired := replica.FleetNode{Peer: newPeer("earlier", "south"), Member: &peerpb.FleetMember{IsExpired: true, Entry: &peerpb.RosterEntry{MergedCount: 3}}}
+	response := httptest.NewRecorder()
+	NewHandler("observer", func(context.Context) []replica.FleetNode { return []replica.FleetNode{voter, expired} }).
+		ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+
+	headline, sections, _ := strings.Cut(response.Body.String(), "</dl>")
+	require.Regexp(t, `(?s)Nodes.*>3 expired<.*>1 live<.*Agents.*>7 live<.*>1 rejecting<`, headline)
+	require.NotContains(t, headline, "0 silent")
+	require.Regexp(t, `>opa<.*>rejecting<.*&lt;b&gt;syntax`, sections)
+}
+
 func TestMarkupInNamesStaysText(t *testing.T) {
 	const markup = `"><img src=x><script>document.title="injected"</script>`
 	peer := &peerpb.Peer{Name: markup, Region: markup, Address: markup}

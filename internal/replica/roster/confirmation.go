@@ -49,9 +49,10 @@ type Confirmation struct {
 	// lessors are the rows at the start too, without the leading ones whose mirrors have confirmed. A later lessor has passed the target.
 	lessors []*slot
 	// Agents count as they are at the table's latest head, if they had a row at startVersion.
-	table        *PositionTable
-	startVersion uint64
-	blockingHost *host
+	table         *PositionTable
+	startVersion  uint64
+	blockingAgent *agentRow
+	hostIndex     int
 	// agents is their part of the result, once none is left to wait for.
 	agents *Result
 }
@@ -112,7 +113,7 @@ func (c *Confirmation) getBlocker() *slot {
 	case len(c.lessors) > 0:
 		return c.lessors[0]
 	}
-	return &c.blockingHost.slot
+	return &c.blockingAgent.host.slot
 }
 
 // GetResult returns the status of every selected member. settings are the current ones.

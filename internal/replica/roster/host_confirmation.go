@@ -58,33 +58,44 @@ func (c *Confirmation) getAgentState(row *agentRow) AgentState {
 	return AgentLagging
 }
 
-// waitsForHost reports whether a selected agent of h may yet confirm.
-func (c *Confirmation) waitsForHost(h *host) (isWaiting bool) {
+// waitsForAgent reports whether row is selected, and may yet confirm.
+func (c *Confirmation) waitsForAgent(row *agentRow) bool {
+	state := c.getAgentState(row)
+	return (state == AgentLagging || state == AgentSilent) && c.selectsAgent(row)
+}
+
+// findBlockingAgent returns nil if the confirmation waits for no agent of h.
+func (c *Confirmation) findBlockingAgent(h *host) (blocking *agentRow) {
 	hasAllConfirmed := c.hasConfirmed(h.record) && h.maxVersion <= h.rowVersion && len(h.groups) == 0
 	if hasAllConfirmed || h.isExpired() || !h.holdsAnyKey(c.target.Keys) {
-		return false
+		return nil
 	}
 	h.agents.Scan(func(_ string, row *agentRow) bool {
-		state := c.getAgentState(row)
-		isWaiting = (state == AgentLagging || state == AgentSilent) && c.selectsAgent(row)
-		return !isWaiting
+		if c.waitsForAgent(row) {
+			blocking = row
+		}
+		return blocking == nil
 	})
-	return isWaiting
+	return blocking
 }
 
 // areAgentsSettled looks at every host at one head, because an agent can move to a host that has confirmed.
+// It takes constant time while the same agent holds it up (I12).
 func (c *Confirmation) areAgentsSettled() bool {
 	if c.target.IgnoresAgents || c.agents != nil {
 		return true
 	}
-	hosts := c.table.getHosts().hosts
-	if c.blockingHost != nil && c.waitsForHost(c.blockingHost) {
+	table := c.table.getHosts()
+	if c.blockingAgent != nil && table.agents[c.blockingAgent.key] == c.blockingAgent && c.waitsForAgent(c.blockingAgent) {
 		return false
 	}
-	index := slices.IndexFunc(hosts, c.waitsForHost)
-	if index >= 0 {
-		c.blockingHost = hosts[index]
-		return false
+	for range table.hosts {
+		c.hostIndex %= len(table.hosts) // The search continues where it has stopped, and goes around once.
+		c.blockingAgent = c.findBlockingAgent(table.hosts[c.hostIndex])
+		if c.blockingAgent != nil {
+			return false
+		}
+		c.hostIndex++
 	}
 	c.agents = c.collectAgents()
 	return true

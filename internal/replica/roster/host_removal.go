@@ -14,6 +14,9 @@ import (
 // agentSilenceWait is the time in which a voter learns that an agent, or its host, has stopped without closing its connection.
 const agentSilenceWait = minMissedCount*heartbeatInterval + 2*heartbeatInterval
 
+// MaxUnnamedRemovalCount bounds the agents that a removal without names takes, within the size of one update. The caller repeats it for the others.
+const MaxUnnamedRemovalCount = 4000
+
 // selectAgents returns the rows of agents that removal removes, and the names that it has to refuse. Several agents can share a name,
 // and only the silent ones are removed. The silence of an agent that has not expired is known only to be shorter than the member timeout.
 func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runningNames []string) {
@@ -32,7 +35,7 @@ func (t *PositionTable) selectAgents(removal Removal) (rows []removedRow, runnin
 				silence = max(t.head.Uptime-time.Duration(row.ReportUptimeNanos), silence)
 			}
 			switch {
-			case silence < time.Duration(removal.SilentForNanos):
+			case silence < time.Duration(removal.SilentForNanos), len(removal.Names) == 0 && len(rows) == MaxUnnamedRemovalCount:
 			case state == AgentSilent || state == AgentExpired:
 				rows, isRemoved[name] = append(rows, removedRow{clusterstate.Agents, Entry{Location(key), &peerpb.RosterEntry{Name: name}}}), true
 			case isNamed[name]:

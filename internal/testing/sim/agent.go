@@ -112,17 +112,16 @@ func (s *simulation) injectConsumerFault(index int) {
 	}
 }
 
-// replaceAgent stops an agent with its consumer, and starts another. Unless isSilent, the agent deregisters. An operator's hook removes its row later in any case.
+// replaceAgent stops an agent with its consumer, and starts another. Unless isSilent, the agent deregisters.
+// An operator's hook removes its name in any case, since the delayed registration of an earlier process can add a row after a deregistration.
 func (s *simulation) replaceAgent(index int, isSilent bool) {
 	m := s.mirrors.processes[index]
 	m.consumer, m.isKilled = nil, m.isKilled || isSilent
 	m.runStep(m.machine.Deregister)
 	s.scheduleEvent(2*time.Second, func() {
-		m.isKilled = true
+		m.isKilled, s.agents.goneNames = true, append(s.agents.goneNames, m.name)
 		if m.machine.IsDeregistered() {
 			s.result.Agents.DeregistrationCount++
-		} else {
-			s.agents.goneNames = append(s.agents.goneNames, m.name)
 		}
 	})
 	s.startMirror(index)

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,16 @@ func TestStateUpdateSeesUnsavedOnesAndKeepsTheCursor(t *testing.T) {
 	head := writer.store.GetHead()
 	require.Equal(t, "3", head.State.GetRows(clusterstate.Settings).GetValue("k"))
 	require.Equal(t, batch.Genesis.Cursor, head.Cursor)
+}
+
+func TestWriterLimitsTheRowsOfAgents(t *testing.T) {
+	newAgentWrite := func(size int) *peerpb.ForwardedWrite {
+		row := clusterstate.Change{Table: clusterstate.Agents, Key: peerpb.FormatAgentKey("client a", "opa", 1), Value: strings.Repeat("x", size)}
+		return &peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_StateUpdate{StateUpdate: peerpb.NewStateUpdate(row)}}
+	}
+	writer := newUpgradedWriter(t)
+	require.Equal(t, batch.OutcomeForbidden, writer.orderWrite(newAgentWrite(64<<10)).Outcome)
+	require.Equal(t, batch.OutcomeApplied, writer.orderWrite(newAgentWrite(100)).Outcome)
 }
 
 func TestWriteWithoutAKindIsRefused(t *testing.T) {

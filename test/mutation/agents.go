@@ -1,0 +1,96 @@
+package main
+
+func init() { mutations = append(mutations, agentMutations...) }
+
+const (
+	hostTableFile        = "replica/roster/host_table.go"
+	hostConfirmationFile = "replica/roster/host_confirmation.go"
+	agentQuotaFile       = "replica/roster/ownership/agents.go"
+	hostReportFile       = "serving/agenthost/report.go"
+	hostSessionFile      = "serving/agenthost/session.go"
+	hostUpdateFile       = "serving/agenthost/update.go"
+	agentMachineFile     = "mirror/agent.go"
+	hostTest             = "serving/agenthost.Test"
+	agentSeedsTest       = "testing/sim.TestAgentSeeds"
+)
+
+var agentMutations = []mutation{
+	{"agents: confirm without them",
+		[]edit{{hostConfirmationFile, "	if c.target.IgnoresAgents {\n", "	if true {\n"}, {hostConfirmationFile, "c.target.IgnoresAgents || c.agents != nil", "true"}},
+		agentSeedsTest},
+	{"agents: miss the changes of their keys",
+		[]edit{{"serving/mirroring/agent.go", "return s.lastChangeIndex", "return 0"}},
+		agentSeedsTest},
+	{"agents: accept a report that precedes the row",
+		[]edit{{hostTableFile, "r.version > r.host.rowVersion", "false"}},
+		hostTest + "AgentMovesToAHostThatHasReported"},
+	{"agents: accept a report from a later batch",
+		[]edit{{hostTableFile, " || position.Index > t.head.Index", ""}},
+		hostTest + "ReportCountsOnlyAtItsOwnBatch"},
+	{"agents: accept a report that precedes the target",
+		[]edit{{hostConfirmationFile, "!isCovered || !c.hasConfirmed(row.host.record)", "!isCovered"}},
+		hostTest + "ConfirmationWaitsForTheActivation"},
+	{"agents: accept a report from another name",
+		[]edit{{hostTableFile, "processKey{row.HostOwner, row.HostId}", `processKey{"", row.HostId}`}, {hostTableFile, "processKey{owner, position.MemberId}", `processKey{"", position.MemberId}`}},
+		hostTest + "ReplicaCannotSpeakForTheAgentsOfAnotherName"},
+	{"agents: take a moved one for a new one",
+		[]edit{{hostTableFile, "row.addedVersion = previous.addedVersion", ""}},
+		hostTest + "AgentMovesToAHostThatHasReported"},
+	{"agents: fence an expired one",
+		[]edit{{hostConfirmationFile, "		return AgentExpired\n	case !isCovered", "		return AgentLive\n	case !isCovered"}},
+		hostTest + "RowOutlivesItsHost"},
+	{"agents: wait for those of other keys",
+		[]edit{{hostConfirmationFile, "c.target.Keys.OverlapsSet(&row.keys)", "true"}},
+		hostTest + "DeadAgentDelaysNoWriteToOtherKeys"},
+	{"agents: show the reason to a caller without their grants",
+		[]edit{{hostConfirmationFile, "hasOwnText && group", "group"}},
+		hostTest + "RejectionFailsOnlyUntilTheNextChange"},
+	{"agents: accept an activation from before the registration",
+		[]edit{{hostReportFile, "max(s.registrationIndex, s.stream.GetLastChangeIndex())", "s.stream.GetLastChangeIndex()"}},
+		hostTest + "RestartedAgentIsUnconfirmedUntilItActivatesItsRegistration"},
+	{"agents: keep a confirmed position that the agent has withdrawn",
+		[]edit{{hostSessionFile, "s.row.confirmed = position{}", ""}},
+		hostTest + "LowerActivationWithdrawsTheConfirmedPosition"},
+	{"agents: share rows between clients",
+		[]edit{{hostSessionFile, "FormatAgentKey(s.owner,", `FormatAgentKey("",`}},
+		hostTest + "ClientCannotActForTheAgentOfAnother"},
+	{"agents: share a row between directories",
+		[]edit{{hostSessionFile, "registration.DirectoryId)", "0)"}},
+		hostTest + "TwoAgentsWithOneNameHaveTwoRows"},
+	{"agents: register before the grants are checked",
+		[]edit{{hostSessionFile, "!s.stream.HasCommit()", "false"}},
+		hostTest + "RegistrationIsRefused"},
+	{"agents: drop the former prefixes at a restart",
+		[]edit{{hostUpdateFile, "s.activated.index >= s.registrationIndex && ", ""}},
+		hostTest + "FormerPrefixesCountUntilTheFirstActivation"},
+	{"agents: change a row without a condition",
+		[]edit{{hostUpdateFile, "u.Expected = append(u.Expected,", "_ = append(u.Expected,"}},
+		hostTest + "DelayedUpdatesUndoNothing"},
+	{"agents: let any replica remove a row",
+		[]edit{{agentQuotaFile, "current != nil && current.HostOwner == owner", "current != nil"}},
+		hostTest + "ReplicaCannotSpeakForTheAgentsOfAnotherName"},
+	{"agents: let one client fill the table",
+		[]edit{{agentQuotaFile, "case ownerSize > freeSize:", "case freeSize < 0:"}},
+		hostTest + "ClientCannotExhaustTheTable"},
+	{"agents: order rows without the quota",
+		[]edit{{agentQuotaFile, "change.Table != clusterstate.Agents", "true"}},
+		"voter/sequencer.TestWriterLimitsTheRowsOfAgents"},
+	{"agents: remove a running one",
+		[]edit{{"replica/roster/host_removal.go", "state == AgentSilent || state == AgentExpired", "true"}},
+		hostTest + "RemovalTakesOnlySilentAgents"},
+	{"agents: deliver from before the registration",
+		[]edit{{agentMachineFile, " && m.state.Index >= a.registrationIndex", ""}},
+		"mirror.TestAgentThatRestartsBehindALaggingReplicaDeliversNothing"},
+	{"agents: acknowledge what is only published",
+		[]edit{{agentMachineFile, "position.Index >= m.agent.unchangedIndex", "true"}},
+		"mirror.TestAgentAcknowledgesOnlyWhatIsActivated"},
+	{"agents: count the activation of another cluster",
+		[]edit{{agentMachineFile, "position.ClusterID != m.state.ClusterID || ", ""}},
+		"mirror.TestAgentAcknowledgesOnlyWhatIsActivated"},
+	{"agents: deliver in a restored cluster without a row",
+		[]edit{{"mirror/machine.go", "m.agent.forgetCluster()", ""}},
+		"mirror.TestAgentRegistersInARestoredClusterBeforeItDelivers"},
+	{"agents: let two processes keep one row",
+		[]edit{{agentMachineFile, "a.DirectoryID = a.ProcessID", ""}},
+		"mirror.TestTwoAgentsWithOneNameAndDirectoryEndWithTwoRows"},
+}
