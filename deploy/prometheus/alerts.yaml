@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "Most nodes in {{ $labels.member_region }} have expired within 2 minutes. If they are cut off, they serve old policy, marked stale."
           runbook: Silent node
+      - alert: TidemarkAgentsInDoubt
+        expr: min by (state) (tidemark_fleet_agents{state=~"rejecting|expired"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} agents are {{ $labels.state }}, and make the confirmations of their keys fail. `tidemark fleet` names them."
+          runbook: Silent node
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0
         for: 5m

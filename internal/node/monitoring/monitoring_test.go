@@ -73,6 +73,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		ListMembers: func() *peerpb.ListMembersResponse {
 			return &peerpb.ListMembersResponse{Members: []*peerpb.FleetMember{{Entry: &peerpb.RosterEntry{Region: "east"}}}}
 		},
+		ListAgents:       func() *peerpb.FleetAgents { return &peerpb.FleetAgents{StateCounts: map[string]uint64{"live": 0}} },
 		GetMissingVoters: func() []string { return []string{"a", "b"} },
 		GetSecurity:      func() Security { return Security{CertificateExpiry: time.Now()} },
 	}, func(context.Context) bool { return true }), "/metrics").Body.String()

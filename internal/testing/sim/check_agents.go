@@ -117,7 +117,8 @@ func (s *simulation) checkAgentRecovery() {
 	}
 	consumerCount := len(slices.DeleteFunc(slices.Clone(s.mirrors.processes), func(m *mirrorProcess) bool { return m.consumer == nil }))
 	deadline, lastIndex := s.now+recoveryTimeout+3*roster.DefaultMemberTimeout, s.journal.getLast().Index
-	for s.agents.wholeIndex <= lastIndex || s.fleet.state.GetRows(clusterstate.Agents).GetCount() != consumerCount {
+	isDown := func(m *mirrorProcess) bool { return m.isKilled }
+	for slices.ContainsFunc(s.mirrors.processes, isDown) || s.agents.wholeIndex <= lastIndex || s.fleet.state.GetRows(clusterstate.Agents).GetCount() != consumerCount {
 		if s.now >= deadline {
 			s.reportViolation("I19: after the recovery, batch %d of %d is confirmed, and %d consumers have %d rows",
 				s.agents.wholeIndex, lastIndex, consumerCount, s.fleet.state.GetRows(clusterstate.Agents).GetCount())
