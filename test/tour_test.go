@@ -30,7 +30,7 @@ func TestTourOfTheReadmeWorksWhenPastedWhole(t *testing.T) {
 	for line := range strings.Lines(tour) {
 		script.WriteString(line + "echo status $?\n")
 	}
-	shell := exec.CommandContext(testnode.NewContext(t), "bash", "-c", script.String()+"kill $!")
+	shell := exec.CommandContext(testnode.NewContext(t), "bash", "-c", script.String()+"kill $(jobs -p); wait")
 	shell.Dir, shell.Env = home, []string{"HOME=" + home}
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -38,6 +38,9 @@ func TestTourOfTheReadmeWorksWhenPastedWhole(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(?m)^status (\d+)$`).FindAllSubmatch(output, -1) {
 		statuses += string(match[1])
 	}
-	require.Equal(t, "0000306", statuses, "%s", output)
+	require.Equal(t, "00003060000", statuses, "%s", output)
 	require.Contains(t, string(output), "unconfirmed: "+remoteReplica)
+	require.Contains(t, string(output), "1 of 1 agents confirmed")
+	require.DirExists(t, filepath.Join(home, "bin/gateway/current")+"/")
+	require.NoFileExists(t, filepath.Join(home, "bin/gateway/current/policy/checkout/payments"))
 }

@@ -31,26 +31,46 @@ const (
 	voterHeadroomBytes   = 256 << 20
 )
 
+// logFlags are the flags of every command that runs a server.
+type logFlags struct {
+	logLevel slog.Level
+	logsJSON bool
+}
+
+func addLogFlags(command *cobra.Command) *logFlags {
+	f := &logFlags{}
+	command.Flags().TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+	command.Flags().BoolVar(&f.logsJSON, "log-json", false, "log JSON Lines instead of key=value text")
+	return f
+}
+
 // processFlags are the flags that voters and replicas share.
 type processFlags struct {
-	logLevel      slog.Level
-	logsJSON      bool
+	*logFlags
 	faultPlanPath string
 	insecure      bool
 }
 
 func addProcessFlags(command *cobra.Command) *processFlags {
-	f := &processFlags{}
+	f := &processFlags{logFlags: addLogFlags(command)}
 	flags := command.Flags()
-	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
-	flags.BoolVar(&f.logsJSON, "log-json", false, "log JSON Lines instead of key=value text")
 	flags.StringVar(&f.faultPlanPath, "fault-control", "", "for tests: inject the faults in this plan `file`, and accept fault commands over HTTP")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen on addresses other than loopback without TLS")
 	return f
 }
 
-// runNode calls run. Neither a closed nor a full pipe on standard error stops the node, or delays its exit for long.
 func (f *processFlags) runNode(command *cobra.Command, self faults.Peer, isVoter bool, run func(node.Environment) error) error {
+	return f.runProcess(command, func(logger *slog.Logger) error {
+		environment, err := f.newEnvironment(logger, self, isVoter)
+		if err != nil {
+			return err
+		}
+		return run(environment)
+	})
+}
+
+// runProcess calls run. Neither a closed nor a full pipe on standard error stops the process, or delays its exit for long.
+func (f *logFlags) runProcess(command *cobra.Command, run func(*slog.Logger) error) error {
 	signal.Ignore(syscall.SIGHUP) // Tools send it to ask for a reload, which a node does by itself.
 	signal.Ignore(syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: f.logLevel}
@@ -60,11 +80,8 @@ func (f *processFlags) runNode(command *cobra.Command, self faults.Peer, isVoter
 	}
 	queue := logqueue.New(handler)
 	defer queue.Flush()
-	environment, err := f.newEnvironment(queue.NewLogger(), self, isVoter)
-	if err == nil {
-		go maxprocs.Run(command.Context())
-		err = run(environment)
-	}
+	go maxprocs.Run(command.Context())
+	err := run(queue.NewLogger())
 	if err == nil {
 		return nil
 	}

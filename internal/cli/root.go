@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Read and write:", newPutCommand(), newIncrementCommand(), newDeleteCommand(), newTransactionCommand(),
 		newGetCommand(), newListCommand(), newWatchCommand(), newHistoryCommand(), newRevertCommand(),
 		newDiffCommand(), newApplyCommand(), newImportCommand(), newExportCommand(), newExportEtcdCommand(), newMigrateEtcdCommand())
-	addGroup("Run nodes:", newInitCommand(), newVoterCommand(), newReplicaCommand())
+	addGroup("Run nodes:", newInitCommand(), newVoterCommand(), newReplicaCommand(), newAgentCommand())
 	addGroup("Operate:", newStatusCommand(), newVerifyCommand(), newFleetCommand(), newBackupCommand(), newRestoreCommand(),
 		newAdminCommand(), newCertificatesCommand())
 	addGroup("Develop and test:", newDevCommand(), newCheckCommand())

@@ -17,9 +17,9 @@ import (
 
 const (
 	maxGetBatchKeyCount = 4096
-	// getResultSize ends a GetResultBatch. It is small enough that the values
+	// GetResultSize ends a GetResultBatch. It is small enough that the values
 	// are still in the CPU's cache when they are encoded.
-	getResultSize = 256 << 10
+	GetResultSize = 256 << 10
 	// maxReusedRequestSize bounds the memory that an idle stream keeps from its last request.
 	maxReusedRequestSize = 8 << 10
 )
@@ -79,13 +79,15 @@ func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *a
 	}
 	scratch := getScratchPool.Get().(*getScratch)
 	defer getScratchPool.Put(scratch)
-	if err := scratch.splitKeys(request); err != nil {
+	keys, err := SplitKeys(scratch.keys[:0], request)
+	if err != nil {
 		return err
 	}
+	scratch.keys = keys
 	options := convertReadOptions(request.Options)
 	options.NoWait = true // Batches are answered in order, so a wait would delay unrelated reads.
 	result, call := &scratch.result, admission.GetCall(stream.Context())
-	for keys := scratch.keys; len(keys) > 0; keys = keys[len(result.Versions):] {
+	for ; len(keys) > 0; keys = keys[len(result.Versions):] {
 		grant, err := call.BeginBatchRead(stream.Context())
 		if err != nil {
 			return err
@@ -100,7 +102,7 @@ func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *a
 				result.Versions = append(result.Versions, record.Version)
 				result.ValueSizes = append(result.ValueSizes, uint32(len(record.Value)))
 				result.Values = append(result.Values, record.Value...)
-				return len(result.Values) < getResultSize
+				return len(result.Values) < GetResultSize
 			})
 		})
 		result.Header = convertHeader(header)
@@ -116,21 +118,21 @@ func (s *Server) answerGetBatch(stream api.Tidemark_StreamGetsServer, request *a
 	return nil
 }
 
-func (s *getScratch) splitKeys(request *api.GetBatch) error {
+// SplitKeys appends the keys of request to keys. Its error is a gRPC status.
+func SplitKeys(keys [][]byte, request *api.GetBatch) ([][]byte, error) {
 	if len(request.KeySizes) > maxGetBatchKeyCount {
-		return status.Errorf(codes.InvalidArgument, "batch has %d keys; the limit is %d", len(request.KeySizes), maxGetBatchKeyCount)
+		return nil, status.Errorf(codes.InvalidArgument, "batch has %d keys; the limit is %d", len(request.KeySizes), maxGetBatchKeyCount)
 	}
 	var totalSize uint64
 	for _, size := range request.KeySizes {
 		totalSize += uint64(size)
 	}
 	if totalSize != uint64(len(request.Keys)) {
-		return status.Errorf(codes.InvalidArgument, "key_sizes sum to %d, but keys has %d bytes", totalSize, len(request.Keys))
+		return nil, status.Errorf(codes.InvalidArgument, "key_sizes sum to %d, but keys has %d bytes", totalSize, len(request.Keys))
 	}
-	s.keys = s.keys[:0]
 	remaining := request.Keys
 	for _, size := range request.KeySizes {
-		s.keys, remaining = append(s.keys, remaining[:size]), remaining[size:]
+		keys, remaining = append(keys, remaining[:size]), remaining[size:]
 	}
-	return nil
+	return keys, nil
 }

@@ -1,0 +1,220 @@
+// Package agent runs a registered mirror for the programs of one host: it serves their reads, feeds
+// OPA and files, and acknowledges to the cluster only what those consumers have activated (I19).
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/agent/delivery"
+	"github.com/dosmark/tidemark/internal/agent/files"
+	"github.com/dosmark/tidemark/internal/agent/localapi"
+	"github.com/dosmark/tidemark/internal/agent/opa"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+)
+
+const (
+	// openTimeout is the interval at which an agent that cannot start logs the cause.
+	openTimeout = 30 * time.Second
+	// consumerExitTimeout is how long a stopping agent waits for OPAs that are stopped with it.
+	consumerExitTimeout   = time.Second
+	deregistrationTimeout = 5 * time.Second
+	// minExpiryDelay bounds the rate at which the end of a TTL is checked.
+	minExpiryDelay = 20 * time.Millisecond
+	// refusalCheckInterval is how soon a refusal of the mirror is logged.
+	refusalCheckInterval = 2 * time.Second
+)
+
+// Agent is the state of Run.
+type Agent struct {
+	settings *Settings
+	logger   *slog.Logger
+	localAPI *localapi.Server
+	opa      *opa.Server
+	// files is nil without an output directory.
+	files             *files.Output
+	activationChanged syncutil.Wakeup
+	snapshot          atomic.Pointer[delivery.Snapshot]
+	progress          atomic.Pointer[progress]
+}
+
+// Run runs an agent with valid settings until ctx ends.
+func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error) {
+	for _, path := range []*string{&settings.DataDirectory, &settings.OutputDirectory} {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	directoryID, lock, err := loadDirectoryID(&settings)
+	if err != nil {
+		return err
+	}
+	if lock != nil {
+		defer func() { err = errors.Join(err, vfs.CloseLockedFile(lock)) }()
+	}
+	a := &Agent{settings: &settings, logger: logger, localAPI: &localapi.Server{Name: settings.Name}, activationChanged: syncutil.NewWakeup()}
+	a.progress.Store(new(progress))
+	a.opa = opa.NewServer(opa.Options{
+		Prefixes: settings.Prefixes, Validity: settings.OPAValidity, FixedCount: settings.OPACount,
+		SendsDeltas: settings.OPADeltas, AllowStale: settings.AllowStale, Changed: a.activationChanged,
+	})
+	if settings.OutputDirectory != "" {
+		a.files, err = files.Open(files.Options{
+			Directory: settings.OutputDirectory, ReloadCommand: settings.ReloadCommand, ReloadTimeout: settings.ReloadTimeout, Changed: a.activationChanged,
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, a.files.Close()) }()
+	}
+	return a.serveConsumers(ctx, directoryID)
+}
+
+func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) (err error) {
+	ctx, fail := context.WithCancelCause(stopContext)
+	defer fail(nil)
+	controller := admission.NewController(admission.Limits{}, a.logger)
+	go controller.Run(ctx)
+	listeners, err := a.newServers(controller)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, listeners.stopServing()) }()
+	if err := listeners.startServers(a.settings, fail); err != nil {
+		return err
+	}
+	mirror, err := a.openMirror(ctx, directoryID)
+	if err != nil && stopContext.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	a.localAPI.SetMirror(mirror)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { a.reportActivations(ctx, mirror) })
+	if a.files != nil {
+		tasks.Go(func() { a.files.Run(ctx) })
+	}
+	a.followMirror(ctx, mirror)
+	tasks.Wait()
+	if stopContext.Err() == nil {
+		return errors.Join(context.Cause(ctx), mirror.Close())
+	}
+	return a.closeMirror(mirror)
+}
+
+// openMirror waits for the cluster for as long as ctx lasts, unless the cause needs an operator.
+func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mirror, error) {
+	settings := a.settings
+	options := client.MirrorOptions{
+		Endpoints: settings.Endpoints, TLS: settings.TLS, Prefixes: settings.Prefixes, AllowStale: settings.AllowStale,
+		MaxMemory: settings.MaxMemory, ClusterID: settings.ClusterID, Agent: &client.AgentOptions{Name: settings.Name, DirectoryID: directoryID},
+	}
+	for {
+		attempt, cancel := context.WithTimeout(ctx, openTimeout)
+		mirror, err := client.OpenMirror(attempt, options)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return mirror, err
+		}
+		a.logger.Warn("the agent has no records yet", "error", err)
+	}
+}
+
+// followMirror passes each state of mirror to the outputs, until ctx ends.
+func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
+	tracker := delivery.Tracker{AllowStale: a.settings.AllowStale}
+	isRefusing := true
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		view, err := mirror.GetView()
+		if err == nil {
+			a.publishSnapshot(tracker.ApplyView(view, startTime), mirror.GetRegisteredConsumerCount())
+		}
+		if err != nil && !isRefusing {
+			a.logger.Warn("the agent refuses reads, and its consumers keep what they have", "error", err)
+		} else if err == nil && isRefusing {
+			a.logger.Info("the agent is serving", "name", a.settings.Name, "cursor", view.Cursor)
+		}
+		isRefusing = err != nil
+		timeout := refusalCheckInterval
+		if expiry := tracker.GetNextExpiry(); !expiry.IsZero() && !isRefusing {
+			timeout = min(timeout, max(time.Until(expiry), minExpiryDelay))
+		}
+		wait, cancel := context.WithTimeout(ctx, timeout)
+		_, _ = mirror.WaitForChange(wait, view) // The next view must be taken after its startTime.
+		cancel()
+	}
+}
+
+func (a *Agent) publishSnapshot(snapshot *delivery.Snapshot, registeredCount int) {
+	a.opa.SetSnapshot(snapshot, registeredCount)
+	if a.files != nil {
+		a.files.SetSnapshot(snapshot)
+	}
+	a.snapshot.Store(snapshot)
+	a.activationChanged.Notify()
+}
+
+// reportActivations tells the cluster what all consumers enforce, until ctx ends.
+func (a *Agent) reportActivations(ctx context.Context, mirror *client.Mirror) {
+	for a.activationChanged.Wait(ctx) {
+		snapshot := a.snapshot.Load()
+		if snapshot == nil {
+			continue
+		}
+		activation := a.opa.TakeActivation()
+		if a.files != nil {
+			activation = delivery.MergeActivations(activation, a.files.GetActivation())
+		}
+		previous := a.progress.Swap(&progress{activation, snapshot.Position, snapshot.Records.Count})
+		if activation != previous.Activation {
+			mirror.ReportActivation(activation)
+		}
+		if isRejected := activation.RejectedPosition.Cursor != 0; isRejected && activation.Problem != previous.Problem {
+			a.logger.Error("the records are not active, so their confirmations fail", "cursor", activation.RejectedPosition.Cursor, "error", activation.Problem)
+		} else if !isRejected && previous.RejectedPosition.Cursor != 0 {
+			a.logger.Info("the records are no longer rejected", "cursor", activation.Position.Cursor)
+		}
+	}
+}
+
+// closeMirror leaves the agent's entry in the journal unless no consumer can enforce what it has delivered.
+func (a *Agent) closeMirror(mirror *client.Mirror) error {
+	if !a.settings.DeregistersOnStop && !a.waitForConsumerExit() {
+		a.logger.Warn("a consumer may outlast the agent, so confirmations of its keys fail until it returns or `tidemark fleet remove` removes it")
+		return mirror.Close()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), deregistrationTimeout)
+	defer cancel()
+	if err := mirror.Deregister(ctx); err != nil {
+		return fmt.Errorf("deregister the agent: %w", err)
+	}
+	return nil
+}
+
+func (a *Agent) waitForConsumerExit() bool {
+	if a.files != nil || a.snapshot.Load() == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), consumerExitTimeout)
+	defer cancel()
+	for !a.opa.StopIfAllHaveLeft() {
+		if !a.activationChanged.Wait(ctx) {
+			return false
+		}
+	}
+	return true
+}

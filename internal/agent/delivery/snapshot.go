@@ -1,0 +1,93 @@
+// Package delivery holds what the outputs of an agent share: the state that they deliver, and their report of what is active.
+package delivery
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// Snapshot is the state of an agent's prefixes at one position, without the keys whose TTL has passed. It is immutable.
+type Snapshot struct {
+	Position client.MirrorPosition
+	Records  recordset.Set
+	// Generation starts at 1, and increases whenever Records or the cluster changes.
+	Generation uint64
+	// SafeTime is a wall time such that Records has every write that was saved before it.
+	SafeTime time.Time
+	// StalenessBound is the cluster's shortest max-staleness for these keys, or 0.
+	StalenessBound time.Duration
+}
+
+// IsBefore reports whether a consumer that has cursor of the cluster clusterID would go back if it received s.
+func (s *Snapshot) IsBefore(clusterID string, cursor uint64) bool {
+	return s.Position.ClusterID == clusterID && s.Position.Cursor < cursor
+}
+
+// CheckTreeKey returns an error unless key can be a leaf of a tree whose levels are separated by slashes.
+// isLeaf selects the keys of records that belong to that tree.
+func CheckTreeKey(records *recordset.Set, key string, isLeaf func(key string) bool) error {
+	end := 0
+	for segment := range strings.SplitSeq(key, "/") {
+		if segment == "" || segment == "." || segment == ".." {
+			return fmt.Errorf("key %.200q has the segment %q between its slashes", key, segment)
+		}
+		end += len(segment)
+		if end < len(key) && records.GetRecord(key[:end]) != nil && isLeaf(key[:end]) {
+			return newConflictError(key[:end], key)
+		}
+		end += len("/")
+	}
+	if child := FindLeaf(records, key, isLeaf); child != "" && isLeaf(key) {
+		return newConflictError(key, child)
+	}
+	return nil
+}
+
+func newConflictError(parent, child string) error {
+	return fmt.Errorf("key %.200q has a value, and is also a parent of key %.200q", parent, child)
+}
+
+// FindLeaf returns the first key below parent that isLeaf selects, or "".
+func FindLeaf(records *recordset.Set, parent string, isLeaf func(key string) bool) (key string) {
+	records.ScanPrefix(parent+"/", func(record *recordset.Record) bool {
+		if isLeaf(record.Key) {
+			key = record.Key
+		}
+		return key == ""
+	})
+	return key
+}
+
+// MergeActivations returns what holds for two sets of consumers together.
+func MergeActivations(a, b client.Activation) client.Activation {
+	merged := a
+	merged.ConsumerCount += b.ConsumerCount
+	if a.Position.ClusterID != b.Position.ClusterID {
+		merged.Position = client.MirrorPosition{}
+	} else if b.Position.Index < a.Position.Index {
+		merged.Position = b.Position
+	}
+	if b.RejectedPosition.Index > a.RejectedPosition.Index {
+		merged.RejectedPosition = b.RejectedPosition
+	}
+	if a.Problem == "" || b.RejectedPosition.Index > a.RejectedPosition.Index {
+		merged.Problem = b.Problem
+	}
+	return merged
+}
+
+// GetPositionOf returns the latest position that is known to have the records of an earlier snapshot, which may be nil.
+func (s *Snapshot) GetPositionOf(earlier *Snapshot) client.MirrorPosition {
+	switch {
+	case earlier == nil:
+		return client.MirrorPosition{}
+	case earlier.Generation == s.Generation:
+		return s.Position
+	default:
+		return earlier.Position
+	}
+}

@@ -1,0 +1,91 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// Tracker turns the views of a mirror into snapshots. The zero value is ready to use, by one goroutine.
+type Tracker struct {
+	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
+	AllowStale bool
+
+	view     client.View
+	snapshot Snapshot
+	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
+	expiryTimes map[string]time.Time
+	nextExpiry  time.Time
+}
+
+// GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
+func (t *Tracker) GetNextExpiry() time.Time { return t.nextExpiry }
+
+// ApplyView returns the snapshot of view, which was taken no earlier than startTime.
+func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
+	isChanged := view.ClusterID != t.view.ClusterID
+	if isChanged {
+		t.view, t.snapshot.Records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
+	}
+	builder := recordset.NewBuilder(t.snapshot.Records)
+	for _, event := range view.ListChanges(t.view) {
+		isChanged = true
+		delete(t.expiryTimes, event.Key)
+		if event.Deleted {
+			builder.DeleteRecord(event.Key)
+			continue
+		}
+		builder.PutRecord(&recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor})
+		if record, err := view.Get(event.Key); err != nil || record.TTL > 0 {
+			t.scheduleExpiry(event.Key, startTime.Add(record.TTL))
+		}
+	}
+	expiredKeys, areTTLsKnown := t.takeExpiredKeys(view, startTime)
+	for _, key := range expiredKeys {
+		builder.DeleteRecord(key)
+	}
+	if isChanged || len(expiredKeys) > 0 {
+		t.snapshot.Records = builder.Build()
+		t.snapshot.Generation++
+	}
+	t.view, t.snapshot.Position, t.snapshot.StalenessBound = view, view.GetPosition(), view.GetStalenessBound()
+	staleness, isKnown := view.GetStaleness()
+	if t.AllowStale && t.snapshot.StalenessBound == 0 {
+		staleness, isKnown = 0, true
+	}
+	if isKnown && areTTLsKnown {
+		t.snapshot.SafeTime = startTime.Add(-staleness)
+	}
+	return new(t.snapshot)
+}
+
+func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
+	t.expiryTimes[key] = expiry
+	if t.nextExpiry.IsZero() || expiry.Before(t.nextExpiry) {
+		t.nextExpiry = expiry
+	}
+}
+
+// takeExpiredKeys finds the keys that have ended although their deletion has not arrived, as in an outage.
+func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []string, areAllKnown bool) {
+	if t.nextExpiry.IsZero() || now.Before(t.nextExpiry) {
+		return nil, true
+	}
+	t.nextExpiry, areAllKnown = time.Time{}, true
+	for key, expiry := range t.expiryTimes {
+		if now.Before(expiry) {
+			t.scheduleExpiry(key, expiry)
+			continue
+		}
+		record, err := view.Get(key)
+		if err == nil && record.Version == 0 {
+			keys = append(keys, key)
+			delete(t.expiryTimes, key)
+			continue
+		}
+		areAllKnown = areAllKnown && err == nil
+		t.scheduleExpiry(key, now.Add(record.TTL))
+	}
+	return keys, areAllKnown
+}
