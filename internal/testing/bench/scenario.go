@@ -156,4 +156,4 @@ var Scenarios = append([]Scenario{
 	newInterfaceScenario("1mib", 600, 1<<20),
 	newInterfaceScenario("1k-keys", 1_000, 100),
 	newInterfaceScenario("20m-keys", 20_000_000, 100),
-}, slices.Concat(listMirrorScenarios(), listNetworkScenarios(), listFaultScenarios())...)
+}, slices.Concat(listMirrorScenarios(), listAgentScenarios(), listNetworkScenarios(), listFaultScenarios())...)
