@@ -4467,7 +4467,9 @@ type AgentRegistration struct {
 	// Random for each start, and not 0.
 	ProcessId uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// Greater than that of each earlier registration of the process, on any stream, and so at least 1.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The latest AgentStatus.other_process_id that was not 0, if any.
+	RivalId       uint64 `protobuf:"fixed64,5,opt,name=rival_id,json=rivalId,proto3" json:"rival_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4530,6 +4532,13 @@ func (x *AgentRegistration) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AgentRegistration) GetRivalId() uint64 {
+	if x != nil {
+		return x.RivalId
+	}
+	return 0
+}
+
 // AgentStatus is the state of the latest registration of a stream.
 type AgentStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4543,6 +4552,8 @@ type AgentStatus struct {
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With AGENT_STATE_REGISTERED, the number in the row. The node sends the status again when that changes.
 	ConsumerCount uint32 `protobuf:"varint,6,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
+	// With AGENT_STATE_LOST: the other process had lost the row to this one, so both are running. This one takes a new directory_id.
+	IsContested   bool `protobuf:"varint,7,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4617,6 +4628,13 @@ func (x *AgentStatus) GetConsumerCount() uint32 {
 		return x.ConsumerCount
 	}
 	return 0
+}
+
+func (x *AgentStatus) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
 }
 
 type SubscribeStart struct {
@@ -5744,20 +5762,22 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"deregister\x18\x05 \x01(\bR\n" +
 	"deregister\x12*\n" +
 	"\x0econsumer_count\x18\x06 \x01(\rH\x00R\rconsumerCount\x88\x01\x01B\x11\n" +
-	"\x0f_consumer_count\"\x85\x01\n" +
+	"\x0f_consumer_count\"\xa0\x01\n" +
 	"\x11AgentRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd7\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
+	"\brival_id\x18\x05 \x01(\x06R\arivalId\"\xfa\x01\n" +
 	"\vAgentStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.tidemark.v1.AgentStateR\x05state\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
 	"\x10other_process_id\x18\x04 \x01(\x06R\x0eotherProcessId\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12%\n" +
-	"\x0econsumer_count\x18\x06 \x01(\rR\rconsumerCount\"\x8a\x02\n" +
+	"\x0econsumer_count\x18\x06 \x01(\rR\rconsumerCount\x12!\n" +
+	"\fis_contested\x18\a \x01(\bR\visContested\"\x8a\x02\n" +
 	"\x0eSubscribeStart\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +

@@ -136,8 +136,7 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 		a.stream, a.isDeregistered = nil, true
 		m.Close(now)
 	case api.AgentState_AGENT_STATE_LOST:
-		// A process that takes the row twice is running, and not a predecessor whose registration was delayed. Each then needs its own row.
-		if status.OtherProcessId != 0 && status.OtherProcessId == a.rivalID {
+		if status.IsContested { // Otherwise the other process may be a predecessor whose registration was delayed.
 			a.DirectoryID = a.ProcessID
 		}
 		a.stream, a.rivalID, a.attemptTime = nil, cmp.Or(status.OtherProcessId, a.rivalID), now
@@ -193,7 +192,7 @@ func (m *Machine) addAgentReport(s *stream, request *api.SubscribeRequest, now t
 	if m.canRegister() && now >= a.attemptTime {
 		a.sequence++
 		a.stream, a.isRegistered, a.attemptTime = s, false, now+registrationTimeout
-		registration = &api.AgentRegistration{Name: a.Name, DirectoryId: a.DirectoryID, ProcessId: a.ProcessID, Sequence: a.sequence}
+		registration = &api.AgentRegistration{Name: a.Name, DirectoryId: a.DirectoryID, ProcessId: a.ProcessID, Sequence: a.sequence, RivalId: a.rivalID}
 	}
 	if s != a.stream || request == nil && registration == nil && (!a.hasNews || now < a.reportTime) {
 		return request

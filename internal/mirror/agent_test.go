@@ -111,11 +111,14 @@ func TestAgentLeavesANodeThatDoesNotRegisterIt(t *testing.T) {
 
 func TestTwoAgentsWithOneNameAndDirectoryEndWithTwoRows(t *testing.T) {
 	_, first := startTestAgent(t)
-	for _, expectedID := range []uint64{7, 9} {
+	for range 2 { // These can be the delayed registrations of a predecessor.
 		first.sendStatus(10, &api.AgentStatus{State: api.AgentState_AGENT_STATE_LOST, OtherProcessId: 5})
-		require.Equal(t, expectedID, first.getRegistration().DirectoryId)
+		require.EqualValues(t, 7, first.getRegistration().DirectoryId)
+		require.EqualValues(t, 5, first.getRegistration().RivalId)
 	}
-	require.EqualValues(t, 3, first.getRegistration().Sequence)
+	first.sendStatus(10, &api.AgentStatus{State: api.AgentState_AGENT_STATE_LOST, OtherProcessId: 5, IsContested: true})
+	require.EqualValues(t, 9, first.getRegistration().DirectoryId)
+	require.EqualValues(t, 4, first.getRegistration().Sequence)
 }
 
 func TestAgentRegistersInARestoredClusterBeforeItDelivers(t *testing.T) {

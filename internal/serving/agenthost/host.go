@@ -136,10 +136,9 @@ func (h *Host) observeRows(now time.Duration) (isChanged bool) {
 		isHosted := entry.GetHostId() == h.options.Entry.MemberId
 		isChanged = isChanged || wasHosted || isHosted
 		if wasHosted && isHosted && isSameRegistration(previous.AgentEntry, entry) {
-			hasOtherCount := previous.ConsumerCount != entry.ConsumerCount
 			previous.AgentEntry, previous.value = entry, value
-			if hasOtherCount && previous.session != nil {
-				previous.session.sendRegistered()
+			if previous.session != nil {
+				previous.session.observeRow()
 			}
 			continue
 		}
@@ -169,7 +168,7 @@ func (h *Host) completeRegistrations() {
 			return false
 		}
 		row.session, s.row, s.registrationIndex = s, row, h.head.Index
-		s.sendRegistered()
+		s.observeRow()
 		return true
 	})
 }

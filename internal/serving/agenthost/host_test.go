@@ -161,6 +161,22 @@ func TestTwoAgentsWithOneNameHaveTwoRows(t *testing.T) {
 	c.requireResult("a/1", "waiting, opa lagging")
 }
 
+func TestRowIsContestedOnlyByAProcessThatHasLostIt(t *testing.T) {
+	c := newTestCluster(t)
+	host := c.addHost()
+	first := host.startAgent("opa", "a/")
+	second := host.openStream(testOwner, newRegistration("opa", 2, 1), "a/")
+	c.settle()
+	first.requireState(api.AgentState_AGENT_STATE_LOST)
+	require.False(t, first.status.IsContested)
+
+	registration := newRegistration("opa", 1, 2)
+	registration.RivalId = first.status.OtherProcessId
+	first.sendReport(&api.AgentReport{Registration: registration})
+	c.settle()
+	require.True(t, second.status.IsContested)
+}
+
 func TestClientCannotActForTheAgentOfAnother(t *testing.T) {
 	c := newTestCluster(t)
 	host := c.addHost()

@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,8 @@ type Session struct {
 	// row is nil unless a step has had that registration, and no later step lacks it. registrationIndex is the first such step.
 	row               *hostedRow
 	registrationIndex uint64
+	// hasFormerPrefixes is true if row has more than the stream's prefixes.
+	hasFormerPrefixes bool
 
 	// These are from the latest report.
 	activated       position
@@ -121,7 +124,7 @@ func (s *Session) beginRegistration(registration *api.AgentRegistration) error {
 	h.lastSerial++
 	own := h.options.Entry
 	s.key, s.entry = key, &peerpb.AgentEntry{
-		Prefixes: s.stream.ListPrefixes(), ProcessId: registration.ProcessId, Sequence: registration.Sequence,
+		Prefixes: s.stream.ListPrefixes(), ProcessId: registration.ProcessId, Sequence: registration.Sequence, RivalId: registration.RivalId,
 		HostId: own.MemberId, HostName: own.Name, Region: own.Region, Serial: h.lastSerial,
 	}
 	switch {
@@ -146,7 +149,9 @@ func (s *Session) sendStatus(status *api.AgentStatus) {
 // TakeStatus returns the latest status that it has not returned yet, or nil.
 func (s *Session) TakeStatus() *api.AgentStatus { return s.status.Swap(nil) }
 
-func (s *Session) sendRegistered() {
+// observeRow follows each change of row.
+func (s *Session) observeRow() {
+	s.hasFormerPrefixes = !slices.EqualFunc(s.row.Prefixes, s.entry.Prefixes, bytes.Equal)
 	s.sendStatus(&api.AgentStatus{State: api.AgentState_AGENT_STATE_REGISTERED, Index: s.registrationIndex, ConsumerCount: s.row.ConsumerCount})
 }
 
@@ -164,7 +169,7 @@ func (s *Session) loseRow(successor *peerpb.AgentEntry) {
 	if successor == nil && s.isDeregistering {
 		status.State = api.AgentState_AGENT_STATE_DEREGISTERED
 	} else if successor.GetProcessId() != s.entry.ProcessId {
-		status.OtherProcessId = successor.GetProcessId()
+		status.OtherProcessId, status.IsContested = successor.GetProcessId(), successor.GetRivalId() == s.entry.ProcessId
 	}
 	s.sendStatus(status)
 }

@@ -46,7 +46,7 @@ func (h *Host) selectAction(row *hostedRow, owner string, now time.Duration) row
 
 // hasReplacedFormerPrefixes reports whether the row has prefixes of an earlier process that no consumer enforces any longer. s may be nil.
 func (s *Session) hasReplacedFormerPrefixes() bool {
-	return s != nil && s.activated.index >= s.registrationIndex && !slices.EqualFunc(s.row.Prefixes, s.entry.Prefixes, bytes.Equal)
+	return s != nil && s.activated.index >= s.registrationIndex && s.hasFormerPrefixes
 }
 
 // hasOtherConsumerCount reports whether the agent asks for another count than its row has. s may be nil.

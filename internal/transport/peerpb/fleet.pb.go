@@ -397,6 +397,8 @@ type AgentEntry struct {
 	ReportUptimeNanos int64 `protobuf:"varint,9,opt,name=report_uptime_nanos,json=reportUptimeNanos,proto3" json:"report_uptime_nanos,omitempty"`
 	// The latest api.AgentReport.consumer_count of any process.
 	ConsumerCount uint32 `protobuf:"varint,10,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
+	// As in the agent's latest registration.
+	RivalId       uint64 `protobuf:"fixed64,11,opt,name=rival_id,json=rivalId,proto3" json:"rival_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *AgentEntry) GetReportUptimeNanos() int64 {
 func (x *AgentEntry) GetConsumerCount() uint32 {
 	if x != nil {
 		return x.ConsumerCount
+	}
+	return 0
+}
+
+func (x *AgentEntry) GetRivalId() uint64 {
+	if x != nil {
+		return x.RivalId
 	}
 	return 0
 }
@@ -1870,7 +1879,7 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\ris_for_parent\x18\x03 \x01(\bR\visForParent\x12A\n" +
 	"\tpositions\x18\x04 \x03(\v2#.tidemark.peer.v1.ConfirmedPositionR\tpositions\x12K\n" +
 	"\x10lessor_positions\x18\x05 \x03(\v2 .tidemark.peer.v1.LessorPositionR\x0flessorPositions\x12E\n" +
-	"\x0ehost_positions\x18\x06 \x03(\v2\x1e.tidemark.peer.v1.HostPositionR\rhostPositions\"\xbf\x02\n" +
+	"\x0ehost_positions\x18\x06 \x03(\v2\x1e.tidemark.peer.v1.HostPositionR\rhostPositions\"\xda\x02\n" +
 	"\n" +
 	"AgentEntry\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x1d\n" +
@@ -1885,7 +1894,8 @@ const file_internal_transport_peerpb_fleet_proto_rawDesc = "" +
 	"\x06serial\x18\b \x01(\rR\x06serial\x12.\n" +
 	"\x13report_uptime_nanos\x18\t \x01(\x03R\x11reportUptimeNanos\x12%\n" +
 	"\x0econsumer_count\x18\n" +
-	" \x01(\rR\rconsumerCount\"\x92\x01\n" +
+	" \x01(\rR\rconsumerCount\x12\x19\n" +
+	"\brival_id\x18\v \x01(\x06R\arivalId\"\x92\x01\n" +
 	"\fHostPosition\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +

@@ -371,6 +371,12 @@ func (m *AgentEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RivalId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RivalId))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.ConsumerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsumerCount))
 		i--
@@ -1838,6 +1844,9 @@ func (m *AgentEntry) SizeVT() (n int) {
 	}
 	if m.ConsumerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConsumerCount))
+	}
+	if m.RivalId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3320,6 +3329,16 @@ func (m *AgentEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RivalId", wireType)
+			}
+			m.RivalId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RivalId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
