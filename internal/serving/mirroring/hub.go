@@ -9,6 +9,7 @@ package mirroring
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,9 @@ const (
 	maxStepSize = 64 << 20
 	// sweepInterval is the precision of the timeouts of a subscription.
 	sweepInterval = 250 * time.Millisecond
+	// The hub yields after it has notified notifyGroupSize mirrors. A write to a prefix
+	// that all of them hold would otherwise put thousands of goroutines before the journal's.
+	notifyGroupSize = 32
 	// lessorIdleTimeout keeps the node's row among the lessors between two mirrors.
 	lessorIdleTimeout = 5 * time.Second
 )
@@ -120,7 +124,10 @@ func (h *Hub) unlock() {
 	woken := h.woken
 	h.woken = nil
 	h.mutex.Unlock()
-	for _, s := range woken {
+	for index, s := range woken {
+		if index > 0 && index%notifyGroupSize == 0 {
+			runtime.Gosched()
+		}
 		s.caller.Notify()
 	}
 }

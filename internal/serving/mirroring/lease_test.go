@@ -289,3 +289,19 @@ func TestRenewalIsNoAcknowledgement(t *testing.T) {
 	require.NotZero(t, response.Message.Renewal.LeaseMs)
 	require.Equal(t, []string{"a/"}, n.listLagging())
 }
+
+func TestManyMirrorsRenewAtCommonTimes(t *testing.T) {
+	n := startTestNode(t)
+	mirrors := make([]*testMirror, minAlignedStreamCount)
+	for index := range mirrors {
+		mirrors[index] = n.startMirror("a")
+	}
+	for _, m := range mirrors[:30] {
+		n.advanceTime(time.Millisecond)
+		m.sendHeartbeat()
+		m.receiveAll()
+		interval := time.Duration(m.latest.Renewal.RenewAfterMs) * time.Millisecond
+		require.Zero(t, (n.clock.GetElapsed()+interval)%heartbeatAlignment)
+		require.InDelta(t, maxRenewalInterval-heartbeatAlignment/2, interval, float64(heartbeatAlignment/2))
+	}
+}

@@ -18,6 +18,8 @@ const (
 	renewalAllowance   = 300 * time.Millisecond
 	// staleRenewalInterval keeps the heartbeats at twice their usual rate on a node that is stale, or lags because it is overloaded.
 	staleRenewalInterval = maxRenewalInterval / 2
+	// A node with minAlignedStreamCount mirrors has their heartbeats arrive at multiples of heartbeatAlignment, so that one wakeup serves many.
+	minAlignedStreamCount, heartbeatAlignment = 1000, 25 * time.Millisecond
 	// leaseDriftDivisor allows for a mirror's clock that is 1% slow, beside a node's that is 1% fast.
 	leaseDriftDivisor = 48
 	// ttlDriftDivisor covers the rates that api.Renewal names for both bounds of the TTL clock.
@@ -67,6 +69,9 @@ func (s *Subscription) getRenewalInterval(end *step, age time.Duration) time.Dur
 	interval := min(max(maxLiveAge-age-renewalAllowance, staleRenewalInterval), maxRenewalInterval)
 	for _, bound := range s.selectBounds(end).Bounds {
 		interval = min(interval, (time.Duration(bound.MaxStalenessMs)*time.Millisecond-age)/2)
+	}
+	if s.hub.stats.StreamCount >= minAlignedStreamCount {
+		interval -= (s.heartbeat.receiveTime + interval) % heartbeatAlignment
 	}
 	return max(interval, minRenewalInterval)
 }

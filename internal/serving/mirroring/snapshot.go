@@ -125,11 +125,13 @@ func (s *Subscription) continueSnapshot(reading *snapshot) (*Response, error) {
 // readPart advances the scan only if it succeeds.
 func (p *snapshot) readPart(saved *store.Reader) (*Response, error) {
 	scan, size := p.scan, 0
-	var data []byte
 	var missing []store.ValueRef
 	var readError error
-	buffer := valueBuffers.Get().(*[]byte)
+	// A response that grew by appends would leave four times its size as garbage.
+	buffer, dataBuffer := valueBuffers.Get().(*[]byte), valueBuffers.Get().(*[]byte)
 	defer valueBuffers.Put(buffer)
+	defer valueBuffers.Put(dataBuffer)
+	data := (*dataBuffer)[:0]
 	saved.RetainCursor(scan.cursor)
 	cost, err := scan.visitRecords(saved, func(record kv.Record, valueSize int) bool {
 		isUnchanged := record.Version <= p.baseCursor
@@ -163,6 +165,6 @@ func (p *snapshot) readPart(saved *store.Reader) (*Response, error) {
 	if len(missing) > 0 {
 		return nil, &MissingValuesError{missing}
 	}
-	p.scan = scan
-	return &Response{Records: []*admission.SharedBuffer{{Data: data}}, BulkCost: cost + size}, nil
+	p.scan, *dataBuffer = scan, data
+	return &Response{Records: []*admission.SharedBuffer{{Data: slices.Clone(data)}}, BulkCost: cost + size}, nil
 }
