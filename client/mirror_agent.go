@@ -92,6 +92,7 @@ func (m *Mirror) ReportActivation(activation Activation) {
 
 // GetRegisteredConsumerCount returns the latest Activation.ConsumerCount that the journal has saved for the agent, or 0. After
 // a restart, it tells how many consumers may enforce an earlier state. It is 0 while an agent with AllowStale has not registered.
+// If such a late registration finds more consumers than the agent has reported, no activation counts until this method has returned that number.
 func (m *Mirror) GetRegisteredConsumerCount() int {
 	if !m.isAgent {
 		return 0

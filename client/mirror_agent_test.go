@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,10 +13,19 @@ import (
 )
 
 func TestAgentConfirmsRejectsAndDeregisters(t *testing.T) {
+	for _, allowsStale := range []bool{false, true} {
+		t.Run(fmt.Sprint("AllowStale=", allowsStale), func(t *testing.T) { testAgentLifecycle(t, allowsStale) })
+	}
+}
+
+func testAgentLifecycle(t *testing.T, allowsStale bool) {
 	f := newMirrorFixture(t)
 	name, options := "agent-"+rand.Text(), f.getOptions()
-	options.Agent = &client.AgentOptions{Name: name}
+	options.Agent, options.AllowStale = &client.AgentOptions{Name: name}, allowsStale
 	agent := f.openMirror(options)
+	waitForConsumerCount := func(expected int) {
+		require.Eventually(t, func() bool { return agent.GetRegisteredConsumerCount() == expected }, time.Minute, time.Millisecond)
+	}
 	waitForPosition := func(cursor uint64) client.MirrorPosition {
 		view, err := agent.WaitForCursor(f.ctx, cursor)
 		require.NoError(t, err)
@@ -25,7 +35,8 @@ func TestAgentConfirmsRejectsAndDeregisters(t *testing.T) {
 		return f.client.TransactAndWaitFleet(ctx, client.Transaction{Operations: []client.Operation{client.NewPut(key, []byte("deny"))}})
 	}
 	activated := waitForPosition(0)
-	agent.ReportActivation(client.Activation{Position: activated})
+	agent.ReportActivation(client.Activation{Position: activated, ConsumerCount: 1})
+	waitForConsumerCount(1)
 
 	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
 	defer cancel()
@@ -44,14 +55,14 @@ func TestAgentConfirmsRejectsAndDeregisters(t *testing.T) {
 	require.Equal(t, "rejecting", confirmation.Agents[0].State)
 
 	agent.ReportActivation(client.Activation{Position: latest, ConsumerCount: 2})
-	require.Eventually(t, func() bool { return agent.GetRegisteredConsumerCount() == 2 }, time.Minute, time.Millisecond)
+	waitForConsumerCount(2)
 	confirmation, err = f.client.WaitFleetForPrefixes(f.ctx, cursor, []string{f.prefix})
 	require.NoError(t, err)
 	require.Equal(t, 1, confirmation.ConfirmedAgentCount)
 
 	require.NoError(t, agent.Close())
 	agent = f.openMirror(options)
-	require.Equal(t, 2, agent.GetRegisteredConsumerCount())
+	waitForConsumerCount(2)
 	require.NoError(t, agent.Deregister(f.ctx))
 	confirmation, err = f.client.WaitFleetForPrefixes(f.ctx, cursor, []string{f.prefix})
 	require.NoError(t, err)

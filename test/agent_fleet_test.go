@@ -79,6 +79,7 @@ func TestDeadAgentIsNamedByEveryInterface(t *testing.T) {
 	require.Contains(t, c.runScript(exitSuccess, "tidemark fleet wait --accept-expired --output json"), `"expired_count":1,"expired":["edge-a"]`)
 	c.runScript(exitSuccess, "tidemark fleet wait --prefix b/; tidemark admin permissions grant --client gateway --read c/")
 	require.Regexp(t, `agents: 1 expired, 1 live\n.*\n.* edge-a +expired `, c.runScript(exitSuccess, "tidemark fleet"))
+	require.Contains(t, c.runScript(exitSuccess, "tidemark fleet --output json"), `"name":"edge-a","certificate":"client gateway"`)
 
 	statusCode, text := c.callVoterHTTP(auth.RoleAdministrator, "ops", "/v1/wait-fleet", "{}")
 	require.Equal(t, http.StatusGatewayTimeout, statusCode)

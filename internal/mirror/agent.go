@@ -43,6 +43,14 @@ type Activation struct {
 	ConsumerCount              uint32
 }
 
+// getConsumerCount accepts nil.
+func (a *Activation) getConsumerCount() uint32 {
+	if a == nil {
+		return 0
+	}
+	return a.ConsumerCount
+}
+
 // agent is the part of a Machine that registers, and that reports activations.
 type agent struct {
 	AgentOptions
@@ -64,6 +72,8 @@ type agent struct {
 	activation *Activation
 	// registeredConsumerCount is the number in the row.
 	registeredConsumerCount uint32
+	// hasUnreadCount is true if the agent has delivered before its first registration, and its caller has not yet learned of the consumers in the row.
+	hasUnreadCount bool
 	// The published records have not changed since the State with unchangedIndex.
 	unchangedIndex uint64
 	// hasNews makes a report due at reportTime, before the next heartbeat.
@@ -83,7 +93,7 @@ func newAgent(options *AgentOptions) *agent {
 
 // ReportActivation replaces the previous activation of an agent.
 func (m *Machine) ReportActivation(activation Activation, now time.Duration) {
-	if m.agent.activation == nil || *m.agent.activation != activation {
+	if !m.agent.hasUnreadCount && (m.agent.activation == nil || *m.agent.activation != activation) {
 		m.agent.activation, m.agent.hasNews = &activation, true
 	}
 	m.Tick(now)
@@ -99,7 +109,10 @@ func (m *Machine) Deregister(now time.Duration) {
 func (m *Machine) IsDeregistered() bool { return m.agent.isDeregistered }
 
 // GetRegisteredConsumerCount returns the Activation.ConsumerCount that the journal had at the latest registration, or has saved since.
-func (m *Machine) GetRegisteredConsumerCount() uint32 { return m.agent.registeredConsumerCount }
+func (m *Machine) GetRegisteredConsumerCount() uint32 {
+	m.agent.hasUnreadCount = false
+	return m.agent.registeredConsumerCount
+}
 
 // observeAgentCommit precedes the replacement of the State by the commit of s.
 func (m *Machine) observeAgentCommit(s *stream, response *api.SubscribeResponse, now time.Duration) {
@@ -130,6 +143,9 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 	}
 	switch status.State {
 	case api.AgentState_AGENT_STATE_REGISTERED:
+		if a.registrationIndex == 0 && a.refusal == nil && status.ConsumerCount > a.activation.getConsumerCount() {
+			a.activation, a.hasUnreadCount = nil, true
+		}
 		a.isRegistered, a.registrationIndex, a.hasNews = true, status.Index, true
 		a.registeredConsumerCount, m.isChanged = status.ConsumerCount, true
 	case api.AgentState_AGENT_STATE_DEREGISTERED:
@@ -201,7 +217,7 @@ func (m *Machine) addAgentReport(s *stream, request *api.SubscribeRequest, now t
 	request = cmp.Or(request, &api.SubscribeRequest{Applied: s.position})
 	request.Agent = &api.AgentReport{Registration: registration, Deregister: a.isDeregistering}
 	report, activation := request.Agent, a.activation
-	if activation != nil {
+	if activation != nil && a.registrationIndex != 0 {
 		report.Activated, report.RejectedIndex = m.advancePosition(activation.Position), m.advancePosition(activation.RejectedPosition).GetIndex()
 		report.Problem, report.ConsumerCount = activation.Problem, &activation.ConsumerCount
 	}

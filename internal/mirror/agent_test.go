@@ -70,6 +70,20 @@ func TestAgentThatAllowsStaleReadsDeliversWithoutARegistration(t *testing.T) {
 	m.requireVersion("deny/a", 3)
 }
 
+func TestLateRegistrationConfirmsNothingPastTheConsumersOfAnEarlierProcess(t *testing.T) {
+	m, first := newTestAgent(t, true)
+	first.renewFor(staleStartDelay, nil)
+	m.activateState()
+	require.Nil(t, first.getNextReport().ConsumerCount)
+	first.sendStatus(11, &api.AgentStatus{State: api.AgentState_AGENT_STATE_REGISTERED, Index: 11, ConsumerCount: 1})
+	m.activateState()
+	require.Nil(t, first.getNextReport().Activated)
+
+	require.EqualValues(t, 1, m.machine.GetRegisteredConsumerCount())
+	m.activateState()
+	require.NotNil(t, first.getNextReport().Activated)
+}
+
 func TestAgentAcknowledgesOnlyWhatIsActivated(t *testing.T) {
 	m, first := startTestAgent(t)
 	require.Nil(t, first.getNextReport().Activated)

@@ -33,7 +33,7 @@ func (a *Agent) findRunningMembers(ctx context.Context, removal *Removal, index 
 	waiting, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	liveness := make(chan *Confirmation)
-	go func() { liveness <- a.runConfirmation(waiting, Target{Index: index}) }()
+	go func() { liveness <- a.runConfirmation(waiting, Target{Index: index, IgnoresAgents: true}) }()
 	removal.IsRunning = a.probeMembers(ctx, *removal)
 	removal.Liveness = <-liveness
 	if ctx.Err() != nil {
