@@ -6,10 +6,12 @@ import (
 
 	"github.com/dosmark/tidemark/internal/cli"
 	"github.com/dosmark/tidemark/internal/platform/timerslack"
+	"github.com/dosmark/tidemark/internal/platform/timeslice"
 )
 
 func init() {
 	if len(os.Args) > 1 && (os.Args[1] == "voter" || os.Args[1] == "replica") {
+		timeslice.ShortenSlice() // The exec passes it to every thread.
 		timerslack.ExecWithSlack()
 	}
 }

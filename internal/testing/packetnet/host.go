@@ -13,6 +13,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+
+	"github.com/dosmark/tidemark/internal/platform/timeslice"
 )
 
 // DeviceName is the name of each host's network device.
@@ -98,7 +100,10 @@ func runOnTemporaryThread(run func() error) error {
 func (h *Host) GetAddress() netip.Addr { return h.address }
 
 // EnterNamespace moves the calling thread to the host. The caller has locked that thread, and never unlocks it.
-func (h *Host) EnterNamespace() error { return netns.Set(h.namespace) }
+func (h *Host) EnterNamespace() error {
+	timeslice.ResetSlice() // A program on the host must not inherit that of IsolateProcess.
+	return netns.Set(h.namespace)
+}
 
 // RunInNamespace calls run on the host. The sockets that its goroutine opens stay there.
 func (h *Host) RunInNamespace(run func() error) error {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
+
+	"github.com/dosmark/tidemark/internal/platform/timeslice"
 )
 
 // isolatedVariable holds the ID of the process that IsolateProcess has moved.
@@ -15,6 +18,8 @@ const isolatedVariable = "TIDEMARK_ISOLATED_PID"
 // IsolateProcess executes this program again, with the same process ID and arguments, in network
 // and mount namespaces of its own. It returns nil only in that second execution. The kernel then
 // deletes every device, route and mount when the process ends, however it ends.
+//
+// The process and its paths get short time slices, so that they keep their schedule on a busy machine.
 func IsolateProcess() error {
 	if isIsolated() {
 		return nil
@@ -35,6 +40,8 @@ func IsolateProcess() error {
 	if err := os.Setenv(isolatedVariable, strconv.Itoa(os.Getpid())); err != nil {
 		return err
 	}
+	runtime.LockOSThread()
+	timeslice.ShortenSlice()
 	return syscall.Exec(trial.Path, slices.Concat([]string{"unshare"}, flags, []string{executable}, os.Args[1:]), os.Environ())
 }
 

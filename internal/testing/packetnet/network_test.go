@@ -15,6 +15,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/dev/netfault"
 	"github.com/dosmark/tidemark/internal/dev/topology"
+	"github.com/dosmark/tidemark/internal/platform/timeslice"
 )
 
 const (
@@ -130,6 +131,30 @@ func TestTCPPassesWhereUDPIsBlocked(t *testing.T) {
 	algorithm, err := unix.GetsockoptString(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	require.NoError(t, err)
 	require.Equal(t, "reno", algorithm)
+}
+
+func TestHostDoesNotInheritTheShortTimeSlice(t *testing.T) {
+	host := addTestHost(t, startNetwork(t, Options{}), "us-east")
+	var hostDuration time.Duration
+	require.NoError(t, host.RunInNamespace(func() error {
+		hostDuration = timeslice.GetDuration()
+		return nil
+	}))
+	if hostDuration == 0 {
+		t.Skip("this kernel or scheduling policy has no custom time slices")
+	}
+	require.Greater(t, hostDuration, timeslice.ShortDuration)
+	require.Equal(t, timeslice.ShortDuration, timeslice.GetDuration())
+}
+
+// A path reads its packets only every maxWaitTime, so their delay must count from the kernel's timestamp, and never from earlier.
+func TestNoPacketArrivesBeforeItsDelay(t *testing.T) {
+	network := startNetwork(t, Options{})
+	east, west := addTestHost(t, network, "us-east"), addTestHost(t, network, "us-west")
+	for packetIndex := range 10 {
+		time.Sleep(maxWaitTime * time.Duration(packetIndex) / 10)
+		require.GreaterOrEqual(t, requireDelivery(t, east, west, true), testDelay)
+	}
 }
 
 // BenchmarkAddedDelay sends 45 MB/s in bursts over one path. It reports the time from each send
