@@ -20,8 +20,10 @@ const (
 	minPercent = 12
 	// maxPercent keeps a node with little data small.
 	maxPercent = 400
-	// A process that allocates more than its headroom in a second, as a joiner does, gets up to maxHeadroomBytes.
-	maxHeadroomBytes = 256 << 20
+	// A cycle delays writes for about 10 ms, so a process that allocates its headroom within
+	// minCycleInterval, as a joiner or a busy writer does, gets up to maxAddedHeadroomBytes more.
+	minCycleInterval      = 2500 * time.Millisecond
+	maxAddedHeadroomBytes = 208 << 20
 	// The cost of a cycle follows the stacks and the objects with pointers, of which thousands of connections
 	// have hundreds of megabytes. The headroom is at least scanFactor times their excess over baseScanBytes.
 	scanFactor, baseScanBytes = 3, 64 << 20
@@ -81,12 +83,16 @@ func (p *pacer) adjustPercent() {
 	bytesPerSecond := float64(allocatedBytes-p.allocatedBytes) / time.Since(p.sampledAt).Seconds()
 	p.allocatedBytes, p.sampledAt = allocatedBytes, time.Now()
 	excessScanBytes := max(samples[2].Value.Uint64(), baseScanBytes) - baseScanBytes
-	percent := computePercent(max(p.headroomBytes, uint64(min(bytesPerSecond, maxHeadroomBytes)), scanFactor*excessScanBytes), liveBytes)
+	percent := computePercent(max(p.computeHeadroom(bytesPerSecond), scanFactor*excessScanBytes), liveBytes)
 	// SetGCPercent stops the world, so small changes are not worth a call.
 	if 5*max(percent-p.percent, p.percent-percent) > p.percent {
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
+}
+
+func (p *pacer) computeHeadroom(bytesPerSecond float64) uint64 {
+	return max(p.headroomBytes, uint64(min(bytesPerSecond*minCycleInterval.Seconds(), float64(p.headroomBytes+maxAddedHeadroomBytes))))
 }
 
 func computePercent(headroomBytes, liveBytes uint64) int {

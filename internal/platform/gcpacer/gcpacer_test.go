@@ -36,13 +36,13 @@ func TestPercentFollowsLiveHeapWhileCleanupsAreBlocked(t *testing.T) {
 		runtime.AddCleanup(new(*byte), func(done <-chan struct{}) { <-done }, t.Context().Done())
 		runtime.GC()
 	}
-	live := make([]byte, maxHeadroomBytes)
+	live := make([]byte, 256<<20)
 	runtime.GC()
 	require.Eventually(t, func() bool {
 		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 		metrics.Read(samples)
 		return samples[0].Value.Uint64() <= 100
-	}, 20*time.Second, time.Millisecond, "the GC percent allows more garbage than maxHeadroomBytes")
+	}, 20*time.Second, time.Millisecond, "the GC percent allows more garbage than the largest headroom")
 	runtime.KeepAlive(live)
 }
 
@@ -57,4 +57,11 @@ func TestHeapOfPointersGetsMoreHeadroom(t *testing.T) {
 		return samples[0].Value.Uint64() > 150
 	}, 20*time.Second, time.Millisecond)
 	runtime.KeepAlive(live)
+}
+
+func TestHeadroomGrowsWithTheAllocationRateUpToALimit(t *testing.T) {
+	p := &pacer{headroomBytes: 48 << 20}
+	require.EqualValues(t, 48<<20, p.computeHeadroom(10<<20))
+	require.EqualValues(t, 200<<20, p.computeHeadroom(80<<20))
+	require.EqualValues(t, 256<<20, p.computeHeadroom(1<<30))
 }

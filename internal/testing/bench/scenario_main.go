@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ const peakBacklog = time.Second
 
 // mainJobGCPercent spends several GB on rare collections of the load generator.
 const mainJobGCPercent = 1000
+
+// mainJobProcessorCount bounds the threads that such a collection wakes, which would otherwise occupy every core.
+const mainJobProcessorCount = 14
 
 const (
 	idleRate   = 100
@@ -52,6 +56,7 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	if err != nil {
 		return err
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mainJobProcessorCount)))
 	defer debug.SetGCPercent(debug.SetGCPercent(mainJobGCPercent))
 	observers, err := run.observeNodes(ctx, slices.Concat(run.Gateways, deepest))
 	if err != nil {
