@@ -19,6 +19,7 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
@@ -111,6 +112,29 @@ func TestAgentRemovesTheFileOfAKeyWhoseTTLEndsInAnOutage(t *testing.T) {
 	require.FileExists(t, filepath.Join(directory, "current/policy/lasting"))
 	status, body := agent.sendRequest(http.MethodGet, "/v1/get?key=policy/lasting", "")
 	require.Equal(t, http.StatusOK, status, body)
+}
+
+func TestAgentOutlivesItsCertificate(t *testing.T) {
+	const lifetime = 6 * time.Second
+	c := startSecuredCluster(t)
+	c.runScript(exitSuccess, "tidemark admin permissions grant --read policy/ --client "+getServiceID(0))
+	files, expiry := c.authority.IssueFiles(auth.RoleClient, getServiceID(0), lifetime), time.Now().Add(lifetime)
+	arguments := []string{"--prefix", "policy/", "--endpoint", c.replica.settings.Listen, "--tls-ca", files.CAFile}
+	agents := []*serverProcess{
+		newAgent(t, "files", append(arguments, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)...).startProcess(),
+		newAgent(t, "spiffe", append(arguments, "--workload-api", startMockWorkloadAPI(t, files))...).startProcess(),
+	}
+	for _, agent := range agents {
+		agent.waitUntilReady()
+	}
+	c.authority.IssueFiles(auth.RoleClient, getServiceID(0), time.Hour)
+
+	time.Sleep(time.Until(expiry) + time.Second)
+	require.Contains(t, c.runScript(exitSuccess, "tidemark put policy/key renewed --wait-fleet"), "2 of 2 agents")
+	for _, agent := range agents {
+		_, body := agent.sendRequest(http.MethodGet, "/v1/get?key=policy/key", "")
+		require.Contains(t, body, "renewed")
+	}
 }
 
 func TestAgentRefusesUnsafeOrUselessFlags(t *testing.T) {

@@ -43,8 +43,11 @@ type Agent struct {
 	// files is nil without an output directory.
 	files             *files.Output
 	activationChanged syncutil.Wakeup
-	snapshot          atomic.Pointer[delivery.Snapshot]
 	progress          atomic.Pointer[progress]
+
+	// mutex keeps a report from falling between the reading of the registered consumer count and its use.
+	mutex    sync.Mutex
+	snapshot *delivery.Snapshot
 }
 
 // Run runs an agent with valid settings until ctx ends.
@@ -103,7 +106,11 @@ func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) 
 	}
 	a.localAPI.SetMirror(mirror)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { a.reportActivations(ctx, mirror) })
+	tasks.Go(func() {
+		for a.activationChanged.Wait(ctx) {
+			a.reportActivation(mirror)
+		}
+	})
 	if a.files != nil {
 		tasks.Go(func() { a.files.Run(ctx) })
 	}
@@ -141,7 +148,7 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 		startTime := time.Now()
 		view, err := mirror.GetView()
 		if err == nil {
-			a.publishSnapshot(tracker.ApplyView(view, startTime), mirror.GetRegisteredConsumerCount())
+			a.publishSnapshot(tracker.ApplyView(view, startTime), mirror)
 		}
 		if err != nil && !isRefusing {
 			a.logger.Warn("the agent refuses reads, and its consumers keep what they have", "error", err)
@@ -159,35 +166,34 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	}
 }
 
-func (a *Agent) publishSnapshot(snapshot *delivery.Snapshot, registeredCount int) {
-	a.opa.SetSnapshot(snapshot, registeredCount)
+func (a *Agent) publishSnapshot(snapshot *delivery.Snapshot, mirror *client.Mirror) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.opa.SetSnapshot(snapshot, mirror.GetRegisteredConsumerCount())
 	if a.files != nil {
 		a.files.SetSnapshot(snapshot)
 	}
-	a.snapshot.Store(snapshot)
+	a.snapshot = snapshot
 	a.activationChanged.Notify()
 }
 
-// reportActivations tells the cluster what all consumers enforce, until ctx ends.
-func (a *Agent) reportActivations(ctx context.Context, mirror *client.Mirror) {
-	for a.activationChanged.Wait(ctx) {
-		snapshot := a.snapshot.Load()
-		if snapshot == nil {
-			continue
-		}
-		activation := a.opa.TakeActivation()
-		if a.files != nil {
-			activation = delivery.MergeActivations(activation, a.files.GetActivation())
-		}
-		previous := a.progress.Swap(&progress{activation, snapshot.Position, snapshot.Records.Count})
-		if activation != previous.Activation {
-			mirror.ReportActivation(activation)
-		}
-		if isRejected := activation.RejectedPosition.Cursor != 0; isRejected && activation.Problem != previous.Problem {
-			a.logger.Error("the records are not active, so their confirmations fail", "cursor", activation.RejectedPosition.Cursor, "error", activation.Problem)
-		} else if !isRejected && previous.RejectedPosition.Cursor != 0 {
-			a.logger.Info("the records are no longer rejected", "cursor", activation.Position.Cursor)
-		}
+// reportActivation tells the cluster what all consumers enforce.
+func (a *Agent) reportActivation(mirror *client.Mirror) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.snapshot == nil {
+		return
+	}
+	activation := a.opa.TakeActivation()
+	if a.files != nil {
+		activation = delivery.MergeActivations(activation, a.files.GetActivation())
+	}
+	mirror.ReportActivation(activation)
+	previous := a.progress.Swap(&progress{activation, a.snapshot.Position, a.snapshot.Records.Count})
+	if isRejected := activation.RejectedPosition.Cursor != 0; isRejected && activation.Problem != previous.Problem {
+		a.logger.Error("the records are not active, so their confirmations fail", "cursor", activation.RejectedPosition.Cursor, "error", activation.Problem)
+	} else if !isRejected && previous.RejectedPosition.Cursor != 0 {
+		a.logger.Info("the records are no longer rejected", "cursor", activation.Position.Cursor)
 	}
 }
 
@@ -206,7 +212,7 @@ func (a *Agent) closeMirror(mirror *client.Mirror) error {
 }
 
 func (a *Agent) waitForConsumerExit() bool {
-	if a.files != nil || a.snapshot.Load() == nil {
+	if a.files != nil || a.snapshot == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), consumerExitTimeout)

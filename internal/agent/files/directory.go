@@ -213,7 +213,7 @@ func (d *directory) updateTree(next tree, previous recordset.Set, current tree) 
 			if err := d.root.MkdirAll(parent, directoryMode); err != nil {
 				return nil, err
 			}
-			for ; parent != next.path; parent = path.Dir(parent) {
+			for ; len(parent) > len(next.path); parent = path.Dir(parent) {
 				needsSync[parent] = true
 			}
 		}

@@ -26,6 +26,8 @@ const (
 	reservedRoot = "tidemark"
 	// systemRoot is where OPA keeps the manifests.
 	systemRoot = "system"
+	// archiveOverhead estimates the bytes of a bundle besides its data.
+	archiveOverhead = 64 << 10
 )
 
 //go:embed validity.rego
@@ -58,39 +60,48 @@ type patchOperation struct {
 func isModuleKey(key string) bool { return strings.HasSuffix(key, ".rego") }
 func isDataKey(key string) bool   { return !isModuleKey(key) }
 
-// encodeBundle returns a delta if target has a base and a delta can express the change. Its error names a key that OPA cannot hold.
+// encodeBundle returns a delta if target may be one and a delta can express the change. Its error names a key that OPA cannot hold.
 func encodeBundle(target *offer, prefixes []string) (bundle, error) {
+	records, checked := &target.snapshot.Records, new(recordset.Set)
 	if target.base != nil {
-		operations, isPossible, err := listPatchOperations(target)
-		if err != nil {
+		checked = &target.base.snapshot.Records
+	}
+	for _, record := range records.ListChanges(checked) {
+		if record == nil {
+			continue
+		}
+		if err := checkRecord(records, record); err != nil {
 			return bundle{}, err
 		}
-		if isPossible {
+	}
+	if target.mayBeDelta {
+		if operations := listPatchOperations(target); operations != nil {
 			patch := bundleFile{"patch.json", encodeJSON(map[string]any{"data": operations})}
 			return bundle{encodeArchive(target, target.base.roots, patch), target.base.roots, true}, nil
 		}
 	}
-	return encodeSnapshot(target, prefixes)
+	return encodeSnapshot(target, prefixes), nil
 }
 
-// checkRecord returns the value of record, as OPA must receive it.
-func checkRecord(records *recordset.Set, record *recordset.Record) ([]byte, error) {
-	key, value := record.Key, bytes.TrimPrefix(record.Value, byteOrderMark)
+func getText(record *recordset.Record) []byte { return bytes.TrimPrefix(record.Value, byteOrderMark) }
+
+func checkRecord(records *recordset.Set, record *recordset.Record) error {
+	key, value := record.Key, getText(record)
 	root, _, _ := strings.Cut(key, "/")
 	switch {
 	case !utf8.ValidString(key) || strings.ContainsRune(key, 0):
-		return nil, fmt.Errorf("key %.200q is not UTF-8 text", key)
+		return fmt.Errorf("key %.200q is not UTF-8 text", key)
 	case root == reservedRoot || root == systemRoot && isDataKey(key):
-		return nil, fmt.Errorf("key %.200q is under the reserved name %q", key, root)
+		return fmt.Errorf("key %.200q is under the reserved name %q", key, root)
 	case !utf8.Valid(value):
-		return nil, fmt.Errorf("the value of key %.200q is not UTF-8 text", key)
+		return fmt.Errorf("the value of key %.200q is not UTF-8 text", key)
 	case isDataKey(key) && !json.Valid(value):
-		return nil, fmt.Errorf("the value of key %.200q is not JSON: %w", key, json.Unmarshal(value, new(any)))
+		return fmt.Errorf("the value of key %.200q is not JSON: %w", key, json.Unmarshal(value, new(any)))
 	}
-	return value, delivery.CheckTreeKey(records, key, isDataKey)
+	return delivery.CheckTreeKey(records, key, isDataKey)
 }
 
-func encodeSnapshot(target *offer, prefixes []string) (_ bundle, err error) {
+func encodeSnapshot(target *offer, prefixes []string) bundle {
 	records := &target.snapshot.Records
 	roots := rootSet{reservedRoot: true}
 	for _, prefix := range prefixes {
@@ -103,10 +114,7 @@ func encodeSnapshot(target *offer, prefixes []string) (_ bundle, err error) {
 	tree.text = append(tree.text, '{')
 	tree.addLeaf(reservedRoot+"/bundle", encodeMetadata(target))
 	records.ScanPrefix("", func(record *recordset.Record) bool {
-		var value []byte
-		if value, err = checkRecord(records, record); err != nil {
-			return false
-		}
+		value := getText(record)
 		if isDataKey(record.Key) {
 			tree.addLeaf(record.Key, value)
 			if roots.findRoot(record.Key) == "" {
@@ -121,13 +129,10 @@ func encodeSnapshot(target *offer, prefixes []string) (_ bundle, err error) {
 		}
 		return true
 	})
-	if err != nil {
-		return bundle{}, err
-	}
 	tree.closeObjects(0)
 	files = append(files, bundleFile{"data.json", append(tree.text, '}')})
 	rootList := roots.listRoots()
-	return bundle{archive: encodeArchive(target, rootList, files...), roots: rootList}, nil
+	return bundle{archive: encodeArchive(target, rootList, files...), roots: rootList}
 }
 
 // treeEncoder writes nested JSON objects. The keys under one parent must be added consecutively, as in key order.
@@ -191,8 +196,8 @@ func (s rootSet) listRoots() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(root string) bool { return s.findRoot(root) != root })
 }
 
-// listPatchOperations never returns an empty patch, with which OPA would erase the data.
-func listPatchOperations(target *offer) (_ []patchOperation, isPossible bool, _ error) {
+// listPatchOperations returns nil if the change needs a snapshot. It returns no empty patch, with which OPA would erase the data.
+func listPatchOperations(target *offer) []patchOperation {
 	records, roots := &target.snapshot.Records, rootSet{}
 	for _, root := range target.base.roots {
 		roots[root] = true
@@ -203,20 +208,16 @@ func listPatchOperations(target *offer) (_ []patchOperation, isPossible bool, _ 
 	for key, record := range records.ListChanges(&target.base.snapshot.Records) {
 		root := roots.findRoot(key)
 		if isModuleKey(key) || root == "" {
-			return nil, false, nil
+			return nil
 		}
 		if record != nil {
-			value, err := checkRecord(records, record)
-			if err != nil {
-				return nil, false, err
-			}
-			upserts = append(upserts, patchOperation{"upsert", encodePatchPath(key), value})
+			upserts = append(upserts, patchOperation{"upsert", encodePatchPath(key), getText(record)})
 		} else if subtree := findEmptySubtree(records, key, root); !isRemoved[subtree] { // OPA fails a delta that removes a path twice.
 			isRemoved[subtree] = true
 			removals = append(removals, patchOperation{Operation: "remove", Path: encodePatchPath(subtree)})
 		}
 	}
-	return append(removals, upserts...), true, nil
+	return append(removals, upserts...)
 }
 
 // findEmptySubtree returns what to remove for a deleted key. A parent that stayed as {} would satisfy a rule that tests for it.
@@ -254,7 +255,8 @@ func encodeJSON(value any) []byte {
 
 func encodeArchive(target *offer, roots []string, files ...bundleFile) []byte {
 	var archive bytes.Buffer
-	compressor, err := gzip.NewWriterLevel(&archive, gzip.StatelessCompression) // The other levels allocate 1 MB for each delta.
+	archive.Grow(len(files[len(files)-1].content) + archiveOverhead)
+	compressor, err := gzip.NewWriterLevel(&archive, gzip.NoCompression) // The bundle crosses no network.
 	writer := tar.NewWriter(compressor)
 	manifest := bundleFile{".manifest", encodeJSON(map[string]any{"revision": target.revision.String(), "roots": roots})}
 	for _, file := range append(files, manifest) {

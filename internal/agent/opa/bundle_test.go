@@ -33,7 +33,7 @@ func encodeChange(t *testing.T, prefix string, before, change map[string]string)
 	encoded, err := encodeBundle(base, []string{prefix})
 	require.NoError(t, err)
 	base.roots = encoded.roots
-	return encodeBundle(&offer{snapshot: deliverytest.ApplyWrite(base.snapshot, change), base: base}, []string{prefix})
+	return encodeBundle(&offer{snapshot: deliverytest.ApplyWrite(base.snapshot, change), base: base, mayBeDelta: true}, []string{prefix})
 }
 
 func TestSnapshotOwnsOnlyItsPrefixesAndPackages(t *testing.T) {

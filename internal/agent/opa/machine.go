@@ -34,8 +34,9 @@ type offer struct {
 	revision   revision
 	snapshot   *delivery.Snapshot
 	validUntil time.Time
-	// base is set until the offer is encoded, if it may be a delta against that one.
-	base *offer
+	// base is the OPA's active bundle, if that is of this process and cluster, until the offer is encoded.
+	base       *offer
+	mayBeDelta bool
 	// These are set once it is encoded.
 	roots   []string
 	isDelta bool
@@ -255,9 +256,8 @@ func (m *machine) addOffer(p *poll, active *offer, now time.Time) *offer {
 	m.lastID++
 	position := m.current.Position
 	added := &offer{revision: revision{position.Cursor, m.runID, c.id, m.lastID, position.ClusterID}, snapshot: m.current, validUntil: m.getValidUntil()}
-	isSameCluster := active != nil && active.revision.clusterID == added.revision.clusterID
-	if isSameCluster && p.acceptsDeltas && !p.hasDeltaFailed && !c.needsSnapshots {
-		added.base = active
+	if active != nil && active.revision.clusterID == position.ClusterID {
+		added.base, added.mayBeDelta = active, p.acceptsDeltas && !p.hasDeltaFailed && !c.needsSnapshots
 	}
 	c.offers, c.offerTime = append(c.offers[max(0, len(c.offers)-maxOfferCount):], added), now
 	return added

@@ -86,7 +86,7 @@ func (o *modelOPA) receiveResponse() bool {
 	}
 	target, isUnmodified, _ := o.host.answerPoll(o.poll, o.host.now)
 	if target != nil {
-		o.host.finishOffer(o.poll, target, bundle{isDelta: target.base != nil}, nil, o.host.now)
+		o.host.finishOffer(o.poll, target, bundle{isDelta: target.mayBeDelta}, nil, o.host.now)
 	}
 	if o.received = target; target != nil || isUnmodified {
 		o.poll = nil

@@ -23,7 +23,9 @@ const (
 	// bundleContentType must be exact, or OPA ends its long polling.
 	bundleContentType = "application/vnd.openpolicyagent.bundles"
 	maxPollDuration   = 10 * time.Minute
-	maxReportSize     = 4 << 20
+	// firstPollTimeout covers the write that counts a new OPA, and is below the 10 s for which OPA waits.
+	firstPollTimeout = 5 * time.Second
+	maxReportSize    = 4 << 20
 	// maxEncoderCount bounds the memory of the snapshots that are being encoded.
 	maxEncoderCount = 2
 )
@@ -141,11 +143,7 @@ func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, fmt.Sprintf("the agent has %d OPAs already", maxConsumerCount), http.StatusTooManyRequests)
 		return
 	}
-	deadline := p.startTime.Add(minOfferInterval) // A poll without a wait gets a bundle that is due.
-	if match := waitPattern.FindStringSubmatch(preferences); match != nil {
-		seconds, _ := strconv.Atoi(match[1]) // The pattern admits only numbers.
-		deadline = deadline.Add(min(time.Duration(seconds)*time.Second, maxPollDuration))
-	}
+	deadline := p.startTime.Add(getPollTimeout(p, preferences))
 	for {
 		target := s.waitForOffer(request.Context(), p, deadline)
 		if target == nil {
@@ -163,6 +161,18 @@ func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) 
 			return
 		}
 	}
+}
+
+// getPollTimeout lets even a poll without a wait have a bundle that is about to be due.
+func getPollTimeout(p *poll, preferences string) time.Duration {
+	if match := waitPattern.FindStringSubmatch(preferences); match != nil {
+		seconds, _ := strconv.Atoi(match[1]) // The pattern admits only numbers.
+		return min(time.Duration(seconds)*time.Second+minOfferInterval, maxPollDuration)
+	}
+	if p.active == (revision{}) {
+		return firstPollTimeout
+	}
+	return minOfferInterval
 }
 
 // waitForOffer returns nil if p must end without a bundle.

@@ -1,0 +1,79 @@
+package main
+
+func init() { mutations = append(mutations, agentOutputMutations...) }
+
+const (
+	opaMachineFile     = "agent/opa/machine.go"
+	opaBundleFile      = "agent/opa/bundle.go"
+	filesOutputFile    = "agent/files/output.go"
+	filesDirectoryFile = "agent/files/directory.go"
+)
+
+// agentOutputMutations removes each rule of I19 that the agent's program keeps.
+var agentOutputMutations = []mutation{
+	{
+		"agent output: acknowledge a bundle when it is sent",
+		[]edit{{opaMachineFile, "	return added\n", "	c.activated = added.snapshot\n	return added\n"}},
+		"agent/opa.TestOnlyAReportAcknowledges",
+	},
+	{
+		"agent output: acknowledge the most advanced consumer",
+		[]edit{{"agent/delivery/snapshot.go", "b.Position.Index < a.Position.Index", "b.Position.Index > a.Position.Index"}},
+		"agent/opa.TestNewOPAReplacesOnlyOneThatHasDisconnected",
+	},
+	{
+		"agent output: give OPA an earlier bundle",
+		[]edit{{opaMachineFile, "m.current.IsBefore(minimum.clusterID, minimum.cursor)", `m.current.IsBefore("", minimum.cursor)`}},
+		"agent/opa.TestOPAGetsNothingFromBeforeWhatItHas",
+	},
+	{
+		"agent output: forget the OPAs in a restart",
+		[]edit{{opaMachineFile, "expectedCount = registeredCount", "expectedCount = 0"}},
+		"agent/opa.TestRestartedAgentWaitsForEachOfItsOPAs",
+	},
+	{
+		"agent output: serve an OPA that the journal does not count",
+		[]edit{{opaMachineFile, "m.registeredCount < m.countConsumers()", "false"}},
+		"agent/opa.TestNewOPAWaitsUntilTheJournalCountsIt",
+	},
+	{
+		"agent output: replace a paused OPA",
+		[]edit{{opaMachineFile, "other.isEstablished && other.connectionID == 0", "other.isEstablished"}},
+		"agent/opa.TestNewOPAReplacesOnlyOneThatHasDisconnected",
+	},
+	{
+		"agent output: count the validity time from the response",
+		[]edit{{opaMachineFile, "validUntil: m.getValidUntil()", "validUntil: now.Add(m.validity)"}},
+		"agent/opa.TestValidityFollowsTheSafeTimeAndTheStalenessBound",
+	},
+	{
+		"agent output: keep an empty parent in a delta",
+		[]edit{{opaBundleFile, `delivery.FindLeaf(records, key[:end], isDataKey) == ""`, "records == nil"}},
+		"agent/opa.TestDeltaIsNeverEmptyAndRemovesEachEmptyParentOnce",
+	},
+	{
+		"agent output: splice a value that is not JSON",
+		[]edit{{opaBundleFile, "isDataKey(key) && !json.Valid(value)", "false"}},
+		"agent/opa.TestKeyThatFormsNoTreeIsNamed",
+	},
+	{
+		"agent output: accept a key with a parent segment",
+		[]edit{{"agent/delivery/snapshot.go", ` || segment == ".."`, ""}},
+		"agent/files.TestNoKeyNamesAPathOutsideTheTree",
+	},
+	{
+		"agent output: ignore a failed reload command",
+		[]edit{{"agent/files/reload.go", "err == nil || errors.Is(err, exec.ErrWaitDelay)", "ctx.Err() == nil || errors.Is(err, exec.ErrWaitDelay)"}},
+		"agent/files.TestOnlyASuccessfulReloadCommandActivates",
+	},
+	{
+		"agent output: write earlier files after a restart",
+		[]edit{{filesOutputFile, "snapshot.IsBefore(o.directory.clusterID, o.directory.cursor)", "false"}},
+		"agent/files.TestRestartedAgentWritesNoEarlierFiles",
+	},
+	{
+		"agent output: link the earlier version of a changed key",
+		[]edit{{filesDirectoryFile, "existing != nil && existing.Version == record.Version", "existing != nil"}},
+		"agent/files.TestEachSwitchShowsExactlyItsRecordsAndLeavesThePreviousTree",
+	},
+}
