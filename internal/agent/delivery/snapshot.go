@@ -27,6 +27,20 @@ func (s *Snapshot) IsBefore(clusterID string, cursor uint64) bool {
 	return s.Position.ClusterID == clusterID && s.Position.Cursor < cursor
 }
 
+// CheckChanges calls check for the records that checked lacks, and returns the error of the first key in key order.
+func CheckChanges(records, checked *recordset.Set, check func(*recordset.Set, *recordset.Record) error) (firstError error) {
+	var firstKey string
+	for key, record := range records.ListChanges(checked) {
+		if record == nil || firstError != nil && key > firstKey {
+			continue
+		}
+		if err := check(records, record); err != nil {
+			firstKey, firstError = key, err
+		}
+	}
+	return firstError
+}
+
 // CheckTreeKey returns an error unless key can be a leaf of a tree whose levels are separated by slashes.
 // isLeaf selects the keys of records that belong to that tree.
 func CheckTreeKey(records *recordset.Set, key string, isLeaf func(key string) bool) error {

@@ -107,13 +107,8 @@ func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
 	if len(d.trees) > 0 {
 		current = d.trees[len(d.trees)-1]
 	}
-	for key, record := range snapshot.Records.ListChanges(&current.records) {
-		if record == nil {
-			continue
-		}
-		if err := checkKey(&snapshot.Records, key); err != nil {
-			return fmt.Errorf("%w: %w", errInvalidKey, err)
-		}
+	if err := delivery.CheckChanges(&snapshot.Records, &current.records, checkKey); err != nil {
+		return fmt.Errorf("%w: %w", errInvalidKey, err)
 	}
 	err := d.publishTree(snapshot, current)
 	if err != nil {
@@ -124,7 +119,8 @@ func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
 
 func isAnyKey(string) bool { return true }
 
-func checkKey(records *recordset.Set, key string) error {
+func checkKey(records *recordset.Set, record *recordset.Record) error {
+	key := record.Key
 	for name := range strings.SplitSeq(key, "/") {
 		if len(name) > maxNameSize || strings.ContainsRune(name, 0) {
 			return fmt.Errorf("key %.200q has a NUL byte, or more than %d bytes between its slashes", key, maxNameSize)

@@ -66,13 +66,8 @@ func encodeBundle(target *offer, prefixes []string) (bundle, error) {
 	if target.base != nil {
 		checked = &target.base.snapshot.Records
 	}
-	for _, record := range records.ListChanges(checked) {
-		if record == nil {
-			continue
-		}
-		if err := checkRecord(records, record); err != nil {
-			return bundle{}, err
-		}
+	if err := delivery.CheckChanges(records, checked, checkRecord); err != nil {
+		return bundle{}, err
 	}
 	if target.mayBeDelta {
 		if operations := listPatchOperations(target); operations != nil {
