@@ -1,0 +1,65 @@
+# The agent's outputs: OPA, files and local reads
+
+**Problem.** A confirmation ended at the replica. With OPA and Traefik behind a replica that was cut off, a revocation succeeded and both still allowed
+the request 30 s later. On a healthy network, Traefik allowed it for up to 1.9 s after each confirmation. I19 requires that the agent acknowledges only what its consumers have activated.
+
+## OPA gets snapshots by default
+
+The plan was deltas, which cost OPA 3 ms where a snapshot costs about 60 ms for each MB. They were built first. The test of 200 revocations then found a rule with a `default` undefined, twice in 92 revocations.
+
+The cause is in OPA 1.22.4. For a delta, the bundle plugin takes the manager's live compiler, and `compileModules` runs `Compile` on it while queries use it. A snapshot gets a new compiler.
+With `allow if not deny`, a banned user, and 27 writes a second to another key for 25 s:
+
+| Bundles | Queries | Denied | Undefined | **Allowed** |
+|---|---|---|---|---|
+| Deltas | 42,679 | 37,554 | 5,090 | 35 |
+| Snapshots | 16,021 | 16,021 | 0 | 0 |
+
+No shape of a delta avoids that, and the renewals of the validity time would be deltas too. So `--opa-deltas` is off, and `TestOPADecidesRightWhileItsDataChanges` guards the default. No other release of OPA was tried.
+
+## Which OPAs exist
+
+A poll has no identity, `labels.id` changes with each start, and an OPA that is in backoff after the agent's restart is invisible.
+
+| Option | Why not, or why |
+|---|---|
+| Consumers by `labels.id` | It cannot connect a bundle in flight with a report. A first bundle from before a revocation could be activated after its confirmation |
+| A required `--opa-count` | Forgetting it would give false confirmations. It remains as an override |
+| Forget a missing OPA after its validity time | That is true only if each rule uses `data.tidemark.valid` |
+| The count in the data directory | A container that restarts has none |
+| **An ID in the ETag and the revision, and the count in the agent's row** | Chosen. A new OPA gets its first bundle once the journal counts it, and replaces only one whose connection has closed |
+
+The price is that a replacement which overlaps the old OPA raises the count for good, until `--opa-count` sets it. The reason in each failed confirmation names that flag.
+
+A caller without OPA's `User-Agent` is not waited for until it reports, so `curl` cannot block the fleet. The first version expected `Open Policy Agent`, and the real one sends
+`Open-Policy-Agent`. A mock would have hidden that.
+
+| OPA's behaviour | The agent |
+|---|---|
+| It activates an older bundle | Holds the poll until it has the cursor of the ETag, or of a reported revision |
+| With `persist`, it asks for deltas and rejects them | Follows a failed delta with a snapshot |
+| An empty patch erases the data | Each patch sets the cursor and the validity time |
+| Removing an absent path fails a delta | Computes each delta from the exact base, and removes each subtree once |
+| A removal leaves `{}`, which satisfies `data.users[name]` | Removes the highest parent that has become empty |
+| It decodes `~1` and `%2F` | Escapes both |
+| Each response causes a report of 60 KB, and a report can be lost | Sends at most 40 bundles a second, and status 304 after 1 s without a report |
+| It backs off for up to 2 minutes after an error | Never answers it with an error |
+
+A rejected bundle is not renewed. Renewing the last good one would keep the fleet allowing, but its validity time would then no longer say that it has each earlier revocation.
+
+## Files
+
+| Option | Why not, or why |
+|---|---|
+| Rename each changed file | A reader can see half of a transaction |
+| A new tree of hard links for each cursor | The cost follows the number of keys |
+| Shared subdirectories as symbolic links | Traefik does not follow them, and a flat prefix is one directory |
+| **Four trees in turn, each updated by its own difference** | Chosen. A change costs one write and three links. A tree is renamed before it changes, so a late reader by path gets an error and no mixture |
+
+Traefik's watch stays on the first target of the link, it applies changes up to 2 s late, and it reports no failure. Its API could show a marker, but a request through its router is the direct evidence.
+A marker with a fixed name is not enough: a load that began before the switch could read an old file and then the new marker. Traefik lists the directory first, so a new name proves that each file was read after the switch.
+
+## Local reads
+
+The agent implements `api.TidemarkServer` on the mirror, behind a node's admission control and HTTP gateway. It serves no watch, because a mirror that lags skips changes,
+and a cache that a watch feeds is the unconfirmed hop that agents exist to remove.
