@@ -31,6 +31,7 @@ import (
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // StoreDirectoryName is the subdirectory of a data directory that holds the store.
@@ -133,6 +134,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	replication.Network, replication.Clock, replication.Logger = n.newNetwork(auth.RoleVoter, auth.RoleReplica), n.clock, n.logger
 	replication.MemberID = entry.MemberId
 	replication.VoterNetwork = n.newNetwork(auth.RoleVoter)
+	replication.ExpectWriter = func(writer *peerpb.Peer) { n.forwarder.ExpectWriter(writer) }
 	replication.IsServing = n.servesAllKeys
 	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }
 	n.monitor = monitoring.New()
@@ -141,7 +143,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 
 	n.forwarder = forward.New(forward.Options{
 		Store: n.store.Reader, Network: n.newMemberNetwork(), Clock: n.clock, Logger: n.logger,
-		GetExpectedWriter: n.replica.GetSeedWriter, FeedsRegion: n.feedsRegion,
+		FeedsRegion: n.feedsRegion,
 	})
 	n.roster = n.buildRosterAgent(entry)
 	n.history = history.NewFetcher(n.store.Reader, n.newMemberNetwork(), n.identity.Address)

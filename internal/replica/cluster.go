@@ -26,15 +26,13 @@ func (n *Replicator) getClusterID() []byte {
 	return n.selectedSeed.Load().GetClusterId()
 }
 
-// GetSeedWriter returns the writer according to the seed by which an empty replica has selected its cluster, or nil.
-func (n *Replicator) GetSeedWriter() *peerpb.Peer {
+// reportSeedWriter names the writer according to the seed by which an empty replica has selected its cluster, if there is one.
+func (n *Replicator) reportSeedWriter() {
 	seed := n.selectedSeed.Load()
-	for _, voter := range seed.GetVoters() {
-		if voter.Name == seed.WriterName {
-			return voter
-		}
+	index := slices.IndexFunc(seed.GetVoters(), func(voter *peerpb.Peer) bool { return voter.Name == seed.WriterName })
+	if index >= 0 && n.options.ExpectWriter != nil {
+		n.options.ExpectWriter(seed.Voters[index])
 	}
-	return nil
 }
 
 // getClusterName returns "" on a replica that has not heard the name from a node of its cluster yet.

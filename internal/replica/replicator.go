@@ -56,6 +56,8 @@ type Options struct {
 	SetReplaced func(reason string)
 	// IsServing, which only a replica calls, reports whether the node answers reads of all keys. It may be nil.
 	IsServing func() bool
+	// ExpectWriter, which only an empty replica calls, and at most once, receives the writer that its seed has named. It may be nil.
+	ExpectWriter func(writer *peerpb.Peer)
 	// CopyRateLimit caps the background copy of values, in bytes per second. 0 means no limit.
 	CopyRateLimit int64
 
@@ -157,6 +159,7 @@ func (n *Replicator) Run(ctx context.Context) error {
 		group.Go(func() { n.monitorCluster(ctx) })
 		group.Go(func() {
 			n.selectCluster(ctx)
+			n.reportSeedWriter()
 			n.followJournal(ctx)
 		})
 	}

@@ -52,7 +52,6 @@ func (c *connectionSet) connectToWriter(ctx context.Context) {
 	sessionEpoch, needsBulkStreams := f.session.GetApplied().Epoch, f.session.sendQueues[bulkClass].GetLength() > 0
 	f.mutex.Unlock()
 	if head.Membership == nil {
-		c.connectToExpectedWriter()
 		return
 	}
 	if head.Epoch != sessionEpoch {
@@ -71,15 +70,6 @@ func (c *connectionSet) connectToWriter(ctx context.Context) {
 	if needsBulkStreams && !c.hasBulkStreams {
 		c.hasBulkStreams = true
 		c.startStreams(bulkClass, transport.ClassBulk, bulkStreamCount)
-	}
-}
-
-func (c *connectionSet) connectToExpectedWriter() {
-	if c.forwarder.options.GetExpectedWriter == nil {
-		return
-	}
-	if writer := c.forwarder.options.GetExpectedWriter(); writer != nil {
-		c.connectToVoter(batch.Voter{Address: writer.Address, Region: writer.Region}, transport.ClassJournal)
 	}
 }
 

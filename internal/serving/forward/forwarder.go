@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -41,9 +42,6 @@ type Options struct {
 	Network transport.Network
 	Clock   clock.Clock
 	Logger  *slog.Logger
-	// GetExpectedWriter, if set, names the probable writer while the store is empty, or returns nil.
-	// The handshakes with that voter then overlap the copy of the index, instead of delaying the start barrier.
-	GetExpectedWriter func() *peerpb.Peer
 	// FeedsRegion, if set, reports whether this node is a voter or a relay. Those report their progress to the writer.
 	FeedsRegion func() bool
 }
@@ -68,6 +66,8 @@ type Forwarder struct {
 	sendable [writeClassCount]syncutil.Wakeup
 	// reportDue wakes the stream of progress reports.
 	reportDue syncutil.Wakeup
+	// expectedWriters passes the argument of ExpectWriter to Run.
+	expectedWriters chan *peerpb.Peer
 }
 
 // New returns a forwarder, which sends nothing until Run is called.
@@ -76,8 +76,13 @@ func New(options Options) *Forwarder {
 	return &Forwarder{
 		options: options, session: NewSession(rand.Uint64()), vmCounter: vmCounter, generation: vmCounter.GetGeneration(),
 		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()}, reportDue: syncutil.NewWakeup(),
+		expectedWriters: make(chan *peerpb.Peer, 1),
 	}
 }
+
+// ExpectWriter connects to the probable writer while the store is empty, and may be called once.
+// The handshakes with that voter then overlap the copy of the index, instead of delaying the start barrier.
+func (f *Forwarder) ExpectWriter(writer *peerpb.Peer) { f.expectedWriters <- writer }
 
 // Submit forwards request and calls callback once, within ResultTimeout.
 // callback must not block, and may run before Submit returns.
@@ -193,6 +198,8 @@ func (f *Forwarder) Run(ctx context.Context) {
 		}
 		select {
 		case <-wake:
+		case writer := <-f.expectedWriters:
+			connections.connectToVoter(batch.Voter{Address: writer.Address, Region: writer.Region}, transport.ClassJournal)
 		case <-ticks:
 			ticks = time.After(clock.GetTickDelay(tickInterval))
 			f.updateSession(func(session *Session) {

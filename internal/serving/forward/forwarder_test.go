@@ -152,12 +152,12 @@ func TestEmptyReplicaConnectsToTheWriterBeforeItHasAnIndex(t *testing.T) {
 	messages := cluster.startWriter()
 	forwarder := New(Options{
 		Store: empty.Reader, Network: transport.Network{Dialer: dialed}, Clock: &clock.Manual{}, Logger: slog.Default(),
-		GetExpectedWriter: func() *peerpb.Peer { return &peerpb.Peer{Address: cluster.writerAddress} },
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { forwarder.Run(t.Context()) })
 	running.Go(func() { _, _ = forwarder.PassBarrier(t.Context()) })
+	forwarder.ExpectWriter(&peerpb.Peer{Address: cluster.writerAddress})
 	require.Equal(t, cluster.writerAddress, <-dialed)
 
 	batches, err := cluster.store.ReadBatches(0, readSize)
