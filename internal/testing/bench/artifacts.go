@@ -1,13 +1,16 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"sync"
 	"time"
 )
@@ -62,9 +65,24 @@ func (r *Run) saveResponses(ctx context.Context, nodes []Endpoint, path, extensi
 // saveProfiles profiles the CPU for cpuDuration, then records an execution trace and the allocations.
 func (r *Run) saveProfiles(ctx context.Context, nodes []Endpoint, cpuDuration time.Duration) {
 	if r.SavesProfiles {
+		stopProfile := r.startOwnProfile()
 		r.saveResponses(ctx, nodes, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(cpuDuration.Seconds(), 1)), ".cpu.pprof")
+		stopProfile()
 		r.saveResponses(ctx, nodes, "/debug/pprof/trace?seconds=3", ".trace")
 		r.saveResponses(ctx, nodes, "/debug/pprof/allocs", ".allocs.pprof")
+	}
+}
+
+// startOwnProfile profiles the CPU of the load generator and its emulated network.
+func (r *Run) startOwnProfile() (stop func()) {
+	var profile bytes.Buffer
+	startErr := pprof.StartCPUProfile(&profile)
+	return func() {
+		pprof.StopCPUProfile()
+		err := errors.Join(startErr, os.WriteFile(filepath.Join(r.ArtifactDirectory, "generator.cpu.pprof"), profile.Bytes(), 0o644))
+		if err != nil {
+			slog.Warn("cannot save the profile of the load generator", "error", err)
+		}
 	}
 }
 
