@@ -32,6 +32,9 @@ func (OS) OpenFile(path string, mode Mode) (File, error) {
 		// Readahead would put requests of several MiB in the device's queue. This is only advice.
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
 	}
+	if mode&ModeWriteThrough != 0 {
+		return writeThroughFile{osFile{file}}, nil
+	}
 	return osFile{file}, nil
 }
 
@@ -127,6 +130,17 @@ func (f osFile) wrapError(operation string, err error) error {
 		return nil
 	}
 	return &os.PathError{Op: operation, Path: f.Name(), Err: err}
+}
+
+type writeThroughFile struct{ osFile }
+
+// WriteAt leaves no dirty pages, which Sync would put in the device's queue all at once.
+func (f writeThroughFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := f.osFile.WriteAt(data, offset)
+	if err != nil {
+		return size, err
+	}
+	return size, f.wrapError("sync_file_range", unix.SyncFileRange(int(f.Fd()), offset, int64(size), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }
 
 // GetAbsolutePath is filepath.Abs from the physical working directory. filepath.Abs starts at $PWD,

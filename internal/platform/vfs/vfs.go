@@ -15,6 +15,8 @@ const (
 	// ModeDirect bypasses the page cache. Offsets, sizes and buffer addresses
 	// must then be multiples of BlockSize.
 	ModeDirect
+	// ModeWriteThrough makes each write wait for the device, as with ModeDirect, and also keeps its bytes in the page cache.
+	ModeWriteThrough
 )
 
 // BlockSize is the alignment of direct I/O.

@@ -15,6 +15,7 @@ import (
 // Files are written past the page cache, so a node that serves few reads spends
 // neither memory nor time on it. A segment is loaded into the page cache, in the
 // background, once its reads have cost about as much as loading it would.
+// One that has had those reads before its flush is written through the page cache instead.
 // If the files exceed the page cache, loads would only evict each other, so the kernel caches single pages instead.
 const (
 	// warmThreshold is that cost, in bytes of sequential reading.
@@ -63,7 +64,7 @@ func (s *Segment) isRangeCached(offset, size int) bool {
 // countSingleRead accounts for the read of one value.
 func (s *Segment) countSingleRead(isMapped bool) {
 	w, cost := &s.directory.warmer, int64(singleReadCost)
-	if s.isLoaded.Load() || w.exceedsCache.Load() {
+	if s.isLoaded.Load() || isMapped && w.exceedsCache.Load() {
 		return
 	}
 	if isMapped {
@@ -75,10 +76,12 @@ func (s *Segment) countSingleRead(isMapped bool) {
 	s.addReadCost(cost)
 }
 
+func (s *Segment) isReadOften() bool { return s.readCost.Load() >= warmThreshold }
+
 // addReadCost queues the segment for WarmSegments when it reaches warmThreshold.
 // From then on it writes nothing, so that readers do not contend for the counter.
 func (s *Segment) addReadCost(cost int64) {
-	if s.readCost.Load() >= warmThreshold {
+	if s.isReadOften() {
 		return
 	}
 	if total := s.readCost.Add(cost); total >= warmThreshold && total-cost < warmThreshold {
@@ -131,21 +134,22 @@ func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
 		w.windowStart = now
 	}
 	limit := 1
-	switch {
-	case w.exceedsCache.Load():
-		for _, s := range w.queue {
-			s.readCost.Store(0)
-		}
-		w.queue = nil // It would keep removed segments mapped.
-	case w.isHeavy.Load():
+	if w.isHeavy.Load() {
 		limit = heavyLoadCount
 	}
 	w.queue = slices.DeleteFunc(w.queue, func(s *Segment) bool {
-		isTaken := len(taken) < limit && s.IsFlushed()
-		if isTaken {
+		switch {
+		case !s.IsFlushed():
+			return false
+		case s.isLoaded.Load():
+		case w.exceedsCache.Load(): // The queue would keep removed segments mapped.
+			s.readCost.Store(0)
+		case len(taken) == limit:
+			return false
+		default:
 			taken = append(taken, s)
 		}
-		return isTaken
+		return true
 	})
 	return taken
 }

@@ -54,12 +54,14 @@ type Writer struct {
 }
 
 // Create starts a file. The caller must end it with Finish or Abort.
-func (d *Directory) Create(name Name) (*Writer, error) {
+func (d *Directory) Create(name Name) (*Writer, error) { return d.createFile(name, vfs.ModeDirect) }
+
+func (d *Directory) createFile(name Name, mode vfs.Mode) (*Writer, error) {
 	if err := d.prepareWrites(); err != nil {
 		return nil, err
 	}
 	path := d.getPath(name)
-	file, err := d.fs.OpenFile(path+temporarySuffix, vfs.ModeCreate|vfs.ModeDirect)
+	file, err := d.fs.OpenFile(path+temporarySuffix, vfs.ModeCreate|mode)
 	if err != nil {
 		return nil, err
 	}

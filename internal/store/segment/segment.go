@@ -136,14 +136,20 @@ func (s *Segment) Flush() error {
 	if s.IsFlushed() {
 		return nil
 	}
-	if err := s.writeFile(); err != nil {
+	isCached := s.isReadOften()
+	if err := s.writeFile(isCached); err != nil {
 		return err
 	}
+	s.isLoaded.Store(isCached)
 	return s.mapFile()
 }
 
-func (s *Segment) writeFile() error {
-	writer, err := s.directory.Create(s.Name)
+func (s *Segment) writeFile(isCached bool) error {
+	mode := vfs.ModeDirect
+	if isCached {
+		mode = vfs.ModeWriteThrough
+	}
+	writer, err := s.directory.createFile(s.Name, mode)
 	if err != nil {
 		return err
 	}
@@ -238,10 +244,15 @@ func (s *Segment) ReadBatches(offset, size uint32) ([]batch.Batch, error) {
 	return batch.ParseAll(data)
 }
 
-// VisitRange reads up to MaxVisitSize bytes from the file into a reused buffer and
-// passes them to visit. It does nothing if the segment is in memory or the read fails.
+// VisitRange passes up to MaxVisitSize bytes of the file to visit, which must not retain them.
+// It does nothing if the segment is in memory or the read fails, and a failed page fault ends visit.
 func (s *Segment) VisitRange(offset, size uint32, visit func(data []byte)) {
 	if s.memory.Load() != nil {
+		return
+	}
+	if mapping := *s.mapping.Load(); s.isWarm() && int(offset+size) <= len(mapping) {
+		_ = catchPageFault(func() { visit(mapping[offset:][:size]) }) // The bytes that visit skips cost nothing.
+		runtime.KeepAlive(s)
 		return
 	}
 	buffer := ioBuffers.Get()

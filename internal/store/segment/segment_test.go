@@ -158,3 +158,29 @@ func appendValue(s *Segment, key string, version uint64, value []byte) (offset u
 	group.AddValue([]byte(key), version, value)
 	return s.AppendValues(&group)
 }
+
+func TestSegmentThatIsReadOftenBeforeItsFlushStaysCached(t *testing.T) {
+	for _, exceedsCache := range []bool{false, true} {
+		directory, _, err := OpenDirectory(vfs.OS{}, t.TempDir())
+		require.NoError(t, err)
+		directory.SetExceedsCache(exceedsCache)
+		s, value := directory.NewSegment(valuesName), bytes.Repeat([]byte("value"), 1000)
+		appendValue(s, "key", 2, value)
+		for range warmThreshold / singleReadCost {
+			_, err := s.AppendRange(nil, 0, 5)
+			require.NoError(t, err)
+		}
+		require.False(t, directory.WarmSegments(time.Second))
+		require.NoError(t, s.Flush())
+		s.Evict()
+		require.True(t, s.isRangeCached(0, len(value)))
+		require.False(t, directory.WarmSegments(2*time.Second), "the file needs no load")
+		require.Empty(t, directory.warmer.queue)
+		var visited []byte
+		s.VisitRange(5, 10, func(data []byte) { visited = bytes.Clone(data) })
+		require.Equal(t, value[5:15], visited)
+		stored, err := s.ReadFromDevice(0, uint32(len(value)), new(Buffer))
+		require.NoError(t, err)
+		require.Equal(t, value, stored)
+	}
+}
