@@ -109,4 +109,4 @@ The product keeps whole values for now. The requirements have 50 reads for each 
 - Joins, backups and repair copy one value at a time, and verify it by itself.
 - A delta's base is often not the previous version, so the index must keep replaced versions past the trim point.
 
-Untried: deriving the new LZ4 block from the base's block, which would save most of the 34 µs and change no format.
+[patched-values.md](patched-values.md) continues from here, and corrects the prototype's estimate.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
@@ -45,7 +46,7 @@ func TestDeltaIsUsedOnlyIfItsAuthorMayReadTheKey(t *testing.T) {
 	connection := c.connectWith(c.issueFiles(auth.RoleReplica, "observer"), cluster.Endpoints[0])
 	stream, err := peerpb.NewReplicationClient(connection).Subscribe(ctx, &peerpb.SubscribeRequest{StripeCount: 1, AcceptsDeltas: true})
 	require.NoError(t, err)
-	refuseBase := func(_, _ []byte, _ uint64) ([]byte, error) { return nil, errors.New("no base") }
+	refuseBase := func(*compression.Base, []byte, uint64) error { return errors.New("no base") }
 	var wholeCursor uint64
 	for hasDelta := false; !hasDelta; {
 		group, err := stream.Recv()

@@ -112,10 +112,11 @@ func (a *applier) computeDigest(head *Head, b batch.Batch) uint64 {
 // moves last.
 func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 	changeCount := 1 + len(b.GetStateChanges()) // The batch itself counts too.
-	var deleteCount int64
+	deleteCount, oldestOriginVersion := int64(0), uint64(noOrigin)
 	visitChanges(b, func(group []batch.SavedChange) {
 		a.applyChanges(group, location)
 		changeCount, deleteCount = changeCount+len(group), deleteCount+countDeletes(group)
+		oldestOriginVersion = min(oldestOriginVersion, findOldestOrigin(group))
 	})
 	compactCursor, dictionaries := collectEntries(b)
 	cluster, membership, now := a.GetHead().ApplyBatch(b), b.GetMembership(), a.options.Clock.GetElapsed()
@@ -144,7 +145,7 @@ func (a *applier) applyBatch(b batch.Batch, location index.Location) {
 		totalBytes:    previous.totalBytes + int64(b.GetSize()),
 		totalChanges:  previous.totalChanges + int64(changeCount),
 		totalDeletes:  previous.totalDeletes + deleteCount,
-	})
+	}, oldestOriginVersion)
 	a.publishHead(b.GetClusterID())
 }
 

@@ -6,24 +6,34 @@ import (
 	"sync"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 )
 
 // maxDeltaCacheSize holds about 4 s of the peak load. A subscriber that is further behind receives whole values.
 const maxDeltaCacheSize = 32 << 20
 
-// AppendVersion implements batch.BaseReader. Unlike Get, it finds a version from before
+// ReadBase implements batch.BaseReader. Unlike Get, it finds a version from before
 // the trim point for as long as the key had that version at a retained cursor.
-func (r *keyReader) AppendVersion(buffer, key []byte, version uint64) ([]byte, error) {
+func (r *keyReader) ReadBase(base *compression.Base, key []byte, version uint64) (err error) {
 	readLock := r.mutex.RLock()
-	headCursor, source := r.GetHead().Cursor, r.newSource(r.index.Get(key, version))
+	head := r.GetHead()
+	source, recentCursor := r.newSource(r.index.Get(key, version)), r.journal.patches.recentCursor
 	readLock.Unlock()
 	switch {
-	case version > headCursor:
-		return nil, fmt.Errorf("%w: cursor %d is after %d", ErrFutureCursor, version, headCursor)
+	case version > head.Cursor:
+		return fmt.Errorf("%w: cursor %d is after %d", ErrFutureCursor, version, head.Cursor)
 	case !source.IsLive() || source.Version != version:
-		return nil, fmt.Errorf("the store does not retain version %d of the key", version)
+		return fmt.Errorf("the store does not retain version %d of the key", version)
 	}
-	return r.values.appendValue(buffer, key, source, formDecoded)
+	base.Size, base.Version, base.MinOriginVersion = int(source.ValueSize), version, max(recentCursor, head.TrimCursor, head.GetPurgeCursor())
+	if source.segment != nil && !source.IsUnreadable && len(head.Dictionaries) == 0 {
+		base.Data, err = source.segment.AppendRange(base.Data[:0], source.Location.Offset, source.GetStoredSize())
+		if err == nil {
+			return nil
+		}
+	}
+	base.Data, err = r.values.appendValue(base.Data[:0], key, source, formDecoded)
+	return err
 }
 
 // GetPackedDeltas returns the batch at batchIndex as this node received or sent it, if it is recent and had deltas. Otherwise it returns nil.

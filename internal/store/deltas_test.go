@@ -10,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -21,7 +22,7 @@ func TestTextThatADeltaRemovesLeavesEveryFileAfterAPurge(t *testing.T) {
 	replica, err := store.Open(options)
 	require.NoError(t, err)
 	applyBatch := func(sealed batch.Batch) {
-		received, err := batch.Unpack(sealed.Pack(), replica.AppendVersion)
+		received, err := batch.Unpack(sealed.Pack(), replica.ReadBase)
 		require.NoError(t, err)
 		require.NoError(t, replica.Apply(received))
 		_, err = replica.Sync()
@@ -47,9 +48,9 @@ func TestTextThatADeltaRemovesLeavesEveryFileAfterAPurge(t *testing.T) {
 	}
 	require.Empty(t, disk.FindText(secret))
 	require.Nil(t, replica.GetPackedDeltas(editIndex))
-	_, err = replica.AppendVersion(nil, base.Key, base.Version)
-	require.Error(t, err)
-	current, err := replica.AppendVersion(nil, base.Key, journal.Records["key"].Version)
+	var current compression.Base
+	require.Error(t, replica.ReadBase(&current, base.Key, base.Version))
+	err = replica.ReadBase(&current, base.Key, journal.Records["key"].Version)
 	require.NoError(t, err, "a version from before the trim point stays a base while it is current")
-	require.Equal(t, kept, current)
+	require.Equal(t, kept, current.Data)
 }

@@ -18,7 +18,7 @@ func (h *Head) convertValue(value compression.StoredValue) []byte {
 	if h.FormatVersion < batch.FormatVersion2 {
 		return value.Data // Release 0.1.0 accepts no other form.
 	}
-	converted, _ := h.Dictionaries.RemoveDictionary(value)
+	converted, _ := h.Dictionaries.NormalizeValue(value)
 	return converted
 }
 

@@ -49,7 +49,7 @@ func (r *keyReader) GetStoredValue(key []byte, cursor uint64, buffer []byte) (co
 	stored := compression.StoredValue{Size: int(source.ValueSize)}
 	stored.Data, err = r.values.appendValue(buffer[:0], key, source.valueSource, formStored)
 	if err == nil {
-		stored.Data, err = dictionaries.RemoveDictionary(stored)
+		stored.Data, err = dictionaries.NormalizeValue(stored)
 	}
 	return stored, err
 }

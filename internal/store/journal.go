@@ -45,14 +45,17 @@ type batchRecord struct {
 // the base, whose own batch is not retained.
 type journal struct {
 	records deque.Deque[batchRecord]
+	patches patchTracker
 }
 
 func (j *journal) getBase() *batchRecord { return j.records.Get(j.records.GetStart()) }
 
 func (j *journal) getNewest() *batchRecord { return j.records.Get(j.records.GetEnd() - 1) }
 
-func (j *journal) appendRecord(record batchRecord) {
-	if previous := j.getNewest(); previous != j.getBase() {
+func (j *journal) appendRecord(record batchRecord, oldestOriginVersion uint64) {
+	previous := j.getNewest()
+	j.patches.recordBatch(previous, &record, oldestOriginVersion)
+	if previous != j.getBase() {
 		previous.cluster.State = nil
 	}
 	j.records.Append(record)

@@ -87,7 +87,7 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 	switch age := max(localAge, t.journal.getUptimeSince(oldest)); {
 	case oldest.position.Index <= t.corruptIndex, t.journal.hasReplayedPurgedBatch():
 		return true
-	case base.position.Cursor < t.GetHead().GetPurgeCursor(): // No reader may keep an erased value.
+	case base.position.Cursor < t.journal.getPurgeEnd(): // No reader may keep an erased value.
 		return age >= retention.MinAge
 	case localAge < retention.MinAge && (!oldest.isReplayed || age <= retention.MaxAge): // An earlier process has served a replayed batch.
 		return false
@@ -122,7 +122,7 @@ func (s *state) getTrimCursor() uint64 {
 // does not apply to such a batch, or each restart would serve the erased values again.
 func (j *journal) hasReplayedPurgedBatch() bool {
 	base, newest := j.getBase(), j.getNewest()
-	return base != newest && j.getRecord(base.position.Index+1).isReplayed && base.position.Cursor < getPurgeCursor(newest.cluster.State)
+	return base != newest && j.getRecord(base.position.Index+1).isReplayed && base.position.Cursor < j.getPurgeEnd()
 }
 
 // getUptimeSince returns a lower bound of the time from record's batch to the newest.

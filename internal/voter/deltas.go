@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -20,13 +21,13 @@ const BaseTimeout = 400 * time.Millisecond
 var errBaseMissing = status.Error(codes.Unavailable, batch.ErrBaseMissing.Error())
 
 // readBase implements batch.BaseReader. It must not run under the voter's lock, which an apply needs.
-func (v *Voter) readBase(buffer, key []byte, version uint64) ([]byte, error) {
+func (v *Voter) readBase(base *compression.Base, key []byte, version uint64) error {
 	var timeout <-chan time.Time
 	for {
 		changed := v.options.Store.GetChangeChannel()
-		base, err := v.options.Store.AppendVersion(buffer, key, version)
+		err := v.options.Store.ReadBase(base, key, version)
 		if !errors.Is(err, store.ErrFutureCursor) {
-			return base, err
+			return err
 		}
 		if timeout == nil {
 			timeout = time.After(BaseTimeout)
@@ -34,7 +35,7 @@ func (v *Voter) readBase(buffer, key []byte, version uint64) ([]byte, error) {
 		select {
 		case <-changed:
 		case <-timeout:
-			return nil, err
+			return err
 		}
 	}
 }

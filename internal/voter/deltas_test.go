@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -88,7 +89,7 @@ func TestVoterThatLacksTheBaseReceivesTheWholeValue(t *testing.T) {
 			forwarder.saveDocument(buildDocument(1))
 			version := forwarder.saveDocument(buildDocument(2))
 			testnode.WaitUntil(t, "the base is trimmed", func() bool {
-				_, err := trimming.store.AppendVersion(nil, documentKey, version-1)
+				err := trimming.store.ReadBase(new(compression.Base), documentKey, version-1)
 				return err != nil
 			})
 

@@ -5,7 +5,7 @@ func init() { mutations = append(mutations, deltaMutations...) }
 // deltaMutations remove the rules of I20.
 var deltaMutations = []mutation{
 	{"deltas: accept a value from a wrong base",
-		[]edit{{"model/batch/delta.go", "err != nil || kv.HashValue(result[len(output):]) != hash", "err != nil"}},
+		[]edit{{"model/batch/delta.go", "err != nil || kv.HashValue(output.Value) != hash", "err != nil"}},
 		"model/batch.TestWrongOrMissingBaseGivesNoValue"},
 	{"deltas: use a base that the author may not read",
 		[]edit{{"serving/forward/values.go", " && r.Rights.CanRead(kv.Range{Key: put.Key})", ""}},

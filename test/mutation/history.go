@@ -42,7 +42,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: keep purged changes in the store",
-		[]edit{{"store/trim.go", "case base.position.Cursor < t.GetHead().GetPurgeCursor():", "case false:"}},
+		[]edit{{"store/trim.go", "case base.position.Cursor < t.journal.getPurgeEnd():", "case false:"}},
 		"store/archive.TestPurgeTrimsTheStoreDespiteALongRead",
 	},
 	{

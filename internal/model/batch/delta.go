@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // ErrBaseMissing reports a delta that this node cannot decode. Its sender must send the whole value.
@@ -19,8 +21,8 @@ type Delta struct {
 	Data        []byte
 }
 
-// BaseReader appends the saved value that key has at exactly version. It is safe for concurrent use.
-type BaseReader func(buffer, key []byte, version uint64) ([]byte, error)
+// BaseReader overwrites base with the saved value that key has at exactly version. It is safe for concurrent use.
+type BaseReader func(base *compression.Base, key []byte, version uint64) error
 
 // MinDeltaValueSize spares the values whose saving does not pay for a read of the base on every node.
 const MinDeltaValueSize = 2 << 10
@@ -28,22 +30,54 @@ const MinDeltaValueSize = 2 << 10
 // maxDeltaOverhead is what appendStored adds to Delta.Data.
 const maxDeltaOverhead = 1 + binary.MaxVarintLen64
 
-// AppendDecoded appends the value of key that d stands for, which must have size bytes and the kv.HashValue hash.
-// It overwrites baseBuffer with the base.
-func (d Delta) AppendDecoded(output []byte, baseBuffer *[]byte, readBase BaseReader, key []byte, size int, hash uint64) ([]byte, error) {
+// deltaBuffers is the memory for decoding one delta.
+type deltaBuffers struct {
+	base        compression.Base
+	decodedBase []byte
+}
+
+var deltaBufferList = syncutil.NewFreeList(func() *deltaBuffers { return new(deltaBuffers) })
+
+// DecodedDelta is the value that a delta stands for, and the Data of a compression.StoredValue of it.
+type DecodedDelta struct{ Value, Stored []byte }
+
+// Decode overwrites output with the value of key that d stands for, which must have size bytes and the kv.HashValue hash.
+func (d Delta) Decode(output *DecodedDelta, readBase BaseReader, key []byte, size int, hash uint64) error {
 	if size > kv.MaxValueSize || len(d.Data)+maxDeltaOverhead >= size {
-		return nil, fmt.Errorf("%w: it has %d bytes, and its value has %d", delta.ErrCorrupt, len(d.Data), size)
+		return fmt.Errorf("%w: it has %d bytes, and its value has %d", delta.ErrCorrupt, len(d.Data), size)
 	}
-	base, err := readBase((*baseBuffer)[:0], key, d.BaseVersion)
+	buffers := deltaBufferList.Get()
+	defer deltaBufferList.Put(buffers)
+	if err := readBase(&buffers.base, key, d.BaseVersion); err != nil {
+		return fmt.Errorf("%w: version %d: %w", ErrBaseMissing, d.BaseVersion, err)
+	}
+	var err error
+	stored, isPatched := buffers.base.AppendPatched(output.Stored[:0], d.Data, size)
+	if isPatched {
+		output.Value, err = compression.Dictionaries(nil).AppendDecoded(output.Value[:0], compression.StoredValue{Data: stored, Size: size})
+	} else {
+		output.Value, err = buffers.appendValue(output.Value[:0], d.Data, size)
+	}
+	if err != nil || kv.HashValue(output.Value) != hash {
+		return fmt.Errorf("%w: version %d differs from the sender's", ErrBaseMissing, d.BaseVersion)
+	}
+	if !isPatched {
+		stored = compression.AppendStored(stored, output.Value)
+	}
+	output.Stored = stored
+	return nil
+}
+
+// appendValue appends the value of size bytes that edit makes of the base.
+func (b *deltaBuffers) appendValue(output, edit []byte, size int) (_ []byte, err error) {
+	if !b.base.IsCompressed() {
+		return delta.AppendDecoded(output, b.base.Data, edit, size)
+	}
+	b.decodedBase, err = compression.Dictionaries(nil).AppendDecoded(b.decodedBase[:0], b.base.StoredValue)
 	if err != nil {
-		return nil, fmt.Errorf("%w: version %d: %w", ErrBaseMissing, d.BaseVersion, err)
+		return nil, err
 	}
-	*baseBuffer = base
-	result, err := delta.AppendDecoded(output, base, d.Data, size)
-	if err != nil || kv.HashValue(result[len(output):]) != hash {
-		return nil, fmt.Errorf("%w: version %d differs from the sender's", ErrBaseMissing, d.BaseVersion)
-	}
-	return result, nil
+	return delta.AppendDecoded(output, b.decodedBase, edit, size)
 }
 
 // wholeBatchCount is 1 s of the peak load.

@@ -1,14 +1,13 @@
 package batch
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
@@ -83,10 +82,11 @@ func isDeltaBatch(data []byte) bool {
 	return len(data) >= version4HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == FormatVersion4|deltaBatchFlag
 }
 
-// expansionBuffers is the memory for decoding one delta.
-type expansionBuffers struct{ base, value []byte }
-
-var expansionBufferList = syncutil.NewFreeList(func() *expansionBuffers { return new(expansionBuffers) })
+// The value of a delta is needed only while it is decoded, and its stored form until it is copied to the batch.
+var (
+	valueBuffers  = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
+	storedBuffers = syncutil.NewFreeList(func() *[]replacement { return new([]replacement) })
+)
 
 // expandDeltas returns the encoding of the batch that the delta batch data stands for.
 func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
@@ -95,11 +95,14 @@ func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	replacements := make([]replacement, len(mutations))
+	buffers := storedBuffers.Get()
+	defer storedBuffers.Put(buffers)
+	*buffers = slices.Grow((*buffers)[:0], len(mutations))
+	replacements := (*buffers)[:len(mutations)]
 	var size atomic.Int64
 	size.Store(int64(len(data)))
 	err = syncutil.RunInParallel(len(mutations), DeltasPerWorker, func(i int) error {
-		stored, err := expandValue(&mutations[i], readBase)
+		stored, err := expandValue(replacements[i].data, &mutations[i], readBase)
 		if err != nil {
 			return err
 		}
@@ -142,17 +145,12 @@ func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
 	return mutations, entries.GetError()
 }
 
-// expandValue returns the Data of a compression.StoredValue for a mutation that holds a delta.
-func expandValue(mutation *Mutation, readBase BaseReader) ([]byte, error) {
-	buffers := expansionBufferList.Get()
-	defer expansionBufferList.Put(buffers)
-	value, err := decodeStoredDelta(mutation.Value.Data).AppendDecoded(buffers.value[:0], &buffers.base, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
-	if err != nil {
-		return nil, err
-	}
-	buffers.value = value
-	if compressed := compression.CompressValue(value); compressed != nil {
-		return compressed, nil
-	}
-	return bytes.Clone(value), nil
+// expandValue returns the Data of a compression.StoredValue for a mutation that holds a delta. It overwrites buffer.
+func expandValue(buffer []byte, mutation *Mutation, readBase BaseReader) ([]byte, error) {
+	value := valueBuffers.Get()
+	defer valueBuffers.Put(value)
+	decoded := DecodedDelta{Value: *value, Stored: buffer}
+	err := decodeStoredDelta(mutation.Value.Data).Decode(&decoded, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
+	*value = decoded.Value
+	return decoded.Stored, err
 }

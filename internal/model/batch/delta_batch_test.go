@@ -14,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
@@ -37,11 +38,13 @@ func buildEdits(editCount, valueSize int) (batch.Batch, map[string]kv.Record) {
 }
 
 func newBaseReader(bases map[string]kv.Record) batch.BaseReader {
-	return func(buffer, key []byte, version uint64) ([]byte, error) {
-		if base := bases[string(key)]; base.Version == version {
-			return append(buffer, base.Value...), nil
+	return func(output *compression.Base, key []byte, version uint64) error {
+		base := bases[string(key)]
+		if base.Version != version {
+			return errors.New("no such version")
 		}
-		return nil, errors.New("no such version")
+		*output = compression.Base{StoredValue: compression.StoredValue{Data: compression.AppendStored(nil, base.Value), Size: len(base.Value)}}
+		return nil
 	}
 }
 

@@ -49,3 +49,11 @@ func (d Dictionaries) CompressValue(value []byte) []byte {
 	}
 	return bytes.Clone(data)
 }
+
+// AppendStored appends the Data of a StoredValue of value, which is compressed if that pays.
+func AppendStored(output, value []byte) []byte {
+	if compressed := CompressValue(value); compressed != nil {
+		return append(output, compressed...)
+	}
+	return append(output, value...)
+}

@@ -15,14 +15,14 @@ func buildPolicy(number int) []byte {
 		random.Uint64(), random.IntN(1000))
 }
 
-func TestRemoveDictionaryKeepsTheValue(t *testing.T) {
+func TestNormalizeValueKeepsTheValue(t *testing.T) {
 	dictionaries := Dictionaries{buildPolicy(1)}
 	for _, value := range [][]byte{buildPolicy(2), bytes.Repeat(buildPolicy(2), 3)} {
 		stored := StoredValue{Data: dictionaries.CompressValue(value), Size: len(value)}
-		_, err := Dictionaries(nil).RemoveDictionary(stored)
+		_, err := Dictionaries(nil).NormalizeValue(stored)
 		require.ErrorIs(t, err, ErrCorrupt)
 
-		stored.Data, err = dictionaries.RemoveDictionary(stored)
+		stored.Data, err = dictionaries.NormalizeValue(stored)
 		require.NoError(t, err)
 		decoded, err := Dictionaries(nil).DecodeValue(stored)
 		require.NoError(t, err)

@@ -1,8 +1,8 @@
 // Package compression shrinks each value by itself, so that a read decodes nothing else.
 //
-// The writer compresses a value once. Every node stores and ships those bytes, and
-// only a read or a watch decodes them. The stored form of a value, and so its size,
-// depends on no other value. Dictionaries exist only in the data of release 0.1.0.
+// A value is compressed once. Every node stores and ships those bytes, and only a read
+// or a watch decodes them. The stored form of a value, and so its size, depends on no
+// other key's value. Dictionaries exist only in the data of release 0.1.0.
 // journal/value-compression.md has the codecs that were tried.
 package compression
 
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pierrec/lz4/v4"
 
@@ -30,8 +31,8 @@ const (
 var ErrCorrupt = errors.New("corrupt compressed value")
 
 // StoredValue is a value as it is stored and shipped. If Data is shorter than Size, it is
-// the number of a dictionary in one byte, or 0 for none, and then an LZ4 block.
-// Otherwise it is the value itself.
+// the number of a dictionary in one byte, or 0 for none, and then an LZ4 block,
+// or it is a patched value (see patch.go). Otherwise it is the value itself.
 type StoredValue struct {
 	Data []byte
 	Size int
@@ -70,6 +71,9 @@ func (d Dictionaries) getDictionary(number int) []byte {
 
 // AppendDecoded appends the value that compressed stands for to buffer.
 func (d Dictionaries) AppendDecoded(buffer []byte, compressed StoredValue) ([]byte, error) {
+	if compressed.IsPatched() {
+		return appendDecodedPatch(buffer, compressed)
+	}
 	if len(compressed.Data) == 0 || int(compressed.Data[0]) > len(d) {
 		return nil, fmt.Errorf("%w: it names none of the %d dictionaries", ErrCorrupt, len(d))
 	}
@@ -89,14 +93,19 @@ func (d Dictionaries) DecodeValue(stored StoredValue) ([]byte, error) {
 	return d.AppendDecoded(nil, stored)
 }
 
-// RemoveDictionary returns the Data of a stored form of the same value that needs no dictionary.
-func (d Dictionaries) RemoveDictionary(stored StoredValue) ([]byte, error) {
-	if !stored.IsCompressed() || stored.Data[0] == 0 {
+// NormalizeValue returns the Data of a stored form of the same value that needs no dictionary, and holds no other text.
+func (d Dictionaries) NormalizeValue(stored StoredValue) ([]byte, error) {
+	if !stored.IsCompressed() || stored.isPlainBlock() {
 		return stored.Data, nil
 	}
-	value, err := d.AppendDecoded(nil, stored)
+	buffer := valueBuffers.Get().(*[MaxValueSize]byte)
+	defer valueBuffers.Put(buffer)
+	value, err := d.AppendDecoded(buffer[:0], stored)
 	if compressed := CompressValue(value); compressed != nil {
 		return compressed, nil
 	}
-	return value, err
+	return bytes.Clone(value), err
 }
+
+// valueBuffers hold a decoded value during one call.
+var valueBuffers = sync.Pool{New: func() any { return new([MaxValueSize]byte) }}

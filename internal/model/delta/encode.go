@@ -9,7 +9,8 @@ import (
 
 const (
 	// blockSize is the unit in which the base is indexed. A common run of 2*blockSize-1 bytes contains a block.
-	blockSize = 16
+	blockSize  = 16
+	nearbySize = 64
 	// strideSize is the unit in which long runs are compared, with the runtime's vector instructions.
 	strideSize = 128
 	// maxInstructionOverhead is the size of an instruction without its literal, for values of up to 1 MiB.
@@ -52,15 +53,25 @@ func hasEqualBlock(a, b []byte) bool {
 func AppendEncoded(output, base, value []byte, maxSize int) (_ []byte, isEncoded bool) {
 	index := blockIndexes.Get().(*blockIndex)
 	defer blockIndexes.Put(index)
-	index.indexBase(base)
+	isIndexed, isAligned := false, true
 
 	delta := output
 	// value[:literalStart] is encoded, and its last copy ended at base[baseEnd].
 	literalStart, baseEnd := 0, 0
 	for {
 		budget := maxSize/2 + int(int64(maxSize/2)*int64(literalStart)/int64(len(value)+1)) - (len(delta) - len(output))
-		valueStart, baseStart, isFound := index.findBlock(base, value, literalStart, baseEnd, budget)
+		valueStart, baseStart, isFound := 0, 0, false
+		if isAligned {
+			valueStart, baseStart, isFound = findNearbyBlock(base, value, literalStart, baseEnd)
+		}
+		if !isFound && !isIndexed && literalStart < len(value) {
+			index.indexBase(base)
+			isIndexed = true
+		}
 		if !isFound {
+			valueStart, baseStart, isFound = index.findBlock(base, value, literalStart, baseEnd, budget)
+		}
+		if !isFound || budget < 0 {
 			break
 		}
 		size := countCommonPrefix(base[baseStart:], value[valueStart:])
@@ -68,7 +79,7 @@ func AppendEncoded(output, base, value []byte, maxSize int) (_ []byte, isEncoded
 			valueStart, baseStart, size = valueStart-1, baseStart-1, size+1
 		}
 		delta = appendInstruction(delta, value[literalStart:valueStart], size, baseStart-baseEnd)
-		literalStart, baseEnd = valueStart+size, baseStart+size
+		literalStart, baseEnd, isAligned = valueStart+size, baseStart+size, size >= nearbySize
 	}
 	if literal := value[literalStart:]; len(literal) > 0 {
 		if len(delta)-len(output)+len(literal)+maxInstructionOverhead > maxSize {
@@ -80,6 +91,18 @@ func AppendEncoded(output, base, value []byte, maxSize int) (_ []byte, isEncoded
 		return output, false
 	}
 	return delta, true
+}
+
+// findNearbyBlock resumes after a change of up to nearbySize bytes at value[start] and base[baseEnd]. Most edits need
+// no more, and so no index. That would often find the new text elsewhere first, which costs a second instruction.
+func findNearbyBlock(base, value []byte, start, baseEnd int) (valueOffset, baseOffset int, isFound bool) {
+	for offset := start; offset <= min(start+nearbySize, len(value)-blockSize); offset += blockSize {
+		distance := bytes.Index(base[baseEnd:min(baseEnd+nearbySize+blockSize, len(base))], value[offset:offset+blockSize])
+		if distance >= 0 && countCommonPrefix(base[baseEnd+distance:], value[offset:min(offset+nearbySize, len(value))]) == nearbySize {
+			return offset, baseEnd + distance, true
+		}
+	}
+	return 0, 0, false
 }
 
 // findBlock returns the first block of value that starts within maxDistance of start and occurs in base. It

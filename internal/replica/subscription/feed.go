@@ -100,7 +100,7 @@ func (f *Feed) applyBatch(ctx context.Context, index uint64, data []byte, isPush
 		return false, nil // A duplicate is not even decoded.
 	}
 	defer f.Stages.RecordSince(stage.Apply, time.Now())
-	received, err := batch.Unpack(data, f.Store.AppendVersion)
+	received, err := batch.Unpack(data, f.Store.ReadBase)
 	if errors.Is(err, batch.ErrBaseMissing) {
 		f.deltaBackoff.RecordMissingBase(index)
 		return false, fmt.Errorf("batch %d: %w", index, err)

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -62,10 +64,16 @@ func TestInvalidEncodedValueFailsItsMessage(t *testing.T) {
 		"excessive size":   func(value *peerpb.EncodedValue) { value.Size = 1 << 31 },
 		"truncated data":   func(value *peerpb.EncodedValue) { value.Data = value.Data[:5] },
 		"absent base":      func(value *peerpb.EncodedValue) { value.BaseVersion = 1 },
+		"patched value": func(value *peerpb.EncodedValue) {
+			origin := compression.Base{StoredValue: compression.StoredValue{Data: value.Data, Size: int(value.Size)}}
+			var isPatched bool
+			value.Data, isPatched = origin.AppendPatched(nil, append(binary.AppendUvarint([]byte{0}, uint64(value.Size)), 0), int(value.Size))
+			require.True(t, isPatched)
+		},
 	} {
 		message := encodeTransaction(cluster.store.Reader, buildCompressibleTransaction())
 		corruptValue(message.Writes[0].EncodedValues[1])
-		_, err := sequencer.DecodeRequest(message, cluster.store.AppendVersion)
+		_, err := sequencer.DecodeRequest(message, cluster.store.ReadBase)
 		require.Error(t, err, name)
 	}
 }

@@ -137,19 +137,19 @@ func (f *fileBuilder) appendChange(e entry, change *batch.SavedChange, replaced 
 	case replaced.err != nil:
 		return replaced.err
 	default:
-		f.addEntry(&entry{
+		err = f.addEntry(&entry{
 			key: change.Key, Position: Position{Cursor: replaced.Version}, kind: getPutKind(replaced.Lease),
 			valueLocation: valueLocation{valueHash: replaced.ValueHash, valueSize: uint64(replaced.value.Size)},
-		}, replaced.value.Data)
+		}, replaced.value)
+	}
+	if err != nil {
+		return err
 	}
 	e.key, e.author, e.previousVersion = change.Key, change.Author, replaced.Version
-	var stored []byte
 	if change.Exists() {
 		e.kind, e.valueHash, e.valueSize = getPutKind(change.Lease), change.ValueHash, uint64(change.Value.Size)
-		stored, err = f.saved.GetHead().Dictionaries.RemoveDictionary(change.Value)
 	}
-	f.addEntry(&e, stored)
-	return err
+	return f.addEntry(&e, change.Value)
 }
 
 func (f *fileBuilder) exceedsCopyLimit() bool {
@@ -160,8 +160,11 @@ func (f *fileBuilder) isFull() bool {
 	return f.getCurrentSize() >= f.fullSize || len(f.entries) >= maxIndexSize
 }
 
-func (f *fileBuilder) addEntry(e *entry, storedValue []byte) {
-	storedValue, chainLength := f.encodeValue(e, storedValue)
+func (f *fileBuilder) addEntry(e *entry, value compression.StoredValue) error {
+	storedValue, chainLength, err := f.encodeValue(e, value)
+	if err != nil {
+		return err
+	}
 	e.valueOffset, e.storedSize = uint64(f.writer.GetSize()), uint64(len(storedValue))
 	if e.valueSize >= batch.MinDeltaValueSize {
 		f.bases[revisionKey{string(e.key), e.Cursor}] = chainedValue{e.valueLocation, chainLength}
@@ -172,6 +175,7 @@ func (f *fileBuilder) addEntry(e *entry, storedValue []byte) {
 		f.entries = slices.Grow(f.entries, len(f.entries)+minEntriesRoom) // The growth of append would make five times the garbage.
 	}
 	f.entries = appendEntry(f.entries, e)
+	return nil
 }
 
 func (f *fileBuilder) getCurrentSize() int64 { return f.writer.GetSize() + int64(len(f.entries)) }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -51,21 +52,27 @@ func (f *fileBuilder) loadDeltas(b batch.Batch) error {
 	})
 }
 
-// encodeValue returns the smallest form of the value of e, whose stored form is whole, and the length of its chain.
-func (f *fileBuilder) encodeValue(e *entry, whole []byte) (stored []byte, chainLength int) {
+// encodeValue returns the smallest form of value, which is that of e, and the length of its chain.
+func (f *fileBuilder) encodeValue(e *entry, value compression.StoredValue) (stored []byte, chainLength int, err error) {
+	if stored, chainLength = f.encodeDelta(e); stored != nil && len(stored) < len(value.Data) {
+		return stored, chainLength, nil
+	}
+	stored, err = f.saved.GetHead().Dictionaries.NormalizeValue(value)
+	return stored, 0, err
+}
+
+// encodeDelta returns nil unless the value of e arrived as a delta whose base is in the file.
+func (f *fileBuilder) encodeDelta(e *entry) (stored []byte, chainLength int) {
 	encoded, hasDelta := f.deltas[revisionKey{string(e.key), e.Cursor}]
 	if !hasDelta {
-		return whole, 0
+		return nil, 0
 	}
 	base, hasBase := f.bases[revisionKey{string(e.key), encoded.BaseVersion}]
 	if !hasBase || base.chainLength == maxChainLength {
-		return whole, 0
+		return nil, 0
 	}
 	stored = binary.LittleEndian.AppendUint64(make([]byte, deltaHeaderSize), base.valueHash)
 	stored = append(appendUvarints(stored, base.valueSize, base.storedSize, base.valueOffset), encoded.Data...)
-	if len(stored) >= len(whole) {
-		return whole, 0
-	}
 	stored[0] = deltaTag
 	binary.LittleEndian.PutUint64(stored[1:], xxh3.Hash(stored[deltaHeaderSize:]))
 	return stored, base.chainLength + 1

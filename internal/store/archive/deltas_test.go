@@ -4,11 +4,14 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
+	"github.com/dosmark/tidemark/internal/model/compression"
 )
 
 const documentSize = 8 << 10
@@ -64,4 +67,24 @@ func TestCorruptDeltaOrBaseIsFoundAndGivesNoValue(t *testing.T) {
 		require.True(t, isDamage(err), "%s: %v", corrupted, err)
 		require.Equal(t, 1, f.archive.VerifyFiles(t.Context()), corrupted)
 	}
+}
+
+func TestPatchedValueIsArchivedWithoutItsOrigin(t *testing.T) {
+	const removedText = "TEXT-OF-THE-ORIGIN"
+	f, document := newFixture(t, 1, Options{}), strings.Repeat("compressible ", 500)
+	origin := []byte(removedText + document)
+	f.put("document", string(origin))
+	require.NoError(t, f.archive.flushFile())
+	f.appendTransaction("publisher", batchtest.Write{Key: "document", Value: []byte(document), Base: f.journal.Records["document"]})
+	patched, err := batch.Unpack(f.journal.Seal(nil).Pack(), func(base *compression.Base, _ []byte, _ uint64) error {
+		*base = compression.Base{StoredValue: compression.StoredValue{Data: compression.CompressValue(origin), Size: len(origin)}}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Contains(t, string(patched.GetBytes()), removedText)
+	require.NoError(t, f.store.Apply(patched))
+	f.runMaintenance()
+	require.NoError(t, f.archive.flushFile())
+	f.requireAllChanges()
+	require.NotContains(t, strings.Join(f.fs.FindText(removedText), " "), f.archive.files[1].name.String())
 }

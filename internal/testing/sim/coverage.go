@@ -69,6 +69,7 @@ const (
 
 	// These need DeltaSeedBit.
 	pathDeltaDecoded
+	pathValuePatched
 	pathBaseAwaited
 	pathWriterLackedBase
 	pathFollowerLackedBase
@@ -135,6 +136,7 @@ var pathNames = [PathCount]string{
 	pathCrashInDiskCall:           "crash between two disk calls",
 	pathBitFlipped:                "bit flipped",
 	pathDeltaDecoded:              "batch with deltas decoded",
+	pathValuePatched:              "delta stored as a patched value",
 	pathBaseAwaited:               "voter waited for a base",
 	pathWriterLackedBase:          "writer lacked a base",
 	pathFollowerLackedBase:        "follower lacked a base",

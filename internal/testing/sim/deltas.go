@@ -65,7 +65,7 @@ func (p *process) decodeWithBases(sender *process, deadline time.Duration, decod
 // receiveEncodedRequest is receiveForwardRequest for a message of sender with encoded values.
 func (p *process) receiveEncodedRequest(sender *process, message *peerpb.ForwardRequest) {
 	p.decodeWithBases(sender, p.sim.now+voter.BaseTimeout, func() error {
-		request, err := sequencer.DecodeRequest(proto.CloneOf(message), p.store.AppendVersion)
+		request, err := sequencer.DecodeRequest(proto.CloneOf(message), p.store.ReadBase)
 		if err == nil {
 			request.LookUpSaved(p.store.Reader)
 			p.submitToCore(request)
@@ -87,7 +87,7 @@ func (p *process) packAppend(address string, shipped *consensus.Append) func(rec
 	packed := deltaSender.PackBatch(shipped)
 	return func(recipient *process) {
 		recipient.decodeWithBases(p, p.sim.now+voter.BaseTimeout, func() error {
-			b, err := batch.UnpackForRelay(packed, recipient.store.AppendVersion)
+			b, err := batch.UnpackForRelay(packed, recipient.store.ReadBase)
 			if err == nil {
 				p.sim.checkDecodedBatch(b)
 				recipient.receiveConsensusMessage(&consensus.Append{Epoch: shipped.Epoch, Batch: b, IsSaved: shipped.IsSaved})
@@ -107,6 +107,9 @@ func (s *simulation) checkDecodedBatch(b batch.Batch) {
 	}
 	s.countPath(pathDeltaDecoded)
 	for _, change := range b.GetChangeSet().Changes {
+		if change.Value.IsPatched() {
+			s.countPath(pathValuePatched)
+		}
 		value, err := compression.Dictionaries(nil).DecodeValue(change.Value)
 		if change.Exists() && (err != nil || kv.HashValue(value) != change.ValueHash) {
 			s.reportViolation("I20: batch %v has a wrong value of %s: %v", b.GetPosition(), change.Key, err)

@@ -60,7 +60,7 @@ func (p *process) applyTail(encodedBatches [][]byte) (hasSucceeded bool) {
 		if batch.ReadIndex(data) <= p.store.GetHead().Index {
 			continue // Another subscription was earlier.
 		}
-		b, err := batch.Unpack(data, p.store.AppendVersion)
+		b, err := batch.Unpack(data, p.store.ReadBase)
 		if errors.Is(err, batch.ErrBaseMissing) {
 			p.sim.countPath(pathSubscriberLackedBase)
 			p.deltaBackoff = new(batch.DeltaBackoff)

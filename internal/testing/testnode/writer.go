@@ -55,7 +55,7 @@ func (w *Writer) Forward(stream peerpb.Forwarding_ForwardServer) error {
 			return err
 		}
 		// The result is dropped, so that tests fill segments with values of known sizes.
-		if _, err := sequencer.DecodeRequest(request, w.store.AppendVersion); err != nil {
+		if _, err := sequencer.DecodeRequest(request, w.store.ReadBase); err != nil {
 			return err
 		}
 		w.mutex.Lock()

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -81,25 +82,31 @@ func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, delta
 	return puts, deltaCount, nil
 }
 
-var baseBuffers = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
+var storedBuffers = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
 
 func (p *encodedPut) decodeValue(readBase batch.BaseReader) (err error) {
 	size := int(p.value.Size)
 	if p.value.BaseVersion == 0 {
 		stored := compression.StoredValue{Data: p.value.Data, Size: size}
-		if !stored.IsCompressed() || size > compression.MaxValueSize {
+		if !stored.IsCompressed() || stored.IsPatched() || size > compression.MaxValueSize {
 			return errors.New("an encoded value is no compressed stored value")
 		}
 		p.encodings.compressed = stored.Data
 		p.operation.Value, err = compression.Dictionaries(nil).AppendDecoded(nil, stored)
 		return err
 	}
-	baseBuffer := baseBuffers.Get()
-	defer baseBuffers.Put(baseBuffer)
+	buffer := storedBuffers.Get()
+	defer storedBuffers.Put(buffer)
+	decoded := batch.DecodedDelta{Stored: *buffer}
 	p.encodings.delta = batch.Delta{BaseVersion: p.value.BaseVersion, Data: p.value.Data}
-	p.operation.Value, err = p.encodings.delta.AppendDecoded(nil, baseBuffer, readBase, p.operation.Key, size, p.value.Hash)
-	p.encodings.compressed = compression.CompressValue(p.operation.Value)
-	return err
+	if err := p.encodings.delta.Decode(&decoded, readBase, p.operation.Key, size, p.value.Hash); err != nil {
+		return err
+	}
+	p.operation.Value, *buffer = decoded.Value, decoded.Stored
+	if len(decoded.Stored) < size {
+		p.encodings.compressed = bytes.Clone(decoded.Stored)
+	}
+	return nil
 }
 
 // DropEncodings makes the request's values travel and be stored as they are.
