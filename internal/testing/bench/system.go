@@ -63,6 +63,8 @@ type FleetOptions struct {
 	CopyRateLimit int64 `json:",omitempty"`
 	// PreloadDirectory, if set, holds the preloaded stores of the voters, apart from all other files.
 	PreloadDirectory string `json:",omitempty"`
+	// HasSchema makes every node validate every value against workload.PolicySchema.
+	HasSchema bool `json:",omitempty"`
 }
 
 // Endpoint is one server process.

@@ -87,6 +87,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of the fairness scenario (default 1)")
 	flags.DurationVar(&o.fleet.Retention, "retention", 0, "age at which Tidemark nodes trim their history (default: theirs)")
 	flags.Int64Var(&o.fleet.CopyRateLimit, "copy-rate-limit", 0, "bytes per second at which a Tidemark joiner copies values (default: no limit)")
+	flags.BoolVar(&o.fleet.HasSchema, "schema", false, "validate every key's JSON policy against a schema, in a Tidemark cluster that the benchmark starts")
 	flags.StringVar(&o.fleet.PreloadDirectory, "preload-dir", "", "parent of the voters' stores in join-large (default: --dir)")
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the data and the arrival times (default: new for each repeat)")
 	flags.StringVar(&o.directory, "dir", "/dev/shm", "parent of each run's data directory; all nodes share its disk, unless it is a tmpfs")

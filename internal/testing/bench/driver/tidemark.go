@@ -29,6 +29,9 @@ type TidemarkOptions struct {
 // NewTidemark returns the Tidemark system with name.
 func NewTidemark(name string, options TidemarkOptions) bench.System {
 	return bench.System{Name: name, Start: func(ctx context.Context, clusterOptions bench.ClusterOptions) (bench.Cluster, error) {
+		if options.Manifest.Path != "" && clusterOptions.HasSchema {
+			return nil, errAttached
+		}
 		if options.Manifest.Path != "" {
 			return attachTidemark(options, clusterOptions.Topology.Regions)
 		}
@@ -172,6 +175,9 @@ func startTidemark(ctx context.Context, options TidemarkOptions, clusterOptions 
 	local.credentials.AdministratorFiles, local.credentials.ReplicaFiles = local.cluster.GetCertificateFiles()
 	if devOptions.UsesTLS {
 		local.regionTLS, err = issueRegionCertificates(local.credentials.AdministratorFiles.CAFile, clusterOptions.Topology.Regions)
+	}
+	if err == nil && clusterOptions.HasSchema {
+		err = local.setPolicySchema(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, local.Close())
