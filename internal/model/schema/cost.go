@@ -2,6 +2,7 @@ package schema
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
@@ -14,6 +15,8 @@ const (
 	maxCostLimit     = 1_000_000
 	// bytesPerCost is the work on strings that counts as one unit: bytes compared, or bytes times instructions of a pattern.
 	bytesPerCost = 64
+	// bytesPerScanCost converts the time of reading a value, which the limit omits.
+	bytesPerScanCost = 16
 	// numberCost is that of an exact comparison of two numbers.
 	numberCost = 2
 	// maxPairwiseLength is the longest array whose items the library compares in pairs. It hashes those of a longer one.
@@ -27,19 +30,32 @@ var errTooCostly = errors.New("validation exceeds the limit on its cost")
 // getCostLimit returns the cost that the validation of a value of size bytes may have, for each schema.
 func getCostLimit(size int) int { return min(baseCostLimit+costLimitPerByte*size, maxCostLimit) }
 
-// validate returns a *jsonschema.ValidationError, errTooCostly or nil, and the cost that it used.
-func (v *validator) validate(value parsedValue, costLimit int) (cost int, err error) {
+// validate returns nil if value meets the schema, and the cost that it used. newViolation describes its error.
+func (v *validator) validate(value []byte) (cost int, err error) {
+	costLimit := getCostLimit(len(value))
 	v.remainingCost = costLimit
 	defer func() {
 		// The library cannot be canceled, so addCost unwinds it.
 		if v.remainingCost < 0 {
 			_ = recover()
-			cost, err = costLimit, errTooCostly
+			err = errTooCostly
 		}
+		cost += len(value)/bytesPerScanCost + costLimit - max(0, v.remainingCost)
 	}()
-	v.addCost(value.depthSum / 8) // Each error holds a copy of its path.
-	err = v.root.Validate(value.root)
-	return costLimit - v.remainingCost, err
+	if !v.rootPlan.isDelegated && v.scanner.acceptsText(value) {
+		return 0, nil
+	}
+	cost, v.remainingCost = costLimit-v.remainingCost, costLimit
+	parsed, err := parseJSON(value, 0)
+	if err != nil {
+		return cost, fmt.Errorf("the value is not JSON: %w", err)
+	}
+	return cost, v.runLibrary(v.root, parsed)
+}
+
+func (v *validator) runLibrary(subschema *jsonschema.Schema, value parsedValue) error {
+	v.addCost(1 + value.depthSum/8) // Each error holds a copy of its path.
+	return subschema.Validate(value.root)
 }
 
 func (v *validator) addCost(cost int) {

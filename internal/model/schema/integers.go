@@ -18,6 +18,8 @@ const maxBoundaryCount = 256
 // integerRange includes both of its ends.
 type integerRange struct{ first, last int64 }
 
+func (r integerRange) contains(number int64) bool { return r.first <= number && number <= r.last }
+
 // findIntegerRanges returns the 64-bit integers that meet the schema, so that the writer can check an increment without a validator.
 //
 // Without "multipleOf", the result for an integer changes only at a number that the schema names. So one
@@ -43,7 +45,7 @@ func (v *validator) findIntegerRanges() (ranges []integerRange) {
 		if i+1 < len(starts) {
 			last = starts[i+1] - 1
 		}
-		_, err := v.validate(parsedValue{root: json.Number(strconv.FormatInt(first, 10))}, baseCostLimit)
+		_, err := v.validate(strconv.AppendInt(nil, first, 10))
 		switch {
 		case err != nil:
 		case len(ranges) > 0 && ranges[len(ranges)-1].last == first-1:
@@ -85,7 +87,7 @@ func listComparedNumbers(s *jsonschema.Schema, visited map[*jsonschema.Schema]bo
 
 // AllowsSum reports whether an increment may have the result sum.
 func (s *Schema) AllowsSum(sum int64) bool {
-	return slices.ContainsFunc(s.integers, func(r integerRange) bool { return r.first <= sum && sum <= r.last })
+	return slices.ContainsFunc(s.integers, func(r integerRange) bool { return r.contains(sum) })
 }
 
 // DescribeSums states the rule of AllowsSum.

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ const (
 	maxNumberSize, maxExponentSize = 100, len("e-308")
 	// maxPooledSize keeps the buffers of a large value out of parsers.
 	maxPooledSize = 64 << 10
+	whiteSpace    = " \t\r\n"
 )
 
 // parsedValue is a JSON text in the types that the library validates.
@@ -39,11 +41,12 @@ type parser struct {
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
 
-func parseJSON(data []byte) (parsedValue, error) {
+// parseJSON parses a value that is nested in depth objects and arrays.
+func parseJSON(data []byte, depth int) (parsedValue, error) {
 	p := parsers.Get().(*parser)
 	p.input, p.text = *bytes.NewBuffer(data), string(data)
-	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true)) // readObject finds those faster.
-	parsed, err := p.readText()
+	p.decoder.Reset(&p.input)
+	parsed, err := p.readText(depth)
 	if len(data) <= maxPooledSize {
 		p.text, p.parsed = "", parsedValue{}
 		parsers.Put(p)
@@ -51,27 +54,27 @@ func parseJSON(data []byte) (parsedValue, error) {
 	return parsed, err
 }
 
-func (p *parser) readText() (_ parsedValue, err error) {
-	p.parsed.root, err = p.readValue(0)
+func (p *parser) readText(depth int) (_ parsedValue, err error) {
+	p.parsed.root, err = p.readValue(depth)
 	if errors.Is(err, io.EOF) {
 		return parsedValue{}, errors.New("it is empty")
 	}
 	if err != nil {
 		return parsedValue{}, p.describeError(err)
 	}
-	if strings.Trim(p.text[p.decoder.InputOffset():], " \t\r\n") != "" {
+	if strings.Trim(p.text[p.decoder.InputOffset():], whiteSpace) != "" {
 		return parsedValue{}, p.describeError(errors.New("text follows the first value"))
 	}
 	return p.parsed, nil
 }
 
 func (p *parser) describeError(err error) error {
-	offset := p.decoder.InputOffset()
+	offset, field := p.decoder.InputOffset(), p.decoder.StackPointer()
 	if syntaxError, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err); isSyntaxError {
-		offset, err = syntaxError.ByteOffset, syntaxError.Err
+		offset, field, err = syntaxError.ByteOffset, syntaxError.JSONPointer, syntaxError.Err
 	}
 	lineNumber := 1 + strings.Count(p.text[:min(int(offset), len(p.text))], "\n")
-	return fmt.Errorf("line %d, field %.256q: %w", lineNumber, p.decoder.StackPointer(), err)
+	return fmt.Errorf("line %d, field %.256q: %w", lineNumber, field, err)
 }
 
 func (p *parser) readValue(depth int) (any, error) {
@@ -117,11 +120,15 @@ func (p *parser) readString() (string, error) {
 
 func (p *parser) readNumber() (json.Number, error) {
 	literal, err := p.readLiteral()
+	return json.Number(literal), cmp.Or(err, checkNumberSize(literal))
+}
+
+func checkNumberSize(literal string) error {
 	exponentIndex := strings.IndexAny(literal, "eE")
 	if len(literal) > maxNumberSize || exponentIndex >= 0 && len(literal)-exponentIndex > maxExponentSize {
-		return "", fmt.Errorf("a number has over %d characters, or its exponent over %d", maxNumberSize, maxExponentSize)
+		return fmt.Errorf("a number has over %d characters, or its exponent over %d", maxNumberSize, maxExponentSize)
 	}
-	return json.Number(literal), err
+	return nil
 }
 
 func (p *parser) readObject(depth int) (map[string]any, error) {
@@ -131,13 +138,9 @@ func (p *parser) readObject(depth int) (map[string]any, error) {
 		if err != nil {
 			return nil, err
 		}
-		previousCount := len(object)
 		object[name], err = p.readValue(depth)
 		if err != nil {
 			return nil, err
-		}
-		if len(object) == previousCount {
-			return nil, errors.New("the object has this name twice")
 		}
 	}
 	_, err := p.decoder.ReadToken()

@@ -51,9 +51,9 @@ func TestViolationNamesKeyFieldAndRule(t *testing.T) {
 		`{"rules": [{"port": {"name": 1}}]}`:      `(for example, field "/rules/0/port/name" breaks rule "#/$defs/rule/properties/port/oneOf/1/properties/name/type"`,
 		`{"rules": [{"code": 9007199254740992}]}`: `field "/rules/0/code" breaks rule "#/$defs/rule/properties/code/enum"`,
 		`{"rules": [{"a/b": "\u0078"}]}`:          `field "/rules/0/a~1b" breaks rule "#/$defs/rule/properties/a~1b/not"`,
-		"{\n\"allow\": [web":                      `the value is not JSON: line 2, field "/allow": invalid character 'w'`,
+		"{\n\"allow\": [web":                      `the value is not JSON: line 2, field "/allow/0": invalid character 'w'`,
 		`{"rules": [`:                             `the value is not JSON: line 1, field "/rules": unexpected EOF`,
-		`{"rules": 1, "rules": []}`:               `field "/rules": the object has this name twice`,
+		`{"rules": 1, "rules": []}`:               `field "/rules": duplicate object member name`,
 		`{"rules": []} {}`:                        `text follows the first value`,
 		"{\"rules\": [\"\xff\"]}":                 `invalid UTF-8`,
 		` `:                                       `the value is not JSON: it is empty`,
@@ -206,7 +206,7 @@ func FuzzParserAgreesWithTheStandardLibrary(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := parseJSON(data)
+		parsed, err := parseJSON(data, 0)
 		if err == nil {
 			expected, err := jsonschema.UnmarshalJSON(bytes.NewReader(data))
 			require.NoError(t, err)

@@ -81,17 +81,8 @@ func (s *Set) CheckValue(key, value []byte) error {
 }
 
 func (s *Set) findViolation(key, value []byte) (cost int, _ *Violation) {
-	var parsed parsedValue
 	for applicable := range s.ListApplicable(key) {
-		if parsed.nodeCount == 0 {
-			var err error
-			parsed, err = parseJSON(value)
-			cost += len(value) / bytesPerCost
-			if err != nil {
-				return cost, newViolation(key, applicable.Prefix, fmt.Errorf("the value is not JSON: %w", err))
-			}
-		}
-		schemaCost, err := applicable.validate(parsed, getCostLimit(len(value)))
+		schemaCost, err := applicable.validate(value)
 		cost += schemaCost
 		if err != nil {
 			return cost, newViolation(key, applicable.Prefix, err)

@@ -25,7 +25,9 @@ const (
 
 // validator is a compiled schema. It validates one value at a time, because it counts the cost of that.
 type validator struct {
-	root *jsonschema.Schema
+	root     *jsonschema.Schema
+	rootPlan *plan
+	scanner  scanner
 	// chainLengths has each subschema that root can reach.
 	chainLengths  map[*jsonschema.Schema]int
 	programSizes  map[string]int
@@ -40,7 +42,7 @@ func (refusingLoader) Load(string) (any, error) {
 }
 
 func compileValidator(document []byte) (*validator, error) {
-	parsed, err := parseJSON(document)
+	parsed, err := parseJSON(document, 0)
 	if err != nil {
 		return nil, fmt.Errorf("the schema is not JSON: %w", err)
 	}
@@ -62,6 +64,7 @@ func compileValidator(document []byte) (*validator, error) {
 	if err := v.collectSubschemas(); err != nil {
 		return nil, err
 	}
+	v.rootPlan, v.scanner.validator = planner{map[*jsonschema.Schema]*plan{}, v.programSizes}.getPlan(v.root), v
 	for subschema := range v.chainLengths {
 		v.installCostCounter(subschema)
 	}
