@@ -63,7 +63,11 @@ func TestSchemaHoldsThroughEveryAPI(t *testing.T) {
 	run(exitSuccess, "increment", "count/a", "--by", "2")
 	cursor := s.getStatus(replica.Name).Cursor
 
-	records := writeFile(t, fmt.Sprintf("{\"key\": \"policy/a\", \"value\": %q}\n{\"key\": \"policy/b\", \"value\": %q}\n", validPolicy, invalidPolicy))
+	var lines strings.Builder
+	for i := range 2000 { // These fill two transactions, which precede the invalid value.
+		fmt.Fprintf(&lines, `{"key": "policy/%d", "value": %q}`+"\n", i, validPolicy)
+	}
+	records := writeFile(t, lines.String()+fmt.Sprintf(`{"key": "policy/b", "value": %q}`, invalidPolicy))
 	for _, arguments := range [][]string{
 		{"put", "policy/a", invalidPolicy}, {"put", "policy/a", invalidPolicy, "--ttl", "1h"},
 		{"import", records}, {"import", records, "--atomic"}, {"revert", "policy/", "--to-cursor", "3"},
@@ -168,6 +172,6 @@ func TestSchemaIsAuditedAndSurvivesARestore(t *testing.T) {
 	c.replica.stopNode()
 	c.restoreVoters()
 	c.startHosts(c.voters...)
-	c.runScript(exitSuccess, "tidemark admin permissions approve --wait-fleet=false; tidemark put policy/a '"+validPolicy+"'")
+	c.runScript(exitSuccess, "tidemark admin permissions approve; tidemark put policy/a '"+validPolicy+"'")
 	require.Contains(t, c.runScript(exitRefused, "tidemark put policy/a '"+invalidPolicy+"'"), allowListViolation)
 }

@@ -1,17 +1,21 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/client"
+	"github.com/dosmark/tidemark/internal/cli/bulk"
 	"github.com/dosmark/tidemark/internal/cli/importer"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/model/schema"
 )
 
 func newImportCommand() *cobra.Command {
@@ -23,7 +27,8 @@ func newImportCommand() *cobra.Command {
   {"key": "policy/billing", "value": "allow checkout"}
   {"key": "icon", "value_base64": "iVBORw0KGgo="}
 
-The whole file is validated first, so a malformed line changes nothing. If a key is repeated, its last line wins.
+The whole file is validated first, so a malformed line or a value that a schema refuses changes nothing.
+If a key is repeated, its last line wins.
 The records are then saved in many transactions. If that is interrupted, run the import again.
 With --atomic they are saved at one cursor or not at all, and are limited to 10,000 records and 5.5 MiB.`,
 		Args: cobra.ExactArgs(1),
@@ -47,14 +52,36 @@ With --atomic they are saved at one cursor or not at all, and are limited to 10,
 				command.PrintErrln(arguments[0], "has no records")
 				return nil
 			}
+			plan.IsAtomic = *isAtomic
+			if err := checkImportedValues(command.Context(), flags, c, plan, file); err != nil {
+				return err
+			}
 			if _, err := file.Seek(0, io.SeekStart); err != nil {
 				return err
 			}
-			plan.IsAtomic = *isAtomic
 			return writePlan(command, flags, c, plan, file)
 		})
 	}
 	return command
+}
+
+// checkImportedValues keeps a schema from stopping an import halfway. If the schemas are not
+// available, as for a client that may not read the keys, only the cluster checks the values.
+func checkImportedValues(ctx context.Context, flags *clientFlags, c *client.Client, plan importer.Plan, file *os.File) error {
+	if plan.IsAtomic || plan.RecordCount <= 1 {
+		return nil
+	}
+	ctx, cancel := flags.withTimeout(ctx)
+	defer cancel()
+	schemas, _ := bulk.FetchSchemas(ctx, c, plan.KeyPrefix)
+	if schemas == nil || schemas.IsEmpty() {
+		return nil
+	}
+	err := plan.CheckValues(io.NewSectionReader(file, 0, math.MaxInt64), schemas)
+	if _, isViolation := errors.AsType[*schema.Violation](err); isViolation {
+		return exitError{status: exitRefused, err: fmt.Errorf("%w; nothing was imported", err)}
+	}
+	return err
 }
 
 // openSeekableInput opens a regular file, or copies a pipe to a temporary one.

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +21,8 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/bulk"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/schema"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 var errFileChanged = errors.New("the file changed after it was validated")
@@ -32,17 +36,26 @@ type Plan struct {
 	// superseded holds the numbers of the lines whose key appears again later.
 	// They are skipped, because concurrent transactions are saved in any order.
 	superseded map[int]bool
+	// KeyPrefix is the longest prefix of all keys.
+	KeyPrefix string
 }
 
 // Validate checks every line, and calls progress with the number checked so far.
 func Validate(ctx context.Context, input io.Reader, progress func(recordCount int)) (Plan, error) {
 	superseded := map[int]bool{}
 	lastLineByKeyHash := map[xxh3.Uint128]int{}
+	var keyPrefix string
 	for lines, err := range jsonl.ReadLines(input) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return Plan{}, err
 		}
 		for _, line := range lines {
+			if len(lastLineByKeyHash) == 0 {
+				keyPrefix = line.Key
+			}
+			for !strings.HasPrefix(line.Key, keyPrefix) {
+				keyPrefix = keyPrefix[:len(keyPrefix)-1]
+			}
 			hash := xxh3.HashString128(line.Key)
 			if earlier, isRepeated := lastLineByKeyHash[hash]; isRepeated {
 				superseded[earlier] = true
@@ -51,7 +64,26 @@ func Validate(ctx context.Context, input io.Reader, progress func(recordCount in
 		}
 		progress(len(lastLineByKeyHash) + len(superseded))
 	}
-	return Plan{RecordCount: len(lastLineByKeyHash), superseded: superseded}, nil
+	return Plan{RecordCount: len(lastLineByKeyHash), superseded: superseded, KeyPrefix: keyPrefix}, nil
+}
+
+// CheckValues returns an error that names the first line of input whose value Write would send, and schemas refuses.
+func (p Plan) CheckValues(input io.Reader, schemas *schema.Set) error {
+	checkLines := func(lines []jsonl.Line) (struct{}, error) {
+		for _, line := range lines {
+			err := schemas.CheckValue([]byte(line.Key), line.Value)
+			if err != nil && !p.superseded[line.Number] {
+				return struct{}{}, fmt.Errorf("line %d: %w", line.Number, err)
+			}
+		}
+		return struct{}{}, nil
+	}
+	for _, err := range syncutil.MapInOrder(jsonl.ReadLines(input), runtime.GOMAXPROCS(0), checkLines) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Write saves the records of input, which must repeat what Validate read. timeout

@@ -115,7 +115,7 @@ func getWriteStatus(response *api.WriteResponse) int {
 	switch response.Code {
 	case api.WriteCode_WRITE_CODE_CONDITION_FAILED:
 		return http.StatusPreconditionFailed
-	case api.WriteCode_WRITE_CODE_INVALID:
+	case api.WriteCode_WRITE_CODE_INVALID, api.WriteCode_WRITE_CODE_SCHEMA_VIOLATED:
 		return http.StatusBadRequest
 	case api.WriteCode_WRITE_CODE_PERMISSION_DENIED:
 		return http.StatusForbidden
