@@ -39,3 +39,16 @@ One core at 2.8 GHz, with the benchmark's policies and a schema that constrains 
 The first guess was that parsing would dominate. It took a quarter; the library's three allocations for each subschema and its exact fractions took most of the rest.
 The scanner checks the common keywords of the compiled schema while it reads tokens. It can only accept: the library decides every other keyword, and every refusal.
 A subschema with a field that the scanner does not list goes to the library, so an upgrade of that cannot open a hole. `TestScannerAcceptsExactlyWhatTheLibraryAccepts` compares the two on random schemas and values.
+
+`tidemark-bench main --records 200000 --loss 0.1 --duration 20s`, alternately without and with `--schema`, on 32 cores of an AMD EPYC. The host took 3.5 cores in the first three runs:
+
+| Run | Schema | p50, p99 over the floor | Permanent replicas' p99 | Cores: writer, node with clients | Stolen cores |
+|---|---|---|---|---|---|
+| 1 | No | 14.6, 35.8 ms | 34.0 | 2.17, 1.05 | 3.5 |
+| 2 | Yes | 11.5, 41.4 | 41.4 | 2.16, 1.12 | 3.5 |
+| 3 | No | 12.8, 52.2 | 44.6 | 2.12, 1.05 | 3.7 |
+| 4 | Yes | 8.4, 23.2 | 17.5 | 2.26, 1.20 | 0.4 |
+| 5 | No | 8.0, 24.0 | 21.8 | 2.26, 1.17 | 0.1 |
+| 6 | Yes | 7.7, 32.3 | 14.9 | 2.24, 1.20 | 0.1 |
+
+No rise shows, but these runs cannot resolve 2 ms in the p99. The library alone was not run in the fleet.
