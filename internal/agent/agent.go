@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// openTimeout is the interval at which an agent that cannot start logs the cause.
-	openTimeout = 30 * time.Second
+	// After firstOpenTimeout, an agent that cannot start logs the cause. Each further attempt has twice as long, so that any copy can finish.
+	firstOpenTimeout = 10 * time.Second
 	// consumerExitTimeout is how long a stopping agent waits for OPAs that are stopped with it.
 	consumerExitTimeout   = time.Second
 	deregistrationTimeout = 5 * time.Second
@@ -129,8 +129,8 @@ func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mir
 		Endpoints: settings.Endpoints, TLS: settings.TLS, Prefixes: settings.Prefixes, AllowStale: settings.AllowStale,
 		MaxMemory: settings.MaxMemory, ClusterID: settings.ClusterID, Agent: &client.AgentOptions{Name: settings.Name, DirectoryID: directoryID},
 	}
-	for {
-		attempt, cancel := context.WithTimeout(ctx, openTimeout)
+	for timeout := firstOpenTimeout; ; timeout *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		mirror, err := client.OpenMirror(attempt, options)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
