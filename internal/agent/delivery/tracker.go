@@ -78,14 +78,16 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 			t.scheduleExpiry(key, expiry)
 			continue
 		}
-		record, err := view.Get(key)
-		if err == nil && record.Version == 0 {
+		switch record, err := view.Get(key); {
+		case err != nil || record.TTL > 0:
+			areAllKnown = areAllKnown && err == nil
+			t.scheduleExpiry(key, now.Add(record.TTL))
+		case record.Version == 0:
 			keys = append(keys, key)
 			delete(t.expiryTimes, key)
-			continue
+		default: // A staleness bound had hidden that the key has no TTL.
+			delete(t.expiryTimes, key)
 		}
-		areAllKnown = areAllKnown && err == nil
-		t.scheduleExpiry(key, now.Add(record.TTL))
 	}
 	return keys, areAllKnown
 }
