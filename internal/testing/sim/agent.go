@@ -49,6 +49,9 @@ func (s *simulation) attachConsumer(m, previous *mirrorProcess) {
 func (c *consumer) deliverState() {
 	s, m := c.sim, c.process
 	state := m.state
+	if m.activatedState != nil && haveSameRecords(m.activatedState, state) { // A key may have been created and deleted in between.
+		c.enforced.Index, c.enforced.Cursor = state.Index, state.Cursor
+	}
 	if c.isActivating || state.GetRefusal(m.getElapsed()) != nil || m.delivered != nil && haveSameRecords(m.delivered, state) && !m.hasSkippedState {
 		m.hasSkippedState = m.hasSkippedState || m.delivered != nil && !haveSameRecords(m.delivered, state)
 		return
@@ -80,7 +83,7 @@ func (c *consumer) activateState(m *mirrorProcess, state *mirror.State) {
 		})
 	} else {
 		s.writeTrace("the consumer of %s activates batch %d", c.name, position.Index)
-		c.enforced, c.prefixes, m.activated = position, m.options.Prefixes, position
+		c.enforced, c.prefixes, m.activated, m.activatedState = position, m.options.Prefixes, position, state
 		c.checkActivation()
 	}
 	m.runStep(func(now time.Duration) {

@@ -36,6 +36,7 @@ type mirrorProcess struct {
 	delivered       *mirror.State
 	hasSkippedState bool
 	activated       mirror.Position
+	activatedState  *mirror.State
 }
 
 // startMirrors lets the first nodes start before the mirrors do.
