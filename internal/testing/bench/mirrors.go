@@ -56,6 +56,8 @@ type mirrorWorker struct {
 // mirrorFleet holds the mirrors of a run. It has no worker if the run has no mirrors.
 type mirrorFleet struct {
 	run *Run
+	// hasAgents makes every mirror an agent.
+	hasAgents bool
 	// firstIndex is the number of the first mirror, which selects its name and its own service.
 	firstIndex int
 	workers    []*mirrorWorker
@@ -170,6 +172,7 @@ func (f *mirrorFleet) startWorker(ctx context.Context, mirrors []plannedMirror) 
 	for offset, mirror := range mirrors {
 		index := len(f.workers)*maxWorkerMirrorCount + offset
 		subscriber := mirrorload.Subscriber{Name: fmt.Sprint("mirror-", f.firstIndex+index), Address: mirror.gateway.Address, StartDelay: time.Duration(index) * mirrorStartInterval}
+		subscriber.IsAgent = f.hasAgents
 		for _, service := range mirror.services {
 			subscriber.Prefixes = append(subscriber.Prefixes, f.run.GetServicePrefix(service))
 		}

@@ -48,6 +48,7 @@ func listMirrorScenarios() []Scenario {
 	}
 	return []Scenario{
 		newScenario("mirrors-kill", "T21: ten writes a second wait for their --mirrors, while 1% more mirrors are killed", func() mirrorEvent { return mirrorKill{} }),
+		newScenario("mirrors-as-agents", "the same, where each of the --mirrors is an agent that activates each state at once", func() mirrorEvent { return agentLoad{} }),
 		newScenario("mirrors-replica-kill", "T22, T16: the same, while one of the three replicas of their region is killed", func() mirrorEvent { return new(replicaKill) }),
 		newScenario("mirrors-surge", "T22: the same, while as many more mirrors start at 1,000 a second", func() mirrorEvent { return mirrorSurge{} }),
 		newScenario("mirrors-writer-kill", "the same, while the writer is killed", func() mirrorEvent { return writerFault{Kill} }),
@@ -64,6 +65,14 @@ func (mirrorKill) prepareCluster(ctx context.Context, run *mirrorEventRun) error
 func (mirrorKill) triggerEvent(_ context.Context, run *mirrorEventRun) error {
 	run.killed.stopWorkers()
 	return nil
+}
+
+// agentLoad kills only mirrors that are no agents.
+type agentLoad struct{ mirrorKill }
+
+func (a agentLoad) prepareCluster(ctx context.Context, run *mirrorEventRun) error {
+	run.permanent.hasAgents = true
+	return a.mirrorKill.prepareCluster(ctx, run)
 }
 
 type mirrorSurge struct{}

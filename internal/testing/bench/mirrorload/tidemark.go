@@ -13,7 +13,11 @@ import (
 func subscribeMirror(ctx context.Context, subscriber Subscriber, tlsConfig *tls.Config, followers *errgroup.Group) ([]*recorder, error) {
 	startCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	mirror, err := client.OpenMirror(startCtx, client.MirrorOptions{Endpoints: []string{subscriber.Address}, TLS: tlsConfig, Prefixes: subscriber.Prefixes})
+	options := client.MirrorOptions{Endpoints: []string{subscriber.Address}, TLS: tlsConfig, Prefixes: subscriber.Prefixes}
+	if subscriber.IsAgent {
+		options.Agent = &client.AgentOptions{Name: subscriber.Name}
+	}
+	mirror, err := client.OpenMirror(startCtx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +29,25 @@ func subscribeMirror(ctx context.Context, subscriber Subscriber, tlsConfig *tls.
 		defer mirror.Close()
 		return followMirror(ctx, mirror, track)
 	})
+	if subscriber.IsAgent {
+		go activateStates(ctx, mirror)
+	}
 	return []*recorder{track}, nil
+}
+
+// activateStates returns when ctx ends or mirror is closed.
+func activateStates(ctx context.Context, mirror *client.Mirror) {
+	var previous client.View
+	for {
+		view, err := mirror.WaitForChange(ctx, previous)
+		if err != nil {
+			return
+		}
+		if previous.Cursor == 0 || len(view.ListChanges(previous)) > 0 {
+			mirror.ReportActivation(client.Activation{Position: view.GetPosition()})
+		}
+		previous = view
+	}
 }
 
 // followMirror reads each changed key from the mirror, so that the digest covers what a get returns.

@@ -36,6 +36,7 @@ type Subscriber struct {
 	Prefixes      []string
 	// StartDelay spreads the starts.
 	StartDelay time.Duration
+	IsAgent    bool
 }
 
 // Task is the input of a worker.
