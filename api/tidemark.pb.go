@@ -1766,8 +1766,6 @@ type FleetOptions struct {
 	// Otherwise an expired node makes the confirmation fail, without waiting for that node.
 	// The same holds for an expired agent that holds one of the keys.
 	AcceptExpired *bool `protobuf:"varint,3,opt,name=accept_expired,json=acceptExpired,proto3,oneof" json:"accept_expired,omitempty"`
-	// No agent counts. That suits a change of permissions, which the consumers of an agent do not enforce.
-	IgnoreAgents  bool `protobuf:"varint,4,opt,name=ignore_agents,json=ignoreAgents,proto3" json:"ignore_agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1823,13 +1821,6 @@ func (x *FleetOptions) GetAcceptExpired() bool {
 	return false
 }
 
-func (x *FleetOptions) GetIgnoreAgents() bool {
-	if x != nil {
-		return x.IgnoreAgents
-	}
-	return false
-}
-
 type WaitFleetRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cursor  uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1841,8 +1832,10 @@ type WaitFleetRequest struct {
 	CursorOnly bool `protobuf:"varint,4,opt,name=cursor_only,json=cursorOnly,proto3" json:"cursor_only,omitempty"`
 	// If either is not empty, only the mirrors and agents that hold one of these keys, or a key with one of these prefixes, count.
 	// Every node counts in any case. Together they have at most 10,000 elements.
-	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
-	Prefixes      [][]byte `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Keys     [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Prefixes [][]byte `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// No agent counts. That suits a change of permissions, which the consumers of an agent do not enforce.
+	IgnoreAgents  bool `protobuf:"varint,7,opt,name=ignore_agents,json=ignoreAgents,proto3" json:"ignore_agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1910,13 @@ func (x *WaitFleetRequest) GetPrefixes() [][]byte {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *WaitFleetRequest) GetIgnoreAgents() bool {
+	if x != nil {
+		return x.IgnoreAgents
+	}
+	return false
 }
 
 type FleetConfirmation struct {
@@ -5530,14 +5530,13 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12retry_after_cursor\x18\x04 \x01(\x04R\x10retryAfterCursor\x128\n" +
 	"\n" +
 	"wait_fleet\x18\x05 \x01(\v2\x19.tidemark.v1.FleetOptionsR\twaitFleet\x12.\n" +
-	"\x13first_attempt_epoch\x18\x06 \x01(\x04R\x11firstAttemptEpoch\"\xab\x01\n" +
+	"\x13first_attempt_epoch\x18\x06 \x01(\x04R\x11firstAttemptEpoch\"\x86\x01\n" +
 	"\fFleetOptions\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12*\n" +
-	"\x0eaccept_expired\x18\x03 \x01(\bH\x00R\racceptExpired\x88\x01\x01\x12#\n" +
-	"\rignore_agents\x18\x04 \x01(\bR\fignoreAgentsB\x11\n" +
-	"\x0f_accept_expired\"\xcf\x01\n" +
+	"\x0eaccept_expired\x18\x03 \x01(\bH\x00R\racceptExpired\x88\x01\x01B\x11\n" +
+	"\x0f_accept_expired\"\xf4\x01\n" +
 	"\x10WaitFleetRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.tidemark.v1.FleetOptionsR\aoptions\x12\x1d\n" +
@@ -5546,7 +5545,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\vcursor_only\x18\x04 \x01(\bR\n" +
 	"cursorOnly\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\fR\bprefixes\"\xcb\x03\n" +
+	"\bprefixes\x18\x06 \x03(\fR\bprefixes\x12#\n" +
+	"\rignore_agents\x18\a \x01(\bR\fignoreAgents\"\xcb\x03\n" +
 	"\x11FleetConfirmation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12'\n" +

@@ -1325,16 +1325,6 @@ func (m *FleetOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IgnoreAgents {
-		i--
-		if m.IgnoreAgents {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.AcceptExpired != nil {
 		i--
 		if *m.AcceptExpired {
@@ -1391,6 +1381,16 @@ func (m *WaitFleetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoreAgents {
+		i--
+		if m.IgnoreAgents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Prefixes) > 0 {
 		for iNdEx := len(m.Prefixes) - 1; iNdEx >= 0; iNdEx-- {
@@ -5003,9 +5003,6 @@ func (m *FleetOptions) SizeVT() (n int) {
 	if m.AcceptExpired != nil {
 		n += 2
 	}
-	if m.IgnoreAgents {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5041,6 +5038,9 @@ func (m *WaitFleetRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IgnoreAgents {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9614,26 +9614,6 @@ func (m *FleetOptions) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AcceptExpired = &b
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IgnoreAgents", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IgnoreAgents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9856,6 +9836,26 @@ func (m *WaitFleetRequest) UnmarshalVT(dAtA []byte) error {
 			m.Prefixes = append(m.Prefixes, make([]byte, postIndex-iNdEx))
 			copy(m.Prefixes[len(m.Prefixes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoreAgents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoreAgents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,7 +46,7 @@ type Options struct {
 	// state. Set it only if you read Confirmation.ExpiredCount. By default such a confirmation fails with ErrUnconfirmed.
 	// The same holds for expired agents.
 	AcceptExpired bool
-	// IgnoreAgents leaves all agents out of confirmations. That suits a change of permissions, which their consumers do not enforce.
+	// IgnoreAgents leaves all agents out of WaitFleet and WaitFleetForPrefixes. That suits a change of permissions, which their consumers do not enforce.
 	IgnoreAgents bool
 }
 

@@ -62,7 +62,7 @@ func (c *Client) WaitFleet(ctx context.Context, cursor uint64, regions ...string
 
 // WaitFleetForPrefixes is WaitFleet, but covers only the mirrors' and agents' keys with one of prefixes, if there is any. Every node counts in any case.
 func (c *Client) WaitFleetForPrefixes(ctx context.Context, cursor uint64, prefixes []string, regions ...string) (Confirmation, error) {
-	request := &api.WaitFleetRequest{Cursor: cursor, Options: c.newFleetOptions(regions)}
+	request := &api.WaitFleetRequest{Cursor: cursor, Options: c.newFleetOptions(regions), IgnoreAgents: c.options.IgnoreAgents}
 	for _, prefix := range prefixes {
 		request.Prefixes = append(request.Prefixes, []byte(prefix))
 	}
@@ -70,7 +70,7 @@ func (c *Client) WaitFleetForPrefixes(ctx context.Context, cursor uint64, prefix
 }
 
 func (c *Client) newFleetOptions(regions []string) *api.FleetOptions {
-	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(c.options.AcceptExpired), IgnoreAgents: c.options.IgnoreAgents}
+	return &api.FleetOptions{Regions: slices.Clone(regions), AcceptExpired: new(c.options.AcceptExpired)}
 }
 
 // TransactAndWaitFleet is Transact followed by WaitFleet, but is faster by one commit latency.
@@ -106,7 +106,7 @@ func (c *Client) waitFleet(ctx context.Context, request *api.WaitFleetRequest) (
 		// Behind a TCP load balancer, only writeConnection reaches the node that took the write.
 		response, err := s.writeConnection.stub.WaitFleet(ctx, &api.WaitFleetRequest{
 			Cursor: request.Cursor, Options: request.Options, CursorOnly: request.CursorOnly, ClusterId: s.clusterID,
-			Keys: request.Keys, Prefixes: request.Prefixes,
+			Keys: request.Keys, Prefixes: request.Prefixes, IgnoreAgents: request.IgnoreAgents,
 		}, rpc.KeepSilentCall{})
 		s.recordIfUnavailable(err, passBarrier)
 		return response, err

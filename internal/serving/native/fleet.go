@@ -19,6 +19,7 @@ func (s *Server) WaitFleet(ctx context.Context, request *api.WaitFleetRequest) (
 	}
 	result, err := s.service.WaitFleet(ctx, service.FleetRequest{
 		FleetOptions: convertFleetOptions(request.Options), ClusterID: request.ClusterId, Cursor: request.Cursor, IsCursorOnly: request.CursorOnly, Keys: keys,
+		IgnoresAgents: request.IgnoreAgents,
 	})
 	if err != nil {
 		return nil, server.ConvertReadError(err)
@@ -49,9 +50,7 @@ func convertFleetKeys(request *api.WaitFleetRequest) (ranges []kv.Range, _ error
 }
 
 func convertFleetOptions(options *api.FleetOptions) service.FleetOptions {
-	return service.FleetOptions{
-		Regions: options.GetRegions(), Timeout: convertMilliseconds(options.GetTimeoutMs()), AcceptsExpired: options.GetAcceptExpired(), IgnoresAgents: options.GetIgnoreAgents(),
-	}
+	return service.FleetOptions{Regions: options.GetRegions(), Timeout: convertMilliseconds(options.GetTimeoutMs()), AcceptsExpired: options.GetAcceptExpired()}
 }
 
 func convertConfirmation(cursor uint64, result roster.Result) *api.FleetConfirmation {

@@ -33,8 +33,8 @@ type FleetOptions struct {
 	Regions []string
 	// Timeout, if not 0, ends the wait before the caller's deadline does.
 	Timeout time.Duration
-	// AcceptsExpired and IgnoresAgents are as in roster.Target.
-	AcceptsExpired, IgnoresAgents bool
+	// AcceptsExpired is as in roster.Target.
+	AcceptsExpired bool
 }
 
 // FleetRequest asks for a confirmation.
@@ -47,6 +47,8 @@ type FleetRequest struct {
 	IsCursorOnly bool
 	// Keys, if not empty, selects the mirrors and agents that count: those that hold a key in one of the ranges.
 	Keys []kv.Range
+	// IgnoresAgents is as in roster.Target.
+	IgnoresAgents bool
 }
 
 // WaitFleet waits until no node can answer a read from before request.Cursor (I13).
