@@ -95,3 +95,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [What the redesign deleted](simplification.md)
 - [A region that returns](staged-index.md)
 - [The full data set on separate machines](full-size-machines.md)
+- [The agent's outputs: OPA, files and local reads](agent-outputs.md)
+- [Apply and revert](apply-and-revert.md)
+- [What an edit costs a node](patched-values.md)
+- [Schemas for prefixes](schemas.md)

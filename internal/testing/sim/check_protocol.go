@@ -138,7 +138,7 @@ func (s *simulation) checkRecovered(p *process, recovered consensus.Recovered) {
 	state, head := recovered.State, p.store.GetHead()
 	hasLostState := state.Epoch < p.durableState.Epoch ||
 		state.Epoch == p.durableState.Epoch && !p.durableState.Vote.IsZero() && state.Vote != p.durableState.Vote
-	if !p.mayLackData() && (state.LostData && !state.Retired || hasLostState || head.Index < recovered.Base.Index) {
+	if !p.mayLackData() && (state.LostData && !state.Retired && !p.hasMarkedRevertedDisk() || hasLostState || head.Index < recovered.Base.Index) {
 		s.reportViolation("I6: %s recovers %+v after %+v, with its store at %v and its log after %v", p.name, state, p.durableState, head.Position, recovered.Base)
 	}
 	s.recordDurableState(p, state)
@@ -271,3 +271,8 @@ func (s *simulation) checkReport(p *process, report *consensus.Report) {
 
 // minBatchCharge is the least number of bytes that a batch counts for in consensus.Limits.
 const minBatchCharge = 4 << 10
+
+// hasMarkedRevertedDisk reports whether a reverted voter has itself marked its disk as having lost data.
+func (p *process) hasMarkedRevertedDisk() bool {
+	return p.machine == p.sim.reverts.victim && p.durableState.LostData
+}

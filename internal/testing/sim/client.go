@@ -204,7 +204,7 @@ func (p *process) checkResult(r *request, result forward.Result) {
 	s, decision := p.sim, r.decision
 	isApplied := decision != nil && decision.Outcome == batch.OutcomeApplied
 	isConditionFailed := decision != nil && decision.Outcome == batch.OutcomeConditionFailed
-	r.isAnswered = result.Outcome != forward.Unknown
+	r.isAnswered = r.isAnswered || result.Outcome != forward.Unknown // A reverted node can end an answered call again.
 	switch {
 	case result.Outcome == forward.Unknown:
 		s.countPath(pathOutcomeUnknown)
