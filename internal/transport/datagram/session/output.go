@@ -2,17 +2,30 @@ package session
 
 import "time"
 
-// A repair that is due within maxRepairAdvance leaves with the data, which saves a wake-up on both nodes.
-const maxRepairAdvance = 750 * time.Microsecond
+const (
+	// A repair that is due within maxRepairAdvance leaves with the data, which saves a wake-up on both nodes.
+	maxRepairAdvance = 750 * time.Microsecond
+	// After maxTailLength segments the repair is cheap enough to be advanced by maxLongTailAdvance. So each batch
+	// of a busy journal ends with one, unless the path is congested.
+	maxTailLength      = 8
+	maxLongTailAdvance = 4 * time.Millisecond
+)
 
 // repairSchedule decides when to send repairs.
 type repairSchedule struct {
 	// credit grows by the path's parity ratio with each segment. A repair is due at 1.
 	credit float64
-	// isTailUncovered is true if no repair has followed the last segment. One is then due at tailTime,
+	// tailLength counts the segments that no repair has followed. One is due for them at tailTime,
 	// which is the path's interval after the previous repair, so that frequent small writes share their repairs.
-	isTailUncovered bool
-	tailTime        time.Duration
+	tailLength int
+	tailTime   time.Duration
+}
+
+func (r *repairSchedule) addSegment(now time.Duration) {
+	r.tailLength++
+	if r.tailTime < now+maxRepairAdvance || r.tailLength >= maxTailLength && r.tailTime <= now+maxLongTailAdvance {
+		r.tailTime = now
+	}
 }
 
 // GetDeadline returns the time at which AppendDatagram must be called again, or Never.
@@ -64,7 +77,7 @@ func (s *Session) getStreamDeadline() time.Duration {
 		return Never
 	case hasSegment || s.isRepairEarned():
 		return s.paceTime
-	case s.repairs.isTailUncovered && s.sender.hasUnacknowledged():
+	case s.repairs.tailLength > 0 && s.sender.hasUnacknowledged():
 		return max(s.paceTime, s.repairs.tailTime)
 	}
 	return Never
@@ -95,10 +108,8 @@ func (s *Session) appendStreamPacket(buffer []byte, number uint64, now time.Dura
 		ratio, _ := s.path.GetParity(s.options.Class, now)
 		s.repairs.credit += ratio
 	}
-	sent.number, s.repairs.isTailUncovered = number, true
-	if s.repairs.tailTime < now+maxRepairAdvance {
-		s.repairs.tailTime = now
-	}
+	sent.number = number
+	s.repairs.addSegment(now)
 	return s.sender.appendSegment(buffer, sequence)
 }
 
