@@ -3,6 +3,8 @@ package session
 import (
 	"sort"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/transport/datagram/congestion"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	ackPacketCount = 32
 	// ackRepeatCount acks follow the last datagram, because the sender takes silence for blocked UDP.
 	ackRepeatCount = 3
+	// A control session's repeats are further apart, so that the ack of a voter's next report replaces them. The last one precedes silenceTimeout.
+	controlAckRepeatInterval = 40 * time.Millisecond
 
 	// The reordering window grows by half, and by reorderStep, with each ack that a datagram has arrived too late for.
 	reorderStep      = time.Millisecond
@@ -37,6 +41,14 @@ type arrivalLog struct {
 	// pendingAckCount acks remain to be sent, the first at ackTime.
 	pendingAckCount int
 	ackTime         time.Duration
+	repeatInterval  time.Duration
+}
+
+func newArrivalLog(class congestion.Class) arrivalLog {
+	if class == congestion.Control {
+		return arrivalLog{repeatInterval: controlAckRepeatInterval}
+	}
+	return arrivalLog{repeatInterval: ackInterval}
 }
 
 type arrival struct {
@@ -68,7 +80,7 @@ func (l *arrivalLog) recordDatagram(number uint64, size int, isProbe bool, now t
 	}
 	if isProbe || l.unreportedCount >= ackPacketCount {
 		l.ackTime = now
-	} else if l.pendingAckCount == 0 {
+	} else if l.pendingAckCount == 0 || l.ackTime > now+ackInterval {
 		l.ackTime = now + ackInterval
 	}
 	l.pendingAckCount = ackRepeatCount
@@ -98,9 +110,9 @@ func (l *arrivalLog) takeAck(now time.Duration) ack {
 	}
 	l.reportArrivals(now - l.reorderWindow)
 	a := ack{largestNumber: l.reported.number, delay: now - l.reported.time, packetCount: l.reported.packetCount, largestSize: uint64(l.largestSize)}
-	if len(l.pending) == 0 {
-		l.pendingAckCount--
-	}
 	l.ackTime, l.largestSize, l.unreportedCount, l.hasLateArrival = now+ackInterval, 0, 0, false
+	if len(l.pending) == 0 {
+		l.pendingAckCount, l.ackTime = l.pendingAckCount-1, now+l.repeatInterval
+	}
 	return a
 }

@@ -70,6 +70,7 @@ func New(options Options) *Session {
 		options:  options,
 		sender:   sender{limit: handshakeWindowLength},
 		carrier:  carrier{resendTime: Never},
+		arrivals: newArrivalLog(options.Class),
 		receiver: receiver{limit: handshakeWindowLength, counters: options.Counters},
 	}
 }
