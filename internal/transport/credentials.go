@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -87,6 +88,29 @@ func (a acceptingCredentials) ServerHandshake(stream net.Conn) (_ net.Conn, _ cr
 		}
 	}
 	return secureConnection(stream, a.TransportCredentials.ServerHandshake)
+}
+
+// bypassCredentials puts the layer of package bypass between TLS and gRPC.
+type bypassCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (d bypassCredentials) Clone() credentials.TransportCredentials { return d }
+
+func (d bypassCredentials) ClientHandshake(ctx context.Context, authority string, stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := d.TransportCredentials.ClientHandshake(ctx, authority, stream)
+	if err != nil {
+		return nil, nil, err
+	}
+	return bypass.NewClientConn(secured), info, nil
+}
+
+func (d bypassCredentials) ServerHandshake(stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := d.TransportCredentials.ServerHandshake(stream)
+	if err != nil {
+		return nil, nil, err
+	}
+	return bypass.NewServerConn(secured), info, nil
 }
 
 // secureConnection runs handshake on connection, and gives its secret to a datagram session. It closes connection on failure.

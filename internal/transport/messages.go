@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 )
 
@@ -15,7 +16,7 @@ const messagesMetadataKey = "tidemark-messages"
 
 func getSession(ctx context.Context) *datagram.Conn {
 	remote, _ := peer.FromContext(ctx)
-	return datagram.GetConn(remote.Addr)
+	return datagram.GetConn(bypass.UnwrapAddress(remote.Addr))
 }
 
 // AcceptMessages lets the client of stream, which has passed the server's checks, also send single datagrams to handler; see

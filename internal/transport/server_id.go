@@ -18,7 +18,12 @@ const (
 
 // SendServerID tells the client of stream which server it has reached.
 func SendServerID(stream grpc.ServerStream, serverID string) {
-	_ = stream.SendHeader(metadata.Pairs(serverIDMetadataKey, serverID)) // The next receive reports a broken stream.
+	_ = stream.SendHeader(NewServerIDHeader(serverID)) // The next receive reports a broken stream.
+}
+
+// NewServerIDHeader returns the header that SendServerID sends.
+func NewServerIDHeader(serverID string) metadata.MD {
+	return metadata.Pairs(serverIDMetadataKey, serverID)
 }
 
 // DetectWrongServer returns true after RedialDelay if stream has reached an unexpected server, as through an outdated DNS record.

@@ -34,5 +34,5 @@ func (n Network) ConnectTarget(target Target, options ...grpc.DialOption) (*grpc
 	if n.Endpoint != nil && target.Region != "" && (target.Region != n.Region || target.SendsMessages) {
 		security = dialingCredentials{security, n, target}
 	}
-	return n.Connect(target.Address, append(options, grpc.WithTransportCredentials(security))...)
+	return n.Connect(target.Address, append(options, grpc.WithTransportCredentials(bypassCredentials{security}))...)
 }

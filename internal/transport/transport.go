@@ -11,12 +11,13 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-// maxResponseSize admits the largest batch, and the header of a snapshot whose grants and audit trail are at their limits.
-const maxResponseSize = batch.MaxSize + 48<<20
+// MaxResponseSize admits the largest batch, and the header of a snapshot whose grants and audit trail are at their limits.
+const MaxResponseSize = batch.MaxSize + 48<<20
 
 // Dialer opens TCP connections. *net.Dialer implements it, and the fault layer wraps it.
 type Dialer interface {
@@ -41,7 +42,7 @@ type Network struct {
 // first use and reopens after a failure. The caller closes it.
 func (n Network) Connect(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	defaults := []grpc.DialOption{grpc.WithTransportCredentials(n.newCredentials()), rpc.WithConnectTimeout(n.ConnectTimeout)}
-	return rpc.NewClient(address, n.Dialer.DialContext, maxResponseSize, append(defaults, options...)...)
+	return rpc.NewClient(address, n.Dialer.DialContext, MaxResponseSize, append(defaults, options...)...)
 }
 
 func (n Network) newCredentials() credentials.TransportCredentials {
@@ -53,7 +54,7 @@ func (n Network) newCredentials() credentials.TransportCredentials {
 
 // NewServer returns a gRPC server with the settings that match Connect. tlsConfig is nil for plaintext.
 func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server {
-	return rpc.NewServer(append([]grpc.ServerOption{grpc.Creds(NewCredentials(tlsConfig))}, options...)...)
+	return rpc.NewServer(append([]grpc.ServerOption{grpc.Creds(bypassCredentials{NewCredentials(tlsConfig)}), grpc.ChainStreamInterceptor(bypass.SendResponses)}, options...)...)
 }
 
 // NewCredentials returns plaintext credentials if tlsConfig is nil.

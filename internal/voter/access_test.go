@@ -28,6 +28,7 @@ type epochCollector struct {
 }
 
 func (c epochCollector) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
+	transport.SendServerID(stream, "b")
 	for {
 		message, err := stream.Recv()
 		if err != nil {

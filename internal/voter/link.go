@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/eventloop"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/datagram"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
@@ -171,7 +172,10 @@ func (s *linkSet) runConnection(
 			dialTime = time.Now()
 		}
 		streamCtx, cancel := context.WithCancel(ctx)
+		current := connection
+		cancelClose := context.AfterFunc(ctx, func() { current.Close() }) // Nothing else interrupts a send that bypasses gRPC.
 		err := runStream(streamCtx, peerpb.NewConsensusClient(connection))
+		cancelClose()
 		cancel()
 		if retired, isRetired := errors.AsType[retiredDiskError](err); isRetired {
 			s.reportRetiredDisk(retired.disk)
@@ -262,6 +266,7 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 		return err
 	}
 	ctx, server := l.watchStream(ctx, stream), auth.GetServer(stream.Context())
+	send := bypass.WaitForRequestSender(stream)
 	for {
 		select {
 		case <-ctx.Done():
@@ -272,7 +277,7 @@ func (l *link) sendAppends(ctx context.Context, client peerpb.ConsensusClient) e
 		case message := <-l.appends:
 			// Any voter certificate passes the handshake, but a batch is only for the voter that has reported this address.
 			if checkVoterName(l.permissions, server, message.recipientName) == nil && l.permissions.CheckConsensusPeer(server) == nil {
-				err = sendInParts(stream, message.Epoch, message.IsSaved, l.deltaSender.PackBatch(message.Append))
+				err = sendInParts(send, message.Epoch, message.IsSaved, l.deltaSender.PackBatch(message.Append))
 			}
 			l.queuedSize.Add(-int64(message.Batch.GetSize()))
 			if err != nil {

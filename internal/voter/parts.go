@@ -3,6 +3,9 @@ package voter
 import (
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -11,35 +14,41 @@ import (
 // On a link of 1 Mbit/s or more, each arrives before the writer takes the batch as lost.
 const maxPartSize = 64 << 10
 
-func sendInParts(stream peerpb.Consensus_SendBatchesClient, epoch uint64, isSaved bool, packed []byte) error {
+func sendInParts(send func(message any) error, epoch uint64, isSaved bool, packed []byte) error {
 	for part := range slices.Chunk(packed, maxPartSize) {
-		if err := stream.Send(&peerpb.VoterAppend{Epoch: epoch, IsSaved: isSaved, Batch: part}); err != nil {
+		if err := send(&peerpb.VoterAppend{Epoch: epoch, IsSaved: isSaved, Batch: part}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// partJoiner receives whole batches from sendInParts.
+// partJoiner restores the batches of sendInParts.
 type partJoiner struct {
-	peerpb.Consensus_SendBatchesServer
 	// observePart receives the batch's index for each part but the last.
-	observePart func(index uint64)
+	observePart  func(index uint64)
+	receiveBatch func(*peerpb.VoterAppend) error
+	// joined holds the parts so far of a batch of size bytes. It is nil between two batches.
+	joined *peerpb.VoterAppend
+	size   int
 }
 
-func (j partJoiner) Recv() (*peerpb.VoterAppend, error) {
-	message, err := j.Consensus_SendBatchesServer.Recv()
-	if err != nil {
-		return nil, err
+// receivePart implements bypass.Handler.
+func (j *partJoiner) receivePart(encoding []byte) error {
+	part := new(peerpb.VoterAppend)
+	if err := part.UnmarshalOwned(encoding); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	size, _ := batch.ReadSize(message.Batch) // An invalid size is 0 here, and decodeAppend reports it.
-	for len(message.Batch) < size {
+	if j.joined == nil {
+		j.size, _ = batch.ReadSize(part.Batch) // An invalid size is 0 here, and decodeAppend reports it.
+		j.joined = &peerpb.VoterAppend{Epoch: part.Epoch, IsSaved: part.IsSaved, Batch: make([]byte, 0, j.size)}
+	}
+	message := j.joined
+	message.Batch = append(message.Batch, part.Batch...)
+	if len(message.Batch) < j.size {
 		j.observePart(batch.ReadIndex(message.Batch))
-		next, err := j.Consensus_SendBatchesServer.Recv()
-		if err != nil {
-			return nil, err
-		}
-		message.Batch = append(slices.Grow(message.Batch, size-len(message.Batch)), next.Batch...)
+		return nil
 	}
-	return message, nil
+	j.joined = nil
+	return j.receiveBatch(message)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
@@ -26,13 +27,11 @@ type appendCollector struct {
 
 func (c appendCollector) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
 	defer close(c.appends)
-	for {
-		message, err := partJoiner{stream, c.partIndex.Store}.Recv()
-		if err != nil {
-			return err
-		}
+	joiner := partJoiner{observePart: c.partIndex.Store, receiveBatch: func(message *peerpb.VoterAppend) error {
 		c.appends <- message
-	}
+		return nil
+	}}
+	return bypass.ReceiveRequests(stream, nil, joiner.receivePart)
 }
 
 func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
@@ -42,7 +41,7 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	peerpb.RegisterConsensusServer(server, collector)
 	go func() { _ = server.Serve(listener) }() // A failure shows as a failed stream.
 	defer server.Stop()
-	connection, err := transport.Network{Dialer: new(net.Dialer)}.Connect(listener.Addr().String())
+	connection, err := transport.Network{Dialer: new(net.Dialer)}.ConnectTarget(transport.Target{Address: listener.Addr().String()})
 	require.NoError(t, err)
 	defer connection.Close()
 	stream, err := peerpb.NewConsensusClient(connection).SendBatches(t.Context())
@@ -52,9 +51,9 @@ func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {
 	for i := range 2 * rpc.MaxRequestSize / kv.MaxValueSize {
 		writes = append(writes, batchtest.Write{Key: fmt.Sprint(i), Value: bytes.Repeat([]byte{byte(i)}, kv.MaxValueSize)})
 	}
-	journal := batchtest.NewJournal()
+	journal, send := batchtest.NewJournal(), bypass.WaitForRequestSender(stream)
 	for _, sent := range []batch.Batch{journal.BuildBatch(writes...), journal.BuildBatch()} {
-		require.NoError(t, sendInParts(stream, 1, false, sent.GetBytes()))
+		require.NoError(t, sendInParts(send, 1, false, sent.GetBytes()))
 		require.True(t, bytes.Equal(sent.GetBytes(), (<-collector.appends).GetBatch()))
 		require.EqualValues(t, 1, collector.partIndex.Load(), "only batch 1 has several parts")
 	}

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -19,6 +18,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
@@ -42,17 +42,35 @@ func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) 
 		return err
 	}
 	transport.AcceptMessages(stream, &reportSource{voter: v, senderName: senderName, decode: v.newReportDecoder(ctx)})
-	return receiveMessages(v, stream, v.newReportDecoder(ctx))
+	return v.serveConsensusStream(ctx, func() error {
+		transport.SendServerID(stream, v.options.Config.Name)
+		for decode := v.newReportDecoder(ctx); ; {
+			report, err := stream.Recv()
+			if err == nil {
+				err = v.receiveMessage(decode(report))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
 }
 
+// SendBatches decodes each batch and runs its cycle on the goroutine that reads the connection.
 func (s consensusServer) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
-	observePart := func(index uint64) { s.voter.runCycle(func(core *Core) { core.ObservePart(index) }) }
-	return receiveMessages(s.voter, partJoiner{stream, observePart}, s.voter.newAppendDecoder(stream.Context()))
+	v, decode := s.voter, s.voter.newAppendDecoder(stream.Context())
+	joiner := partJoiner{
+		observePart:  func(index uint64) { v.runCycle(func(core *Core) { core.ObservePart(index) }) },
+		receiveBatch: func(message *peerpb.VoterAppend) error { return v.receiveMessage(decode(message)) },
+	}
+	return v.serveConsensusStream(stream.Context(), func() error {
+		return bypass.ReceiveRequests(stream, transport.NewServerIDHeader(v.options.Config.Name), joiner.receivePart)
+	})
 }
 
-// receiveMessages decodes outside the voter's lock, which includes the checksum of each batch.
-func receiveMessages[T any](v *Voter, stream grpc.ClientStreamingServer[T, peerpb.StreamEnd], decode func(*T) (consensus.Message, error)) error {
-	sender, err := v.identifySender(stream.Context())
+// serveConsensusStream counts the stream of ctx among those of its sender while receiveMessages runs.
+func (v *Voter) serveConsensusStream(ctx context.Context, receiveMessages func() error) error {
+	sender, err := v.identifySender(ctx)
 	if err != nil {
 		return err
 	}
@@ -66,24 +84,22 @@ func receiveMessages[T any](v *Voter, stream grpc.ClientStreamingServer[T, peerp
 			core.Disconnect(sender)
 		}
 	})
-	transport.SendServerID(stream, v.options.Config.Name)
-	for {
-		encoded, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		message, err := decode(encoded)
-		switch {
-		case errors.Is(err, errDropped):
-			continue
-		case errors.Is(err, errRevokedAndRetired):
-			return err
-		case err != nil:
-			return v.convertDecodeError(err)
-		}
-		if !v.runCycle(func(core *Core) { core.Receive(message) }) {
-			return ErrNotRunning
-		}
+	return receiveMessages()
+}
+
+// receiveMessage takes the results of a decoder, which runs outside the voter's lock. An error ends the stream.
+func (v *Voter) receiveMessage(message consensus.Message, decodeErr error) error {
+	switch {
+	case errors.Is(decodeErr, errDropped):
+		return nil
+	case errors.Is(decodeErr, errRevokedAndRetired):
+		return decodeErr
+	case decodeErr != nil:
+		return v.convertDecodeError(decodeErr)
+	case !v.runCycle(func(core *Core) { core.Receive(message) }):
+		return ErrNotRunning
+	default:
+		return nil
 	}
 }
 

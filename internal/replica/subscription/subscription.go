@@ -11,8 +11,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
-	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
 const (
@@ -42,7 +42,7 @@ func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup 
 	f.group.Go(func() {
 		defer cancel()
 		err := f.Pool.UseTargetWithProgress(source, &f.Progress, func(connection *grpc.ClientConn) error {
-			return receiveAcrossEncodings(ctx, peerpb.NewReplicationClient(connection), receive)
+			return receiveAcrossEncodings(ctx, connection, receive)
 		})
 		if ctx.Err() == nil {
 			onFailure(err)
@@ -55,10 +55,10 @@ func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup 
 var errEncodingChanged = errors.New("the subscriber needs another encoding")
 
 // receiveAcrossEncodings opens a new stream whenever receive returns errEncodingChanged.
-func receiveAcrossEncodings(ctx context.Context, client peerpb.ReplicationClient, receive func(context.Context, peerpb.ReplicationClient) error) error {
+func receiveAcrossEncodings(ctx context.Context, connection *grpc.ClientConn, receive func(context.Context, *grpc.ClientConn) error) error {
 	for {
 		streamCtx, cancel := context.WithCancel(ctx)
-		err := receive(streamCtx, client)
+		err := receive(streamCtx, connection)
 		cancel()
 		if !errors.Is(err, errEncodingChanged) {
 			return err
@@ -72,16 +72,13 @@ func (s *Subscription) Cancel() { s.cancel() }
 // GetReceivedIndex returns the newest batch that has arrived on this stream, first or not, or 0.
 func (s *Subscription) GetReceivedIndex() uint64 { return s.receivedIndex.Load() }
 
-func (s *Subscription) receivePushes(ctx context.Context, client peerpb.ReplicationClient) error {
+// receivePushes applies the batches on the goroutine that reads connection.
+func (s *Subscription) receivePushes(ctx context.Context, connection *grpc.ClientConn) error {
 	afterIndex, acceptsDeltas := s.feed.Store.GetHead().Index, s.feed.acceptsDeltas()
-	stream, err := client.Subscribe(ctx, &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1, AcceptsDeltas: acceptsDeltas})
-	if err != nil {
-		return err
-	}
-	var buffer []byte
-	for {
-		group := &peerpb.BatchGroup{}
-		if err := rpc.ReceiveInto(&buffer, stream, group); err != nil {
+	request := &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1, AcceptsDeltas: acceptsDeltas}
+	return bypass.ReceiveResponses(ctx, connection, peerpb.Replication_Subscribe_FullMethodName, request, transport.MaxResponseSize, func(encoding []byte) error {
+		var group peerpb.BatchGroup
+		if err := group.UnmarshalOwned(encoding); err != nil {
 			return err
 		}
 		s.feed.pushingCount.Add(1)
@@ -90,19 +87,14 @@ func (s *Subscription) receivePushes(ctx context.Context, client peerpb.Replicat
 		if acceptsDeltas && errors.Is(err, batch.ErrBaseMissing) || err == nil && !acceptsDeltas && s.feed.acceptsDeltas() {
 			return errEncodingChanged
 		}
-		if err != nil {
-			return err
-		}
 		afterIndex += uint64(len(group.Batches))
-		if len(buffer) > 2*maxGroupSize { // The rare large batch must not pin its memory.
-			buffer = nil
-		}
-	}
+		return err
+	})
 }
 
 // receiveAnnouncements pulls from the first announced batch that is overdue, until a push subscription has caught up.
-func (s *Subscription) receiveAnnouncements(ctx context.Context, client peerpb.ReplicationClient) error {
-	stream, err := client.SubscribeBackup(ctx)
+func (s *Subscription) receiveAnnouncements(ctx context.Context, connection *grpc.ClientConn) error {
+	stream, err := peerpb.NewReplicationClient(connection).SubscribeBackup(ctx)
 	if err != nil {
 		return err
 	}

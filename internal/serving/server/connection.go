@@ -15,6 +15,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/auth"
+	"github.com/dosmark/tidemark/internal/transport/bypass"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
@@ -56,6 +57,9 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	}
 	connection := m.newConnection(socket, secured, &secure.State, cancelAbort)
 	connection.reader = reader
+	if !isSecure || connection.role == auth.RoleVoter || connection.role == auth.RoleReplica {
+		return bypass.NewServerConn(connection), info, nil
+	}
 	return connection, info, nil
 }
 
