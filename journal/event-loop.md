@@ -92,25 +92,52 @@ readers of eight shards. Each timer of package `time` woke one thread when it wa
 | **The loop** | 1.94-2.08 | 0.78-0.80 | 1.04-1.07 | 1.09-1.12 |
 | Not taken: the loop with `GOMAXPROCS=2` | 1.75 | 0.83-0.85 | 1.11-1.13 | 1.16-1.19 |
 
+## Batches and feeds beside gRPC
+`transport/bypass` puts a stream's messages into HTTP/2 extension frames, between gRPC's frames and inside the same TLS connection. The sender writes them itself,
+and the goroutine that reads the connection runs the handler. That removes two goroutines from each hop, and a leaf applies a batch on the thread that the socket has woken.
+
+- **gRPC keeps the rest:** the handshake, the roles, the check of each response, revocation, the pool, the status and the TCP fallback. A second protocol would have needed each of those again.
+- **The receiver asks for the frames** in the stream's metadata. cfa861c does not, so no format version is involved.
+- **The connection is the only flow control,** so such a stream needs a connection of its own. The writer waits for a follower's header before its first batch, since a later switch could reorder two batches.
+- **Forwarded writes stay on gRPC.** That wait would add a round trip to each failover, and a write that the writer holds back would block the progress reports and pings on its connection.
+
+Each row adds to the one above. These runs lasted 8 s, and the host withheld 3 cores in the first run of the first two rows, which is left out.
+
+| Change | Writer | Voter beside it | Busiest other voter | Relay | MB/s between regions | p50, ms |
+|---|---|---|---|---|---|---|
+| The loop | 1.93, 1.99 | 0.74, 0.77 | 0.99, 1.02 | 1.04, 1.08 | 163 | 7.4, 7.5 |
+| A repair after each batch of 8 datagrams or more, and the forwarder's timer on the loop | 2.00, 1.98 | 0.78, 0.77 | 1.07, 1.07 | 1.09, 1.08 | 165 | 7.6, 7.6 |
+| Batches and feeds beside gRPC | 1.91, 1.91, 1.89 | 0.73, 0.77, 0.74 | 1.02, 1.05, 1.03 | 1.04, 1.07, 1.04 | 165 | 7.6, 7.7, 7.6 |
+| A control session repeats an ack after 40 ms, not 10 | 1.86, 1.92, 1.88 | 0.73, 0.76, 0.74 | 1.00, 1.04, 1.01 | 1.02, 1.06, 1.04 | 165 | 7.6, 7.7, 7.5 |
+
+The p99 was between 13 and 32 ms in every row, and followed the host. The forwarder's timer gained nothing, and was taken out again. The repair stays because of the session's
+simulator: at 0.1% loss it takes a hop's p99.5 from 2 ms to 0, and its p99.9 from 4 ms to 0. Journal sessions keep their frequent acks, without which a second outage of 50 ms cost 136 ms instead of 58.
+
 ## The remaining distance
-A follower still makes about 9,000 context switches a second, **at every batch interval.** The Go runtime wakes a spare thread whenever a socket or a goroutine becomes ready, so
-the count follows the time for which a node is busy, and not its messages. A profile of a follower with datagram reports, on four cores:
+The targets are 1.0, 0.6 and 0.6 cores, and the roofline is 0.2-0.39 for the writer and 0.145 for a follower. A follower still makes 12 context switches for each batch.
+Six datagrams from other voters arrive at different times, the sync and the apply each wake a second thread, and the runtime's monitor thread polls while any of them runs.
+A profile of a follower with four feeds, at 300 writes/s on five busy cores, has no large part left:
 
 | Part | Share |
 |---|---|
-| The scheduler and the monitor thread | 26% |
-| gRPC, for batches and the reports of the voter in the same region | 15% |
-| The core's cycles, about nine for each batch | 12% |
-| Sending datagrams; receiving them | 11%; 11% |
-| The log, of which half is the sync and the check of its path | 5% |
+| Sending feeds, with their parity | 25% |
+| The scheduler and the monitor thread | 19% |
+| Receiving reports, with their cycles | 10% |
+| Receiving datagrams | 9% |
+| Sending reports, with their cycle | 10% |
+| The log | 6% |
+| Receiving the batch; applying it | 6%; 4% |
+| gRPC, for reports, announcements and status | 7% |
 
-The roofline is 0.145 cores for a follower, and 0.2-0.39 for the writer. The next steps, by expected gain:
+What is left is mostly the number of events, so each further gain costs latency or redundancy:
 
-1. A goroutine that blocks in `epoll_wait` itself, reads every peer's socket and runs the cycle. It is the only form that wakes one thread for each event. It needs
-   batches and feeds outside gRPC, and cycles of bounded length on the writer.
-2. Sessions between the voters of one region, so that their reports are datagrams too. Today only TCP must be open there.
-3. One stream in place of a leaf's two status streams and the announcements.
+- A batch every 4 ms meets the target for a voter without feeds, and adds 2 ms to the median.
+- Zstandard is a sixth of the writer, and 5-7% of every other node. Without it the bytes between regions would rise.
+- A relay is woken by each of its clients' writes, 3,300 times a second. That path is gRPC's own.
+- An idle leaf still wakes about 85 times a second, with six context switches each.
 
 ## Wrong guesses
 - That removing a report's goroutines would remove context switches. It saved 12% of a follower's CPU time, and the switches stayed.
 - That fewer system calls for each send would show. One send for each write gained nothing measurable, as `recvmmsg` had not.
+- That gRPC's goroutines were a large part of a hop. A hand-off is cheap while a second thread is already awake, so removing them gained 4%. The first hand-off after each event is the costly one.
+- That a precise timer for the forwarder's gathering would shorten the median. A busy process checks the runtime's timers often enough.
