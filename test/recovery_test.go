@@ -87,6 +87,11 @@ func flipBitInEachFile(t *testing.T, directory string, random *rand.Rand) (fileC
 func TestSnapshotTailAndTrimLineUp(t *testing.T) {
 	s := startCluster(t, getShortRetentionOptions())
 	s.startWorkload(getDefaultWorkload())
+	s.joinDuringTrimming()
+	s.checkPromises()
+}
+
+func (s *scenario) joinDuringTrimming() {
 	const region = "ap-northeast"
 	relays := []string{region + "-replica-1", s.addReplica(region)}
 	s.waitUntilServing(relays...)
@@ -100,7 +105,6 @@ func TestSnapshotTailAndTrimLineUp(t *testing.T) {
 		s.injectAction(devcluster.ActionResume, leaf)
 		s.waitUntilServing(leaf)
 	}
-	s.checkPromises()
 }
 
 func getShortRetentionOptions() devcluster.Options {

@@ -26,7 +26,10 @@ const (
 
 // F1, with the failure on the writer.
 func TestWriterSyncFailsDuringBootstrap(t *testing.T) {
-	s := startBootstrapScenario(t)
+	startBootstrapScenario(t).checkFailedSyncsOfTheWriter()
+}
+
+func (s bootstrapScenario) checkFailedSyncsOfTheWriter() {
 	s.failSync(s.findWriter())
 	s.expectStaleNotice(s.listNodes())
 	s.waitForWrites()
@@ -39,8 +42,8 @@ func TestWriterSyncFailsDuringBootstrap(t *testing.T) {
 		s.waitForWrites()
 	}
 	report := s.finishAfterRestart()
-	require.Positive(t, report.Writes[refusedByStorage])
-	require.Positive(t, report.GetResult(checker.PromiseStaleNotices).CheckCount)
+	require.Positive(s.t, report.Writes[refusedByStorage])
+	require.Positive(s.t, report.GetResult(checker.PromiseStaleNotices).CheckCount)
 }
 
 // F1, with the failure on another voter: the quorum still saves every write.
@@ -117,11 +120,15 @@ type bootstrapScenario struct {
 }
 
 func startBootstrapScenario(t *testing.T) bootstrapScenario {
-	s := bootstrapScenario{scenario: startCluster(t, devcluster.Options{})}
-	s.preloadValues()
 	workload := getDefaultWorkload()
 	// Each of 61 nodes stores every write on one disk, and streams it to the checker.
 	workload.WriterCount, workload.ValueSize, workload.ReadInterval = selectSize(44, 500), 100, 50*time.Millisecond
+	return startBootstrapWorkload(t, workload)
+}
+
+func startBootstrapWorkload(t *testing.T, workload checker.Workload) bootstrapScenario {
+	s := bootstrapScenario{scenario: startCluster(t, devcluster.Options{})}
+	s.preloadValues()
 	s.startWorkload(workload)
 
 	s.cluster.SetReplicaFlags("--copy-rate-limit", strconv.Itoa(copyBytesPerSecond))

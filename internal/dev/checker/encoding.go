@@ -23,6 +23,7 @@ type encoding struct {
 	// prefix is unique to the run, so its keys start absent.
 	prefix    string
 	valueSize int
+	hasEdits  bool
 }
 
 func (e encoding) encodeGroup(group Group) []byte {
@@ -52,12 +53,34 @@ func (e encoding) encodeValue(key Key, id WriteID, count int32) []byte {
 	value = binary.LittleEndian.AppendUint32(value, uint32(id))
 	value = binary.LittleEndian.AppendUint32(value, uint32(count))
 	generator := rand.NewPCG(uint64(id), uint64(key))
+	if e.hasEdits {
+		return e.appendEditedDocument(value, key, generator)
+	}
 	for len(value) < e.valueSize {
 		if draw := generator.Uint64(); id%3 == 0 {
 			value = append(value, compressibleWords[draw%uint64(len(compressibleWords))]...)
 		} else {
 			value = binary.LittleEndian.AppendUint64(value, draw)
 		}
+	}
+	return value[:e.valueSize]
+}
+
+// appendEditedDocument completes value with the compressible document of key, and replaces 1 to 10 fields of that.
+// So two versions differ in up to 20 fields. One write in 20 has a document of its own instead.
+func (e encoding) appendEditedDocument(value []byte, key Key, write *rand.PCG) []byte {
+	const fieldSize = 8
+	document := rand.NewPCG(0, uint64(key))
+	if write.Uint64()%20 == 0 {
+		document = write
+	}
+	for len(value) < e.valueSize+fieldSize {
+		draw := document.Uint64()
+		value = append(strconv.AppendUint(value, draw>>40, 16), compressibleWords[draw%uint64(len(compressibleWords))]...)
+	}
+	for range 1 + write.Uint64()%10 {
+		offset := valueHeaderSize + write.Uint64()%uint64(e.valueSize-valueHeaderSize+1)
+		binary.LittleEndian.PutUint64(value[offset:], write.Uint64())
 	}
 	return value[:e.valueSize]
 }

@@ -44,6 +44,8 @@ type Workload struct {
 	ReadInterval time.Duration
 	// ValueSize is the size of each value in bytes.
 	ValueSize int
+	// HasEdits makes the versions of a key differ in a few fields, so that large ones travel as deltas.
+	HasEdits bool
 	// Seed determines each client's choice of keys and operations.
 	Seed uint64
 	// IsExclusive asserts that nobody else writes to the cluster during the run.
@@ -97,7 +99,7 @@ func Start(ctx context.Context, workload Workload, endpoints []Endpoint) (*Run, 
 	}
 	r := &Run{
 		workload: workload,
-		encoding: encoding{prefix: "tidemark-check/" + cryptorand.Text()[:8] + "/", valueSize: workload.ValueSize},
+		encoding: encoding{prefix: "tidemark-check/" + cryptorand.Text()[:8] + "/", valueSize: workload.ValueSize, hasEdits: workload.HasEdits},
 		// Four keys for each writer keep most keys' histories small enough for Porcupine.
 		groupCount: 8 + 4*workload.WriterCount/groupSize + min(workload.PushClientCount, 1)*pushGroupCount,
 		start:      time.Now(),
