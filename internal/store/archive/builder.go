@@ -19,6 +19,7 @@ import (
 const (
 	// minEntriesRoom holds an entry with the largest key.
 	minEntriesRoom = 2 * kv.MaxKeySize
+	copyStepSize   = 64 << 10
 	// readConcurrency is the number of replaced values that are read and verified at once.
 	readConcurrency = 8
 )
@@ -172,10 +173,20 @@ func (f *fileBuilder) addEntry(e *entry, value compression.StoredValue) error {
 	f.writer.Append(storedValue)
 	f.entryOffsets = append(f.entryOffsets, uint32(len(f.entries)))
 	if cap(f.entries)-len(f.entries) < minEntriesRoom {
-		f.entries = slices.Grow(f.entries, len(f.entries)+minEntriesRoom) // The growth of append would make five times the garbage.
+		f.growEntries()
 	}
 	f.entries = appendEntry(f.entries, e)
 	return nil
+}
+
+// growEntries doubles the capacity of entries, since the growth of append would make five times the garbage. It copies in
+// steps: a single copy cannot be preempted, so a garbage collection would stop every goroutine during its page faults.
+func (f *fileBuilder) growEntries() {
+	grown := make([]byte, 0, 2*len(f.entries)+minEntriesRoom)
+	for part := range slices.Chunk(f.entries, copyStepSize) {
+		grown = append(grown, part...)
+	}
+	f.entries = grown
 }
 
 func (f *fileBuilder) getCurrentSize() int64 { return f.writer.GetSize() + int64(len(f.entries)) }
