@@ -99,3 +99,5 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Apply and revert](apply-and-revert.md)
 - [What an edit costs a node](patched-values.md)
 - [Schemas for prefixes](schemas.md)
+- [Agents in the cluster](agents.md)
+- [A hundred replicas in one region, at the peak](deep-fleet.md)
