@@ -63,3 +63,12 @@ A marker with a fixed name is not enough: a load that began before the switch co
 
 The agent implements `api.TidemarkServer` on the mirror, behind a node's admission control and HTTP gateway. It serves no watch, because a mirror that lags skips changes,
 and a cache that a watch feeds is the unconfirmed hop that agents exist to remove.
+
+## Measurements
+
+`tidemark-bench agent-cost` and `tidemark-bench agents`, each with `--loss 0.1 --duration 15s`, on 32 cores. [The manual](../docs/agents.md#cost) has the table.
+
+- An agent without consumers used 0.077, 0.088 and 0.128 cores, so T20 is missed. A bare mirror of that size had measured 0.06. The agent was not profiled.
+- The p99 of T21 was 1,116, 1,536 and 2,421 ms, over a floor of 195 ms. Each replica had 3 to 5 threads waiting for a core, and a p99 of 921 to 1,072 ms over its own floor.
+  So these runs say little about the agents' share. With 220 mirrors, 11 agents, 2 OPAs and 300 writes/s on three shared cores, one run of 67 revocations had a p50 of 238 ms and a p99 of 412 ms.
+- After each confirmation the benchmark asks one OPA that holds the key for its cursor. None was behind.
