@@ -19,8 +19,10 @@ const (
 	pairBias = 4 * time.Millisecond
 	// highRateBias favors the current voter while the journal's rate is high. A voter is then late because of its
 	// subscribers, so they would all move to the same idle one, and overload it while they catch up.
-	// It does not hold a relay back from its usualVoter, or a short fault would leave it with a later voter for good.
+	// It does not keep a relay from its usualVoter, or from returning to its own region.
 	highRateBias = 100 * time.Millisecond
+	// highRateHoldTime is the mean time for which highRateBias may keep a relay from an earlier voter. It is random, so relays move one at a time.
+	highRateHoldTime = 10 * time.Second
 )
 
 const (
@@ -41,6 +43,8 @@ type relayState struct {
 	// arbiter is the voter that admitted the relay, until the relay first moves. It is the primary one by default, not by merit.
 	arbiter *link
 	usual   usualVoter
+	// holdEndsAt is 0 unless highRateBias is keeping the relay from an earlier voter.
+	holdEndsAt time.Duration
 	// secondFeed stands in for the other relay's feed, while there is no other relay.
 	// standbyFeed comes from a second voter region, if neither of the region's first two feeds does.
 	secondFeed, standbyFeed *link
@@ -59,7 +63,7 @@ func (s *Selector) reconcileRelay() {
 	if partner != nil && s.wasPromotedEarlier(partner) {
 		earlierRelayVoter = partner.Path[0]
 	}
-	if s.setPrimary(s.selectVoter(voters, s.primary, earlierRelayVoter)); s.primary != s.relay.arbiter {
+	if s.setPrimary(s.selectPrimaryVoter(voters, earlierRelayVoter)); s.primary != s.relay.arbiter {
 		s.relay.arbiter = nil
 	}
 	if s.primary == nil {
@@ -134,8 +138,27 @@ func (s *Selector) selectRedundantFeeds(voters []*link, partner *link) {
 	}
 }
 
+// selectPrimaryVoter is selectVoter for the primary upstream, with a time limit on highRateBias.
+func (s *Selector) selectPrimaryVoter(voters []*link, shared *peerpb.Peer) *link {
+	selected, earliest := s.selectVoter(voters, s.primary, shared), s.selectVoterWithBias(voters, s.primary, shared, false)
+	switch r := &s.relay; {
+	case selected != s.primary || earliest == s.primary:
+		r.holdEndsAt = 0
+	case r.holdEndsAt == 0:
+		r.holdEndsAt = s.getDeadline(highRateHoldTime)
+	case s.local.Now >= r.holdEndsAt:
+		r.holdEndsAt = 0
+		return earliest
+	}
+	return selected
+}
+
 // selectVoter returns the best of voters, or nil if there is none. It prefers incumbent, and avoids shared. Both may be nil.
 func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.Peer) *link {
+	return s.selectVoterWithBias(voters, incumbent, shared, s.journalRate.isHigh)
+}
+
+func (s *Selector) selectVoterWithBias(voters []*link, incumbent *link, shared *peerpb.Peer, usesHighRateBias bool) *link {
 	if !slices.Contains(voters, incumbent) {
 		incumbent = nil
 	}
@@ -152,7 +175,8 @@ func (s *Selector) selectVoter(voters []*link, incumbent *link, shared *peerpb.P
 		}
 		order := cmp.Compare(s.getVoterPenalty(voter, false), s.getVoterPenalty(best, best == incumbent))
 		bias := s.getBias(voter, shared) - s.getBias(best, shared)
-		if s.journalRate.isHigh && best == incumbent && best != s.relay.arbiter && voter.peer.Address != s.relay.usual.address {
+		isReturn := voter.peer.Address == s.relay.usual.address || voter.peer.Region == s.self.Region && best.peer.Region != s.self.Region
+		if usesHighRateBias && best == incumbent && best != s.relay.arbiter && !isReturn {
 			bias += highRateBias
 		}
 		if order < 0 || order == 0 && s.relay.ranking.isEarlier(voter.peer, best.peer, bias, best == incumbent && best != s.relay.arbiter) {

@@ -272,6 +272,29 @@ func TestRelayKeepsItsVoterAtAHighRateUnlessTheGainIsLarge(t *testing.T) {
 	}
 }
 
+func TestLongFaultAtAHighRateDoesNotLeaveARelayWithALaterVoter(t *testing.T) {
+	for _, test := range []struct {
+		host       *scriptedHost
+		returnTime time.Duration
+	}{
+		{newScriptedHost("mumbai", 175, 175, 140, 141, 100), 2 * highRateHoldTime},
+		{newScriptedHost("europe", 120, 120, 110, 110, 40), time.Second},
+	} {
+		h := test.host
+		runAtHighRate := func(staleReason string, duration time.Duration) (upstreamName string) {
+			h.voters["europe-1"].staleReason = staleReason
+			for range duration / ReportInterval {
+				h.local.AppliedBytes += uint64(2 * highRate * ReportInterval.Seconds())
+				h.runRounds(1)
+			}
+			return h.view.Upstream.Peer.Name
+		}
+		require.Equal(t, "europe-1", runAtHighRate("", 2*time.Second))
+		require.NotEqual(t, "europe-1", runAtHighRate("behind", maxUsualCredit))
+		require.Equal(t, "europe-1", runAtHighRate("", test.returnTime))
+	}
+}
+
 func TestRelayReturnsToItsUsualVoterAtAHighRate(t *testing.T) {
 	h := newScriptedHost("mumbai", 175, 175, 140, 141, 100)
 	for _, step := range []struct {
