@@ -12,6 +12,9 @@ The kernel's TCP had never seen a round trip or a loss, so the benchmark hid slo
 | **A namespace for each node, and a TUN device for each ordered pair of regions** | One goroutine owns a path's descriptor and queue, so packets cross no channel. Traffic inside a region stays in the kernel |
 | Passing 64 KiB offloaded packets through the TUN device | Not built. It would cut the emulator's CPU, but give receivers an offload that many paths lack |
 
+The paths now run in a child process, and read their packets from a ring of a packet socket with the kernel's timestamps. An arrival wakes no thread, and a late read delays no packet.
+[The main job's tail](main-tail.md#changes) has the gains. The table below precedes that.
+
 The process executes itself again under `unshare`, so the kernel deletes every device and tmpfs however it ends.
 
 ## What the emulator adds

@@ -30,11 +30,34 @@ The window is meant to bound the queue on the link. It stayed at three streams, 
 | Before | 3.34, 1.56, 1.55 | 11.2, 6.40, 6.31 | 48, 28, 24 | 45, 48, 21 |
 | After the first four rows | 0.99, 1.00, 0.88 | 3.98, 4.24, 3.76 | 23, 71, 23 | 22, 25, 19 |
 
-Both targets are still missed. We do not know the cause of the 71 ms. Joins of Large records, and joins on separate machines, were not measured.
+The 71 ms were probably [a stall during a collection](main-tail.md#attribution). Joins of Large records, and joins on separate machines, were not measured.
+
+## Huge pages
+
+Page faults were 40% of the decoding of an index in a new process: 0.45 of 1.15 CPU-s. An earlier prototype had loaded more slowly with huge pages, in one run on a busy machine.
+A joiner now advises the next 200 bytes of its heap for each key, through one large allocation that it frees untouched. The index keeps its small chunks, which return to the heap one by one.
+[The join serves 0.3 s sooner and is complete 1 s sooner](main-tail.md#changes). A start from a checkpoint does not use it.
+
+## The time to serve
+
+With six joins in one run, in ms from the start of the process: the index starts at 55 and is installed at 460-510. The joiner serves at 570-620 in the three regions with voters, 700 in sa-east, and 910-940 in ap-northeast and ap-south.
+The benchmark adds about 60 for the joiner's network namespace. In a far region the limit is the first connection to the writer: TCP, TLS and gRPC's preface take three round trips, and the barrier a fourth.
+From ap-south that is 765 ms, so the target of 700 needs a registration through a node that the joiner reaches sooner. That is not built.
+
+## Twenty joiners during an import
+
+`experiments/bootstrap/join-during-import.sh` with 3M records on a busy machine, twice for each version. It counts the upstreams that 21 replicas lost as trimmed.
+
+| Cores of the 20 joiners | cfa861c | 169e834 | Index copies, for 21 replicas |
+|---|---|---|---|
+| Three, shared with the voters | 0, 0 | 0, 0 | 28-29, of which 7-8 were refused as busy |
+| Two of their own | 0, 0 | 3, 0 | 28-33 |
+
+So one machine does not reproduce the 53 losses that separate machines had, and these runs show no gain from the pin. With a tenth of a core each, joiners miss their parents' reports and move,
+and the new upstream has pinned nothing for them. Most of these runs ended with expired joiners, in both versions.
 
 ## Not built
 
-- **Huge pages for the index.** Random access to it is a tenth of a join's CPU time. A prototype with `MADV_HUGEPAGE` halved that part, but loading took longer, and memory would return in units of 2 MiB. One run, on a busy machine.
 - **Values during the index.** The index now takes about 0.3 s, which bounds the gain, and values would compete with it for the link and the cores, so the replica would serve later.
 - **Requests in file order.** A request is a range of versions, which is the order of a log file, and the source sorts it by location. Compaction keeps the order within each victim.
 - **A new chunk format.** None is needed. Earlier releases read chunks that start with a whole key, and a chunk of theirs that does not is decoded after its predecessor.
