@@ -22,6 +22,11 @@ func (r *Run) connectDeepest(ctx context.Context) ([]Gateway, error) {
 		return nil, err
 	}
 	deepest, err := connectDeepestReplicas(r, replicas)
+	for _, gateway := range deepest {
+		if err == nil {
+			err = r.waitForSavedWrites(ctx, gateway) // An observer cannot check the import, whose records share versions.
+		}
+	}
 	return slices.DeleteFunc(deepest, func(gateway Gateway) bool {
 		if r.isGateway(gateway.Endpoint) {
 			_ = gateway.Client.Close() // It has sent nothing.
