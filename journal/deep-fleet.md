@@ -3,3 +3,24 @@
 ## The question
 At 20,000 writes/s a hundred replicas need over 40 cores and 50 GB beside the voters, so one machine cannot run them. Does the deepest keep up, how many copies of the journal
 does the busiest node send, and how much longer do 50 simultaneous joins take than one? The smallest cluster for that has 25 machines with four replicas each, beside the voters, the relays and the load generator.
+
+## What c20dae4 showed
+Voters had 8 cores and the other machines 4, at an MTU of 1,500 and 0.1% loss. Each figure is one run. The hosts withheld 2.3 of the writer's cores, and up to 2.5 of a replica machine's four.
+
+**The deepest replica did not keep up.** In `main --records 100000 --watch-sample --join-interval 0` for 40 s, all 20,000 writes/s were saved, and no answer was wrong.
+
+| Over the floor, ms | p50 | p99 |
+|---|---|---|
+| The five other regions | 30-34 | 228-237 |
+| The first relay of the large region | 51 | 310 |
+| A replica that began at depth 4 | 6,369 | 15,380 |
+
+- A replica received about 20 MB/s, so a machine took 55-95 MB/s and sent up to 123. That is the limit of its tunnel, which also used a core. Four replicas on one such machine leave no room to catch up.
+- **The tree then made it worse.** The replicas changed their parents 1,343 times in about 70 s, and reached depth 10. A replica leaves a late parent and pulls its backlog from the next one, which makes that one late.
+  The next step is to damp this: leave a parent only for one that has been ahead for some time, and back off after each change.
+- That relay sent 130 MB/s, or 6.5 times what a replica received, where the target is 5.
+
+**Fifty joins at once** (`fleet --records 500000 --rate 2000`, two on each machine): one alone was complete in 2.8 s, the median of the fifty in 10.2 s and the last in 26.7 s. The target is twice one alone.
+Half had their index after 1.4 s, and the last after 14 s. A source serves two snapshots at once, and the refused joiners descend to other joiners. The relay's p99 did not rise.
+
+The first run ended with a false violation: the benchmark timed a replica that still lacked part of the import, whose records share versions. It now waits for that replica.
