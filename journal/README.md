@@ -101,3 +101,4 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Schemas for prefixes](schemas.md)
 - [Agents in the cluster](agents.md)
 - [A hundred replicas in one region, at the peak](deep-fleet.md)
+- [What makes the main job's writes late](main-tail.md)

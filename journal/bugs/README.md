@@ -409,4 +409,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K570](K570-one-replica-slows-all-writes.md): one replica's key can slow all writes
 - [K571](K571-manager-displaces-other-managers-entries.md): a manager displaces other managers' audit entries
 - [K572](K572-manager-exhausts-other-managers-limits.md): a manager uses up other managers' limits on grants
+- [K590](K590-relay-stays-with-a-later-voter.md): above 15 MB/s a relay could stay with a later voter for good
 - [K670](K670-simulator-false-alarms-after-a-revert.md): two false alarms of the simulator after a revert

@@ -36,8 +36,13 @@ func (s *simulation) checkLastingFaults() {
 	isInMajority := func(m *machine) bool {
 		return m.isVoter() && slices.ContainsFunc(majority, func(member *machine) bool { return member.voterName == m.voterName })
 	}
+	detectionCount := s.result.Coverage[pathRevertDetected]
+	// A delayed report can reveal an earlier revert only now. That ends the voter's incarnation, which is no passing fault.
+	hasLostMember := func() bool {
+		return s.result.Coverage[pathRevertDetected] > detectionCount && isInMajority(s.reverts.victim)
+	}
 	s.injectLastingFaults(majority, minority, isInMajority)
-	if !s.waitForProgress(isInMajority) {
+	if !s.waitForProgress(isInMajority) && !hasLostMember() {
 		s.reportOutage()
 	}
 	s.checkRecovery()

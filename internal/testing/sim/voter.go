@@ -245,7 +245,11 @@ func (p *process) scheduleApplyTask(saved []batch.Batch) {
 	p.scheduleDiskStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration/2), func() {
 		if p.voter == v {
 			applied, err := voter.ApplyBatches(p.store, saved)
-			p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration/2), func() { v.core.CompleteApplyTask(applied, err) })
+			p.scheduleStep(p.sim.drawDuration(0, p.sim.scenario.syncDuration/2), func() {
+				if p.voter == v { // A snapshot does not include a discarded core.
+					v.core.CompleteApplyTask(applied, err)
+				}
+			})
 		}
 	})
 }
