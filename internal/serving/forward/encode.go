@@ -39,9 +39,7 @@ func newPendingRequest(request Request, callback func(Result)) *pendingRequest {
 		}
 	}
 	plainSize := write.SizeVT()
-	if encoded := request.encoded; len(encoded.values) > 0 {
-		write.Kind, write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: encoded.transaction}, encoded.values
-	}
+	request.encoded.replaceValues(write)
 	return &pendingRequest{Request: request, write: write, callback: callback, size: plainSize, mayBeDeferred: mayBeDeferred(request.Transaction)}
 }
 

@@ -48,7 +48,8 @@ type Options struct {
 
 // Forwarder runs a Session over real connections. Its methods may be called concurrently.
 type Forwarder struct {
-	options Options
+	options        Options
+	encodingBudget encodingBudget
 
 	mutex   sync.Mutex
 	session *Session
@@ -120,7 +121,7 @@ func (f *Forwarder) GetResultAge() time.Duration {
 func (f *Forwarder) submitRequest(request Request, callback func(Result)) (sequence uint64) {
 	head := f.options.Store.GetHead()
 	request.FingerprintKey = txn.GetFingerprintKey(head.State)
-	request.EncodeValues(f.options.Store)
+	f.encodeOnArrival(&request)
 	pending := newPendingRequest(request, callback)
 	f.updateSession(func(session *Session) {
 		// An idle forwarder does not read the journal, which saves a wake-up per batch on most replicas.

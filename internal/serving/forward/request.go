@@ -59,6 +59,8 @@ type Request struct {
 	RetryAfterCursor uint64
 
 	encoded encodedTransaction
+	// isEncodingDeferred is true if EncodeValues is to run when the request is first sent.
+	isEncodingDeferred bool
 }
 
 // isOnlyAttempt reports whether the request's outcome follows from this attempt

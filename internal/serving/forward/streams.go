@@ -104,6 +104,7 @@ func (f *Forwarder) waitForMessage(ctx context.Context, class writeClass, epoch 
 	if class != progressClass {
 		wakeup = f.sendable[class]
 	}
+	var deferredWrites []deferredWrite
 	for sessionEpoch := epoch; message == nil && sessionEpoch == epoch; {
 		select {
 		case <-wakeup:
@@ -118,8 +119,10 @@ func (f *Forwarder) waitForMessage(ctx context.Context, class writeClass, epoch 
 				message = session.NewProgressReport(f.options.Network.Region)
 			default:
 				message = session.takeClassMessage(class, f.options.Clock.GetElapsed())
+				deferredWrites = session.takeDeferredWrites(message)
 			}
 		})
 	}
+	encodeDeferredWrites(message, deferredWrites, f.options.Store)
 	return message
 }

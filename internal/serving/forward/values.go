@@ -32,6 +32,13 @@ type encodedTransaction struct {
 	values      []*peerpb.EncodedValue
 }
 
+// replaceValues gives write the encoded values, if there are any, instead of its plain ones.
+func (e encodedTransaction) replaceValues(write *peerpb.ForwardedWrite) {
+	if len(e.values) > 0 {
+		write.Kind, write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: e.transaction}, e.values
+	}
+}
+
 // EncodeValues encodes each value as a delta or in its stored form, so that the writer need not (I20). It is optional.
 func (r *Request) EncodeValues(saved *store.Reader) {
 	if r.Transaction == nil || !saved.GetHead().GetFeatures().HasEncodedValues {
@@ -104,6 +111,7 @@ func findDelta(saved *store.Reader, put *txn.Operation) (baseVersion uint64, dat
 
 // restorePlainValues makes every later copy of the write independent of bases, one of which the writer may lack.
 func (p *pendingRequest) restorePlainValues() {
+	p.isEncodingDeferred = false
 	if len(p.write.EncodedValues) > 0 {
 		p.write = proto.CloneOf(p.write) // A sender may still be encoding the original.
 		p.write.Kind, p.write.EncodedValues = &peerpb.ForwardedWrite_Transaction{Transaction: p.Transaction}, nil
