@@ -39,9 +39,19 @@ type regionState struct {
 	trendStartTime, trendStartLag time.Duration
 }
 
+// regionNode is the origin of reports. A sender chooses its region and its session ID, so with TLS all holders of one
+// certificate name count as one node, whose progress is that of the best. One key then cannot limit all writes (K570).
 type regionNode struct {
-	region  string
+	region, role, name string
+	// session is 0 with TLS.
 	session uint64
+}
+
+func newRegionNode(report *Submission) regionNode {
+	if report.Sender == nil {
+		return regionNode{region: report.ProgressRegion, session: report.Session}
+	}
+	return regionNode{region: report.ProgressRegion, role: report.Sender.Identity.Role, name: report.Sender.Identity.Name}
 }
 
 func newRegionLag() regionLag {
@@ -49,7 +59,7 @@ func newRegionLag() regionLag {
 }
 
 func (r *regionLag) observeReport(report *Submission, history *batchHistory, now time.Duration) {
-	node := regionNode{report.ProgressRegion, report.Session}
+	node := newRegionNode(report)
 	if r.nodes[node] == nil {
 		r.nodes[node] = newPathEstimator(now)
 	}
@@ -100,7 +110,6 @@ func (r *regionLag) collectMeasurements(now time.Duration) {
 		region.nodeCount++
 	}
 	maps.DeleteFunc(r.regions, func(_ string, region *regionState) bool { return region.nodeCount == 0 })
-
 }
 
 func (s *regionState) updateQueue(now time.Duration) {
