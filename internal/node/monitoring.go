@@ -22,7 +22,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 	if n.voter != nil {
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
 		sources.ListAgents = n.roster.ListAgents
-		sources.GetMissingVoters = n.voter.ListMissingVoters
+		sources.GetMissingVoters, sources.GetFlow = n.voter.ListMissingVoters, n.voter.GetFlowStatus
 	}
 	if n.credentials != nil {
 		sources.GetSecurity = n.getSecurityMetrics

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/replica"
@@ -43,6 +44,7 @@ type VoterRole interface {
 	IsPromoted() bool
 	GetIncarnation() batch.Incarnation
 	GetProofTime() time.Duration
+	GetFlowStatus() flowlimit.Status
 	ListMissingVoters() []string
 	ListConfigurationWarnings() []string
 	HasUnsavedSlot(name string) bool

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
@@ -12,6 +13,8 @@ const (
 	// The window covers the longest round trip to a quorum, and as much again for large batches on slow machines.
 	minWindowSize  = 8 << 20
 	windowDuration = 400 * time.Millisecond
+	// Bulk writes over minImportWriteSize are taken for an import, and smaller ones for the backlog of an ordinary client.
+	minImportWriteSize = 64 << 10
 )
 
 // Submission is a forwarded request from its arrival until the writer has ordered or rejected it.
@@ -46,6 +49,9 @@ type flowController struct {
 	// unlimitedRate is the journal's latest rate without regionPacer, in bytes per second.
 	unlimitedRate   float64
 	intervalEndTime time.Duration
+	// hasOtherClients and liveRate describe the latest interval.
+	hasOtherClients bool
+	liveRate        float64
 	// passingSize counts the live bytes that have passed the first bulk request since it was ready. They pass at most its size.
 	passingSize int
 	throttle    archiveThrottle
@@ -55,6 +61,10 @@ type flowController struct {
 	// orderedSize and appliedSize are running totals of Submission.Size. appliedSize <= orderedSize.
 	orderedSize, appliedSize int
 	history                  batchHistory
+
+	// waitDurations is as in flowlimit.Status, until waitRecordTime.
+	waitDurations  [flowlimit.ReasonCount]time.Duration
+	waitRecordTime time.Duration
 }
 
 func newFlowController() *flowController {
@@ -62,13 +72,16 @@ func newFlowController() *flowController {
 }
 
 func (f *flowController) advanceTime(now time.Duration) {
+	f.recordWait(now)
 	f.window.AdvanceTime(now)
 	if now < f.intervalEndTime {
 		return
 	}
 	f.intervalEndTime = now + pacerInterval
 	load := f.feedback.measureLoad(now)
-	f.pacer.adaptRate(f.feedback.selectMeasurement(now), load, now)
+	path := f.feedback.selectMeasurement(now)
+	f.hasOtherClients, f.liveRate = path != nil, load.unpacedRate
+	f.pacer.adaptRate(path, load, now)
 	regionPath, limitsAll := f.regions.selectMeasurement(now)
 	f.isRegionLimitingAll = limitsAll
 	if limitsAll {
@@ -126,6 +139,9 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 	isBulkReady := now >= f.getBulkReadyTime()
 	if isBulkReady && (f.live.GetLength() == 0 || f.passingSize >= f.bulk.PeekItem().Size) {
 		submission, f.passingSize = f.bulk.PopItem(), 0
+		if f.hasOtherClients && submission.Size > minImportWriteSize*max(len(submission.GetWrites()), 1) {
+			f.pacer.startImport(f.liveRate)
+		}
 		f.pacer.recordPaced(submission.Size, now)
 	} else {
 		submission = f.live.PopItem()

@@ -28,6 +28,21 @@ var flowControlMutations = []mutation{
 		"testing/sim.TestLoadOfAnImportYieldsToOtherWrites",
 	},
 	{
+		"flow: start an import without a limit",
+		[]edit{{flowControlFile, "f.pacer.startImport(f.liveRate)", ""}},
+		"testing/sim.TestImportDelaysOtherWritesLittleFromItsStart",
+	},
+	{
+		"flow: regain the capacity slowly after a queue",
+		[]edit{{pacerFile, "if !hadLastingQueue {", "if !hadLastingQueue && false {"}},
+		"testing/sim.TestImportRegainsItsRateSoonAfterThePathRecovers",
+	},
+	{
+		"flow: encode every write on its arrival",
+		[]edit{{"serving/forward/deferred_encoding.go", "!f.encodingBudget.isAvailable(startTime)", "false"}},
+		"serving/forward.TestWriteBeyondTheBudgetIsEncodedWhenItIsSent",
+	},
+	{
 		"flow: let live writes starve bulk writes",
 		[]edit{{flowControlFile, "f.passingSize += submission.Size", ""}},
 		"voter.TestLiveWritesPassABulkWriteOnlyByItsSize",
@@ -51,6 +66,11 @@ var flowControlMutations = []mutation{
 		"flow: let one slow node limit all writes",
 		[]edit{{regionLagFile, "!s.limitsAll && s.nodeCount > 1", "!s.limitsAll"}},
 		"voter.TestOnlyARegionThatKeepsFallingBehindLimitsAllWrites",
+	},
+	{
+		"flow: count each session of one certificate as a node",
+		[]edit{{regionLagFile, "if report.Sender == nil {", "if true {"}},
+		"voter.TestProgressReportsOfOneReplicaSlowNoLiveWrite",
 	},
 	{
 		"flow: take a burst for overload",

@@ -3,6 +3,7 @@ package monitoring
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/service"
@@ -20,8 +21,9 @@ type Sources struct {
 	GetPendingWrites func() int
 	Admission        *admission.Controller
 	Endpoint         *datagram.Endpoint
-	// These four are nil on a replica.
+	// These five are nil on a replica.
 	GetArchive       func() archive.Stats
+	GetFlow          func() flowlimit.Status
 	ListMembers      func() *peerpb.ListMembersResponse
 	ListAgents       func() *peerpb.FleetAgents
 	GetMissingVoters func() []string
@@ -46,6 +48,9 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if s.ListAgents != nil {
 		output.addAgents(s.ListAgents())
+	}
+	if s.GetFlow != nil {
+		output.addFlow(s.GetFlow())
 	}
 	if s.GetArchive != nil {
 		stats := s.GetArchive()

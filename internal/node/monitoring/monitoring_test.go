@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -69,6 +70,7 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 		GetReplication:   func() replica.Status { return replica.Status{} },
 		Admission:        admission.NewController(admission.Limits{}, slog.Default()),
 		GetArchive:       func() archive.Stats { return archive.Stats{} },
+		GetFlow:          func() flowlimit.Status { return flowlimit.Status{} },
 		GetPendingWrites: func() int { return 0 },
 		ListMembers: func() *peerpb.ListMembersResponse {
 			return &peerpb.ListMembersResponse{Members: []*peerpb.FleetMember{{Entry: &peerpb.RosterEntry{Region: "east"}}}}

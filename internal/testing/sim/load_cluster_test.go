@@ -301,8 +301,11 @@ func (c *loadCluster) tickSessions() {
 func (c *loadCluster) submitWrite(g *loadGateway, client *loadClient, onSaved func()) {
 	startTime, index := c.now, len(client.writes)
 	client.writes = append(client.writes, loadWrite{startTime: startTime, latency: forward.ResultTimeout})
-	put := txn.NewPut(fmt.Append(nil, c.random.IntN(1000)), client.value)
-	g.session.Submit(forward.Request{Transaction: txn.New(put), Client: identity.Client{Name: client.name}}, func(result forward.Result) {
+	var puts []*txn.Operation
+	for value := range slices.Chunk(client.value, compression.MaxValueSize) {
+		puts = append(puts, txn.NewPut(fmt.Append(nil, c.random.IntN(1000)), value))
+	}
+	g.session.Submit(forward.Request{Transaction: txn.New(puts...), Client: identity.Client{Name: client.name}}, func(result forward.Result) {
 		require.NoError(c.t, result.Err)
 		// The floor is the way to the writer and back, and the round trip of the quorum with its two syncs.
 		client.writes[index].latency = c.now - startTime - 2*(g.link.delay+loadVoterDelay+loadSyncDuration)
@@ -327,7 +330,11 @@ func (c *loadCluster) startOpenLoop(byteRate float64) *loadClient {
 
 // startImport keeps 64 MiB of writes pending on g.
 func (c *loadCluster) startImport(g *loadGateway) *loadClient {
-	client := &loadClient{name: "import", value: make([]byte, compression.MaxValueSize/2)}
+	return c.startImportOfSize(g, compression.MaxValueSize/2)
+}
+
+func (c *loadCluster) startImportOfSize(g *loadGateway, transactionSize int) *loadClient {
+	client := &loadClient{name: "import", value: make([]byte, transactionSize)}
 	var submitNext func()
 	submitNext = func() { c.submitWrite(g, client, submitNext) }
 	for range 64 << 20 / len(client.value) {

@@ -231,3 +231,41 @@ func TestImportIgnoresASlowNodeBesideAHealthyOne(t *testing.T) {
 	startTime := c.runFor(2 * time.Second)
 	require.Greater(t, imported.getSavedRate(startTime, c.runFor(3*time.Second)), 0.9*rate)
 }
+
+func TestImportDelaysOtherWritesLittleFromItsStart(t *testing.T) {
+	for _, rate := range []float64{40e6, 60e6, 200e6} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			c := startLoadCluster(t, 2*rate)
+			c.setQuorumRate(rate)
+			live := c.startOpenLoop(2e6)
+			startTime := c.runFor(time.Second)
+			imported := c.startImportOfSize(c.gateways[0], 1<<20)
+			endTime := c.runFor(5 * time.Second)
+			c.runFor(time.Second)
+			p99, savedRate := live.getP99(startTime, endTime), imported.getSavedRate(endTime, c.now)
+			t.Logf("p99 is %v beside %.0f MB/s, and then %.0f MB/s", p99, imported.getSavedRate(startTime, endTime)/1e6, savedRate/1e6)
+			require.Less(t, p99, 80*time.Millisecond)
+			require.Greater(t, savedRate, 0.7*rate)
+		})
+	}
+}
+
+func TestImportRegainsItsRateSoonAfterThePathRecovers(t *testing.T) {
+	const rate = 80e6
+	c := startLoadCluster(t, gigabitRate)
+	c.setQuorumRate(rate)
+	live := c.startOpenLoop(2e6)
+	c.runFor(time.Second)
+	imported := c.startImport(c.gateways[0])
+	c.runFor(3 * time.Second)
+	c.setQuorumRate(rate / 4)
+	c.runFor(2 * time.Second)
+	c.setQuorumRate(rate)
+	startTime := c.runFor(time.Second)
+	endTime := c.runFor(2 * time.Second)
+	c.runFor(time.Second)
+	savedRate, p99 := imported.getSavedRate(startTime, endTime), live.getP99(startTime, endTime)
+	t.Logf("p99 is %v beside %.0f MB/s", p99, savedRate/1e6)
+	require.Greater(t, savedRate, 0.6*rate)
+	require.Less(t, p99, 60*time.Millisecond)
+}
