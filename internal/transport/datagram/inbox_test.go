@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"io"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,8 @@ func TestLargePushDelaysNoReport(t *testing.T) {
 
 	push, pushErrors := bytes.Repeat([]byte("batch"), 4<<20), make(chan error, 1)
 	follower.mutex.Lock()
+	unlockFollower := sync.OnceFunc(follower.mutex.Unlock)
+	defer unlockFollower() // After a failure, the cleanup needs the mutex.
 	go func() {
 		_, err := pusher.Write(push)
 		pushErrors <- err
@@ -32,7 +35,7 @@ func TestLargePushDelaysNoReport(t *testing.T) {
 	transferBytes(t, reporter, voter, 1000)
 	require.Empty(t, pushErrors, "the push has ended before the reports")
 
-	follower.mutex.Unlock()
+	unlockFollower()
 	received := make([]byte, len(push))
 	_, err := io.ReadFull(follower, received)
 	require.NoError(t, err)
