@@ -278,7 +278,9 @@ func TestStalledReaderLosesNothingOfFourSocketBuffers(t *testing.T) {
 	now := getTime()
 	for rest, endTime := make([]byte, size), now+50*time.Millisecond; now < endTime; now += 10 * time.Microsecond {
 		rest = rest[dialed.session.WriteBytes(rest):]
-		dialed.socket.sendBatch(dialed.session.AppendDatagram(nil, now), maxPacketSize, dialed.localIP, dialed.target)
+		if datagram := dialed.session.AppendDatagram(nil, now); len(datagram) > 0 {
+			dialed.socket.sendBatch(datagram, maxPacketSize, dialed.localIP, dialed.target)
+		}
 	}
 	close(stall)
 	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(20*time.Second)))
