@@ -32,7 +32,7 @@ Those writes lost 6 ms before the writer, 12 ms on every replica, and 7-12 ms on
 
 That run has the first three changes below, and 0.1 withheld cores. There are three kinds of delay:
 
-1. **Fixed waits** are 2.2 ms of the median, and the compression 0.5. Go's timers made the gathering of 1 ms last about 1.9; [the event loop](event-loop.md) now has exact ones.
+1. **Fixed waits** are 2.2 ms of the median, and the compression 0.5. A gathering of 1 ms should cost 0.65 at the median. The other 0.35 are not explained, and [a precise timer](event-loop.md) did not remove them.
 2. **Waits for a core** are in every stage, and a join raises all of them, in all regions. The nodes and the benchmark use 20 of 32 hardware threads, and a join about six more.
    A thread that wakes on a busy core waits for the running thread's time slice. Loss adds about 2 ms to the p99, all in the shipping: 12.8 ms without it, and 15.1 and 14.6 with it.
 3. **Stalls of one process during a collection.** Most cycles take 10-15 ms and delay little. One of the writer's cycles made up 54% of all long steps of a run, and gave one joiner a p99 of 67 ms.
@@ -47,10 +47,22 @@ That run has the first three changes below, and 0.1 withheld cores. There are th
 | Time slices of 0.3 ms for the nodes and the benchmark, and 14 processors for the generator. Both runs had more processors and garbage on the nodes | 16.4 and 17.4; sends 2.2 ms late at p99 (0.6) | 14.3 and 16.0; 1.1 ms (0.2) |
 | A busy node keeps 2.5 s of its garbage instead of 1 | The writer collects 10 times in 17 s, and a relay 16-19 times | 6-7 and 7 times, for up to 120 MB more. No gain beyond the noise |
 | The archive's index grows in steps that can be preempted | It copied 7 MB into 16 MB of new memory in one step, for each file | That this was the writer's stall is inferred from the allocation profile; no other part of a voter allocated over 4 MB at once |
-| [A relay leaves a later voter at a high rate](bugs/K590-relay-stays-with-a-later-voter.md) | | |
+| [A relay leaves a later voter at a high rate](bugs/K590-relay-stays-with-a-later-voter.md) | `main-random`: p50 79, p99 87 (0.6) | p99 21.5 and 22.6 (1.4, 0.8). In the first, the relay of eu-west moved to us-west as the load began, and returned a second later |
 | The joiner connects to the writer once its seed has answered | Up to 100 ms later | Not measured alone |
 
 The first two rows change the benchmark and not the product, so figures from before them are not comparable. The packets, their sizes and their delays are the same.
+
+## Result
+[The manual](../docs/performance.md#the-main-job) lists the runs. The only quiet ones of the main job precede the last changes, and had a p99 of 16-18 ms. In the three runs of the final code the host withheld 2-7 cores, so they show no gain.
+In its five traced runs, 72 s in all, no collection took over 32 ms or stopped the world for over 4. That is too short to prove the stall gone.
+
+What remains, by expected gain:
+
+1. **CPU time.** Six relays with clients use 7 cores, the voters 7 and the benchmark 6. Every saving shortens all stages.
+2. **The two fixed waits.** A forwarder that sent just before the writer's next seal would save about 1 ms without more messages.
+3. **The compression of a batch** takes 0.5 ms after the seal. Each client's group is independent, so the groups could be compressed in parallel.
+4. **A dark path** delays the two regions behind it by 39 ms at p99, in the shipping and the forwarding. It was 22 in one run of 0.2.0, with five voters.
+5. **The generator's collections** twice stalled it for over 30 ms at the end of a run. The cause is unknown.
 
 ## Not taken
 | Variant | Result |
