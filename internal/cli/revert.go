@@ -70,10 +70,12 @@ func (f *planFlags) revertOneCursor(command *cobra.Command, c *client.Client, pr
 	if err != nil {
 		return err
 	}
-	history := limitEachPage(command.Context(), f.newLinearizableRead(), c, func(ctx context.Context) iter.Seq2[client.HistoryPage, error] {
-		return c.ListHistory(ctx, client.HistoryQuery{Key: prefix, IsPrefix: true, AfterCursor: cursor - 1, ThroughCursor: cursor})
-	})
-	supersededKeys, err := plan.RemoveSupersededChanges(cursor, history)
+	listHistory := func(query client.HistoryQuery) iter.Seq2[client.HistoryPage, error] {
+		return limitEachPage(command.Context(), f.newLinearizableRead(), c, func(ctx context.Context) iter.Seq2[client.HistoryPage, error] {
+			return c.ListHistory(ctx, query)
+		})
+	}
+	supersededKeys, err := plan.RemoveSupersededChanges(cursor, listHistory)
 	if err != nil {
 		return fmt.Errorf("%w; nothing was reverted", err)
 	}

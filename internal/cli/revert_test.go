@@ -61,6 +61,21 @@ func TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey(t *testing.T) {
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --in-parts", "", exitSuccess), "no key differs")
 }
 
+// K691: the key is absent, as the change at the cursor left it, but a later delete has the same result.
+func TestRevertOfOneCursorKeepsALaterDeleteOfARecreatedKey(t *testing.T) {
+	shell := startTestShell(t)
+	for _, command := range []string{"put p/a/1 old", "put p/a/2 old", "put p/b old", "delete p/ --prefix", "put p/a/2 new", "delete p/a/2"} {
+		shell.runCommand(command, "", exitSuccess)
+	}
+	require.Contains(t, shell.runCommand("revert p/ --cursor 5", "", exitRefused), `refused: "p/a/2" changed again after cursor 5`)
+	require.Contains(t, shell.runCommand("revert p/a/2 --cursor 5", "", exitRefused), `refused: "p/a/2" changed again after cursor 5`)
+	shell.runCommand("revert p/ --cursor 5 --skip-changed", "", exitSuccess)
+	require.Equal(t, map[string]string{"p/a/1": "old", "p/b": "old"}, shell.readValues())
+
+	shell.runCommand("delete p/b", "", exitSuccess)
+	require.Contains(t, shell.runCommand("revert p/ --cursor 9", "", exitSuccess), "1 put and 0 deleted")
+}
+
 func TestRevertOfOneCursorKeepsLaterChanges(t *testing.T) {
 	shell := startTestShell(t)
 	submitOperations := func(operations ...string) {
