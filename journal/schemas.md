@@ -25,7 +25,7 @@ Without `multipleOf`, the result for an integer changes only at a number that th
 
 The library cannot be canceled, and a schema of 80 bytes takes 2^64 steps on a value of 400. A timeout would make refusals depend on the load. The library's extensions run after
 a subschema, and not after every failure. Its `format` callback runs before it descends, so each subschema gets one that counts steps and panics at the limit.
-`$dynamicRef` can reach subschemas that are not exported, and is refused. One case is not counted: `uniqueItems` on nested arrays that are built to collide in the library's hash takes quadratic time.
+`$dynamicRef` can reach subschemas that are not exported, and is refused. `uniqueItems` is an extension of this package, because the library's takes quadratic time on items that collide in its hash ([K690](bugs/K690-schema-cost-is-not-bounded.md)).
 
 ## Speed
 

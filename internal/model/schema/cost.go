@@ -19,8 +19,6 @@ const (
 	bytesPerScanCost = 16
 	// numberCost is that of an exact comparison of two numbers.
 	numberCost = 2
-	// maxPairwiseLength is the longest array whose items the library compares in pairs. It hashes those of a longer one.
-	maxPairwiseLength = 20
 	// maxInlineEnumCost is the most that an enum may cost before the counter of its subschema runs.
 	maxInlineEnumCost = 4
 )
@@ -73,6 +71,10 @@ func (v *validator) installCostCounter(s *jsonschema.Schema) {
 	for _, names := range s.DependentRequired {
 		fixedCost += 1 + len(names)/8
 	}
+	needsUniqueItems := s.UniqueItems
+	if needsUniqueItems {
+		s.UniqueItems, s.Extensions = false, append(s.Extensions, uniqueItems{})
+	}
 	namePatternSize, stringWeight := 0, 1
 	for pattern := range s.PatternProperties {
 		namePatternSize += v.programSizes[pattern.String()]
@@ -91,8 +93,8 @@ func (v *validator) installCostCounter(s *jsonschema.Schema) {
 			cost += len(value) * stringWeight / bytesPerCost
 		case []any:
 			cost += len(value)
-			if s.UniqueItems {
-				cost += measureComparison(value) * min(len(value), maxPairwiseLength) / 4
+			if needsUniqueItems {
+				cost += measureComparison(value)
 			}
 		case map[string]any:
 			cost += len(value) * (1 + len(s.PatternProperties))

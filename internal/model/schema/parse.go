@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -16,8 +17,9 @@ import (
 const (
 	// maxDepth bounds the nesting of objects and arrays.
 	maxDepth = 64
-	// maxNumberSize and maxExponentSize bound the characters of a number, because the library computes with exact fractions.
-	maxNumberSize, maxExponentSize = 100, len("e-308")
+	// maxNumberSize bounds the characters of a number, and maxExponent the magnitude of its exponent,
+	// because the library computes with exact fractions. They admit every float64.
+	maxNumberSize, maxExponent = 100, 324
 	// maxPooledSize keeps the buffers of a large value out of parsers.
 	maxPooledSize = 64 << 10
 	whiteSpace    = " \t\r\n"
@@ -124,9 +126,12 @@ func (p *parser) readNumber() (json.Number, error) {
 }
 
 func checkNumberSize(literal string) error {
-	exponentIndex := strings.IndexAny(literal, "eE")
-	if len(literal) > maxNumberSize || exponentIndex >= 0 && len(literal)-exponentIndex > maxExponentSize {
-		return fmt.Errorf("a number has over %d characters, or its exponent over %d", maxNumberSize, maxExponentSize)
+	exponent := 0
+	if exponentIndex := strings.IndexAny(literal, "eE"); exponentIndex >= 0 {
+		exponent, _ = strconv.Atoi(literal[exponentIndex+1:]) // An overflow gives the nearest int.
+	}
+	if len(literal) > maxNumberSize || exponent < -maxExponent || exponent > maxExponent {
+		return fmt.Errorf("a number has over %d characters, or an exponent outside %d to %d", maxNumberSize, -maxExponent, maxExponent)
 	}
 	return nil
 }

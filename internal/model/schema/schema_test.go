@@ -57,7 +57,9 @@ func TestViolationNamesKeyFieldAndRule(t *testing.T) {
 		`{"rules": []} {}`:                        `text follows the first value`,
 		"{\"rules\": [\"\xff\"]}":                 `invalid UTF-8`,
 		` `:                                       `the value is not JSON: it is empty`,
-		`{"rules": [{"port": 1e9999999}]}`:        `its exponent over`,
+		`{"rules": [{"port": 1e9999999}]}`:        `or an exponent outside -324 to 324`,
+		`{"rules": [{"port": 1e9999}]}`:           `or an exponent outside -324 to 324`,
+		`{"rules": [{"other": 1E-325}]}`:          `or an exponent outside -324 to 324`,
 		strings.Repeat("[", 1<<20):                `the nesting exceeds 64 levels`,
 	} {
 		data := []byte(value)
@@ -67,7 +69,7 @@ func TestViolationNamesKeyFieldAndRule(t *testing.T) {
 		assert.True(t, string(data) == value, "the value was modified")
 		assert.NoError(t, schemas.CheckValue([]byte("policy"), data))
 	}
-	assert.NoError(t, schemas.CheckValue([]byte("policy/"), []byte(` {"rules": [{"effect": "deny", "port": 80.0, "code": 9007199254740993}]}`+"\r\n")))
+	assert.NoError(t, schemas.CheckValue([]byte("policy/"), []byte(` {"rules": [{"effect": "deny", "port": 80.0, "code": 9007199254740993, "other": [5e-324, 1.7E+308]}]}`+"\r\n")))
 }
 
 func TestValueMustMeetEverySchemaOfItsKey(t *testing.T) {
@@ -113,6 +115,8 @@ func TestInvalidSchemaIsRefused(t *testing.T) {
 		`{"anyOf": [{"$ref": "#"}]}`:      "refers to itself",
 		`{"pattern": "(?=a)"}`:            "unsupported Perl syntax",
 		`{"items": {"$dynamicRef": "#"}}`: "$dynamicRef",
+		`{"items": {"maxLength": 18446744073709551615}}`:                  `"maxLength" is 18446744073709551615`,
+		`{"allOf": [{"minItems": 1e30}]}`:                                 `"minItems" is 1e30`,
 		`{"pattern": "` + strings.Repeat("a{999}", 200) + `"}`:            "patterns are too large",
 		`{"enum": [` + strings.Repeat("1,", maxNodeCount) + `1]}`:         "JSON values; the limit is",
 		`{"description": "` + strings.Repeat("a", MaxDocumentSize) + `"}`: "without white space; the limit is",

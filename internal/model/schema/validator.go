@@ -1,9 +1,13 @@
 package schema
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"math/big"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -49,6 +53,9 @@ func compileValidator(document []byte) (*validator, error) {
 	if parsed.nodeCount > maxNodeCount {
 		return nil, fmt.Errorf("the schema has %d JSON values; the limit is %d", parsed.nodeCount, maxNodeCount)
 	}
+	if err := checkCountKeywords("", parsed.root); err != nil {
+		return nil, err
+	}
 	v := &validator{chainLengths: map[*jsonschema.Schema]int{}, programSizes: map[string]int{}}
 	compiler := jsonschema.NewCompiler()
 	compiler.DefaultDraft(jsonschema.Draft2020)
@@ -69,6 +76,32 @@ func compileValidator(document []byte) (*validator, error) {
 		v.installCostCounter(subschema)
 	}
 	return v, nil
+}
+
+// countKeywords have a number that the library converts to an int, without a check for overflow.
+var countKeywords = []string{"minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties", "minContains", "maxContains"}
+
+// checkCountKeywords returns an error if value, which is the member name of an object, has one of countKeywords that exceeds an int.
+func checkCountKeywords(name string, value any) (err error) {
+	switch value := value.(type) {
+	case json.Number:
+		if !slices.Contains(countKeywords, name) {
+			return nil
+		}
+		count, _ := new(big.Rat).SetString(value.String()) // parseJSON has accepted it.
+		if count.Cmp(big.NewRat(math.MaxInt, 1)) > 0 {
+			return fmt.Errorf("%q is %s, expected at most %d", name, value, math.MaxInt)
+		}
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkCountKeywords("", item))
+		}
+	case map[string]any:
+		for memberName, member := range value {
+			err = cmp.Or(err, checkCountKeywords(memberName, member))
+		}
+	}
+	return err
 }
 
 func (v *validator) compilePattern(pattern string) (jsonschema.Regexp, error) {
