@@ -35,7 +35,7 @@ var planMutations = []mutation{
 		[]edit{{"cli/changeset/revert.go", "change.Version > cursor || ", ""}},
 		oneCursorTest},
 	{"plan: undo one cursor over a later delete",
-		[]edit{{"cli/changeset/revert.go", " || isDeletedLater[change.Key]", ""}},
+		[]edit{{"cli/changeset/revert.go", " || isDeletedLater[change.Key]", " || isDeletedLater == nil"}},
 		oneCursorTest},
 	{"plan: take a later undoing change of a key",
 		[]edit{{"../client/revert.go", "seenKeys[operation.Key] = true", "seenKeys[operation.Key] = !change.Restored"}},
