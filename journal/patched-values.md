@@ -9,14 +9,14 @@ All times here are from a virtual Xeon whose other hyperthreads were busy; they 
 
 | An edit of 15 KiB on a replica | Roofline, with whole values in the store | Profile, µs |
 |---|---|---|
-| Find and read the base, 5.4 KB | 1 µs, at the speed of memory | 14: an open, three `stat` calls and a `pread`, until a load read the file once more |
+| Find and read the base, 5.4 KB | 1 µs, at the speed of memory | 14: an open, several `stat` calls and a `pread`, until a load read the file once more |
 | Decode it, apply the delta, hash | 3 µs | 7 |
 | Compress, and decode again as a check | 15 µs, with warm caches | 28 |
 | Copy into the batch and the file | 2 µs | 10 |
 | Compaction, a third of a value | 1 µs | 10 |
 | Index, checkpoints, Zstandard, scheduler | As for a small write | 11 |
 
-A follower adds its log and the archive, and the writer a copy of 15 KiB for the sequencer. The forwarder takes 60 µs to find a base and encode the delta, and 14 for the request ID's SHA-256, but only for its own clients.
+The reading figure is from a small cluster, in which few segments were loaded yet. A follower adds its log and the archive, and the writer a copy of 15 KiB for the sequencer. The forwarder takes 60 µs to find a base and encode the delta, and 14 for the request ID's SHA-256, but only for its own clients.
 
 ## Storing an edit without compressing it
 
@@ -32,7 +32,7 @@ A follower adds its log and the archive, and the writer a copy of 15 KiB for the
 - We expected splicing to save most of the compression. But a block has 600 sequences, Go parses and relocates one in about 10 ns, and an edit breaks every match that it was the source of. The first version was slower than compressing.
 - The first patch took 16 µs. Deltas had 20 copies for 9 changes, because the matcher found each new field elsewhere in the base. It now looks just behind the change first, and composition copies runs of instructions as they are.
 - The first look behind the change accepted any 16 bytes, and made the YAML deltas 77% larger. It now requires 64. That is one adjustment to the second source.
-- A limit of 1/32 of the value patches 86% of the JSON edits and 66% of the YAML ones; 1/16 patches 94% and 83%; 1/8 patches 98% and 92%, and doubled the time of a read.
+- A limit of 1/32 of the value patches 86% of the JSON edits and 66% of the YAML ones; 1/16 patches 94% and 83%; 1/8, tried only before the matcher changed, doubled the time of a read.
 
 ## Only for keys that change often
 
@@ -55,3 +55,26 @@ A voter gains nothing, since it may acknowledge only what its own disk can recov
 - A segment that was read often before its flush was written with `O_DIRECT`, and read back from the device at once. It is now written through the page cache. `sync_file_range` after each request keeps the device's queue as short as before.
 - Compaction read a cached victim's garbage too. It now copies the live values from the mapping.
 - The base is not verified by itself, since the result's hash covers it.
+
+## Gain
+
+`experiments/deltas/leaf`, three alternating runs each:
+
+| | CPU time for each write, µs | Bytes written |
+|---|---|---|
+| Before | 89, 84, 78 | 7,347-7,397 |
+| Reading the base as above, and one copy less | 81, 76, 79 | 7,323-7,425 |
+| And patched values | 69, 65, 67 | 7,708-7,762 |
+
+The store is on tmpfs, so the saved reads of a device do not show. The matcher's change was not timed by itself in a store.
+
+`tidemark-bench main-edits --records 80000 --duration 10s --loss 0.1 --watch-sample`, alternating on one 32-core EPYC, with all of these changes reverted and with them:
+
+| | Without | With |
+|---|---|---|
+| Saved writes/s, of 20,000 | 10,085, 13,579, 13,121 | 16,677, 17,618, 17,877 |
+| Refused writes | 152,872, 79,711, 86,997 | 45,054, 30,680, 29,954 |
+| p99 over the floor, ms | 2,320, 1,077, 909 | 1,499, 1,070, 1,160 |
+| Bytes on a link for each write | 802, 866, 820 | 723, 751, 709 |
+
+The machine is still saturated, so **the latency, the refusals and a leaf's CPU time miss their targets.** These runs end before compaction begins, and a fifth of the keys makes more of them hot, so they overstate the gain at full size.
