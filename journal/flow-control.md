@@ -209,3 +209,43 @@ The next steps are a run on separate machines, a window that does not take a reg
 | `TestBulkWindowMeasuresTheLatencyAnewOnlyAfterItWasEmpty` | The probe, in `sim.TestOverloadOfAThrottledWriterLeavesNoWriteUnknown` |
 
 The earlier `sim.TestLoad*` tests are unchanged. Their gateways do not call `ShedLoad`, so `TestLoadWaitsInFrontOfTheJournalOnANarrowLink` still requires every write of a twofold overload to be saved.
+
+## Slow start, and encoding after the queue
+
+The runs with processes had three regions with one voter and one replica each, on four shared cores of a busy machine. They compare builds, and give no figure for a target.
+
+### An import's start
+Beside other writes, a bulk transaction of over 64 KiB now starts the pacer at 24 MB/s. The rate grows by 8% in each interval until the first queue, and then falls by up to 30% at once.
+
+| Other writes' p99 in the first 5 s, in simulation, ms | Path of 40 MB/s | 60 | 80 | 125 | Import on a path of 300, MB/s |
+|---|---|---|---|---|---|
+| No initial limit | 154 | 126 | 109 | 88 | 280 |
+| 10% until a lasting queue | 133 | | 114 | | 191 |
+| 10% until the first queue | 106 | | 64 | | 191 |
+| **8% until the first queue** | 43 | 57 | 89 | 88 | 162 |
+| 6% until the first queue | 43 | 30 | 49 | 89 | 122 |
+
+**The initial limit alone gained almost nothing,** because the rate kept growing while the feedback was on its way. Its first test hid that: its transactions had 32 KiB, and never started the limit.
+
+With processes, `transfer --bandwidth 200 --records 12000 --value-size 15360 --rate 300` gave a p99 of 1,254, 1,048 and 1,331 ms before, and 761, 706 and 467 after.
+The import, which lasts 4 to 6 s, fell from 49, 40 and 47 MB/s to 34, 33 and 37. T3 is still missed by far.
+
+### Recovery after a queue
+A trace with processes showed one stall that took the capacity from 40 to 12 MB/s. Three seconds later it had reached only 17. The pacer now grows by 8% until it has 85% of its capacity before the queue.
+In simulation, an import gets 64 of 80 MB/s in the second and third second after a narrow path has recovered, and got 36.
+
+That may be what held an import at 16-25 MB/s [on separate machines](full-size-machines.md), but it was not reproduced. `tidemark_flow_wait_seconds_total` now shows which rule holds an import back.
+
+### Refusals on a node that lacks CPU time
+Encoding values was 72% of the work on a client's stream. That goroutine was the slowest stage, so the forwarder saw no backlog and refused nothing, while writes waited for seconds in their connections.
+A node now encodes on arrival for at most an eighth of the time, and encodes the other writes when it sends them. Encoding all of them there was rejected: a slow read of a base would delay every client's writes and barriers.
+
+| `overload`, last step | Build | Saved writes/s | Refused writes/s | Slowest refusal, s | p99 of the saved writes, s | Least region in any step, percent of an equal share |
+|---|---|---|---|---|---|---|
+| `--rate 6000`, this change alone | Before | 885 | 0 | | 6.5 | 84 |
+| | After | 1,367 | 1,524 | 2.0 | 2.7 | 52 |
+| `--rate 9000`, all three changes | Before | 2,044 | 0 | | 4.0 | 81 |
+| | After | 2,109 | 3,325 | 1.8 | 2.0 | 31 |
+
+Each row is one run. Refusals come within 1.1 s in the earlier steps. In the last one, reading the connections is probably the limit again.
+The shares are less equal, probably because the nodes' windows now divide the capacity, which the scheduler did before. A window's rate falls with the square of its queue, so a region with a lag of its own loses much. That is not fixed.
