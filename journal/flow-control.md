@@ -244,8 +244,8 @@ A node now encodes on arrival for at most an eighth of the time, and encodes the
 |---|---|---|---|---|---|---|
 | `--rate 6000`, this change alone | Before | 885 | 0 | | 6.5 | 84 |
 | | After | 1,367 | 1,524 | 2.0 | 2.7 | 52 |
-| `--rate 9000`, all three changes | Before | 2,044 | 0 | | 4.0 | 81 |
-| | After | 2,109 | 3,325 | 1.8 | 2.0 | 31 |
+| `--rate 9000`, all three changes | Before | 2,044, 2,134, 2,906 | 0 | | 4.0, 3.7, 2.9 | 81, 78, 82 |
+| | After | 2,109, 2,177, 3,782 | 3,325, 4,112, 2,194 | 1.8, 1.0, 1.1 | 2.0, 2.1, 1.4 | 31, 39, 79 |
 
-Each row is one run. Refusals come within 1.1 s in the earlier steps. In the last one, reading the connections is probably the limit again.
+The builds alternated. Refusals come within 1.1 s in the earlier steps. In the last one, reading the connections is probably the limit again.
 The shares are less equal, probably because the nodes' windows now divide the capacity, which the scheduler did before. A window's rate falls with the square of its queue, so a region with a lag of its own loses much. That is not fixed.
