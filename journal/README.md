@@ -102,3 +102,4 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Agents in the cluster](agents.md)
 - [A hundred replicas in one region, at the peak](deep-fleet.md)
 - [What makes the main job's writes late](main-tail.md)
+- [Mirrors at scale](mirror-scale.md)
