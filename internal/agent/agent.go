@@ -147,8 +147,16 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		view, err := mirror.GetView()
+		var snapshot *delivery.Snapshot
+		var expiry time.Time
 		if err == nil {
-			a.publishSnapshot(tracker.ApplyView(view, startTime), mirror)
+			snapshot = tracker.ApplyView(view, startTime)
+			expiry = tracker.GetNextExpiry()
+		} else {
+			snapshot, expiry = tracker.OmitExpiredKeys(startTime)
+		}
+		if snapshot != nil {
+			a.publishSnapshot(snapshot, mirror)
 		}
 		if err != nil && !isRefusing {
 			a.logger.Warn("the agent refuses reads, and its consumers keep what they have", "error", err)
@@ -157,7 +165,7 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 		}
 		isRefusing = err != nil
 		timeout := refusalCheckInterval
-		if expiry := tracker.GetNextExpiry(); !expiry.IsZero() && !isRefusing {
+		if !expiry.IsZero() {
 			timeout = min(timeout, max(time.Until(expiry), minExpiryDelay))
 		}
 		wait, cancel := context.WithTimeout(ctx, timeout)

@@ -17,6 +17,10 @@ type Tracker struct {
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
+	// hasTTL is true for the keys for which a view has shown a TTL. A staleness bound can hide that a key of expiryTimes has none.
+	hasTTL map[string]bool
+	// omittedCount is the number of keys of snapshot that the last result of OmitExpiredKeys lacks, or 0 after a later view.
+	omittedCount int
 }
 
 // GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
@@ -27,17 +31,21 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	isChanged := view.ClusterID != t.view.ClusterID
 	if isChanged {
 		t.view, t.snapshot.Records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
+		t.hasTTL = map[string]bool{}
 	}
+	isChanged, t.omittedCount = isChanged || t.omittedCount > 0, 0
 	builder := recordset.NewBuilder(t.snapshot.Records)
 	for _, event := range view.ListChanges(t.view) {
 		isChanged = true
 		delete(t.expiryTimes, event.Key)
+		delete(t.hasTTL, event.Key)
 		if event.Deleted {
 			builder.DeleteRecord(event.Key)
 			continue
 		}
 		builder.PutRecord(&recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor})
 		if record, err := view.Get(event.Key); err != nil || record.TTL > 0 {
+			t.hasTTL[event.Key] = err == nil
 			t.scheduleExpiry(event.Key, startTime.Add(record.TTL))
 		}
 	}
@@ -58,6 +66,30 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		t.snapshot.SafeTime = startTime.Add(-staleness)
 	}
 	return new(t.snapshot)
+}
+
+// OmitExpiredKeys replaces ApplyView while the mirror refuses views. It returns the last snapshot without the keys whose TTL has passed
+// at now, or nil if no further TTL has. nextExpiry is the next end of a TTL, or the zero time. The next view decides about these keys again.
+func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.Time) {
+	builder, omittedCount := recordset.NewBuilder(t.snapshot.Records), 0
+	for key, expiry := range t.expiryTimes {
+		switch {
+		case !t.hasTTL[key]:
+		case !now.Before(expiry):
+			builder.DeleteRecord(key)
+			omittedCount++
+		case nextExpiry.IsZero() || expiry.Before(nextExpiry):
+			nextExpiry = expiry
+		}
+	}
+	if omittedCount == t.omittedCount {
+		return nil, nextExpiry
+	}
+	t.omittedCount = omittedCount
+	t.snapshot.Generation++
+	snapshot := t.snapshot
+	snapshot.Records = builder.Build()
+	return &snapshot, nextExpiry
 }
 
 func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
@@ -81,6 +113,7 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 		switch record, err := view.Get(key); {
 		case err != nil || record.TTL > 0:
 			areAllKnown = areAllKnown && err == nil
+			t.hasTTL[key] = t.hasTTL[key] || err == nil
 			t.scheduleExpiry(key, now.Add(record.TTL))
 		case record.Version == 0:
 			keys = append(keys, key)
