@@ -99,3 +99,21 @@ This section and the next are a later reading, by another model that wrote none 
 | `TestWatchIsStaleWhileItReplaysAnArchiveThatAnswersAtOnce` retains 1 s | Holds. It still waits until the last change is trimmed |
 | The simulator submits removals in format version 4 | Stricter: it had submitted none since a removal stopped listing its rows |
 | Responses between nodes may have 76 MiB | No test is at the limits of the grants and the audit trail, as stated |
+
+## The simulator's checks and the voters: K464 to K469, and K670
+An independent model tester read the commits, and ran the tests that their records name. It did not replay the seeds.
+
+| Change | Verdict |
+|---|---|
+| K464: an echo of an earlier report is no contact | Holds. The condition is that of `hasForgotten`, on which the writer drops the report. The check now shares that rule with the product, and cannot find a fault in it |
+| K465: the recovery waits for the fault that forces a quorum | Holds. It adds a condition, and no limit changed. Its test checks the wait, not the schedule that failed |
+| K466: the earlier confirmed index of two seals | Holds. It is weaker only for an index that a reverted writer sealed twice. It also applies when the saved batch is the one that knew more |
+| K467: a snapshot's age applies before a read's pin | Incomplete: the read's limit on age still ended the snapshot's pin. Fixed as [K693](bugs/K693-read-pins-age-ends-a-snapshots-pin.md) |
+| K468: a series of moves ends if it is blocked permanently | Holds. It ends only moves that the simulator would never start, and a started move must still complete. It has no test |
+| K469: an outgoing voter stays intact | Holds. The disk must still match the joint record's disk and durable position, which the removed exception checked only in part. A candidate counts the voter only if its own record has the slot, and a removed voter still cannot stand. The flag ends with the saved removal |
+| K670: an answered call stays answered | Holds. A second definite outcome is still compared with the journal |
+| K670: a reverted voter may recover its own mark | Holds. It covers only the reverted machine after the mark was durable. A lost epoch or vote is still reported |
+| K670: no outage is reported after a member detects its revert | Weaker, and wider than stated: it does not check that the other voters have lasting faults, so it also excuses an outage while a healthy quorum remains. It applies only if the reverted voter halts in that phase, and the recovery is still required |
+| K670: a step skips a discarded core | Holds. No check changed, and the enclosing step has the same condition |
+
+No test fails if one of K670's four changes is undone. Its last two seeds still fail checks of progress; their stated causes were not verified.

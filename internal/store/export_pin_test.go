@@ -37,3 +37,21 @@ func TestReadPinDoesNotShortenAnExportPin(t *testing.T) {
 	source.maintainUntilIdle()
 	require.Equal(t, export.Head.Index, source.GetHead().TrimIndex)
 }
+
+// K693: an export's pin has no limit on age, unlike a read's.
+func TestAgeLimitOfAReadPinDoesNotEndAnExportPin(t *testing.T) {
+	for _, hasReadPin := range []bool{false, true} {
+		source := newFixture(t, newModel(1), func(options *store.Options) {
+			options.Retention = store.Retention{MaxAge: time.Second, MaxChanges: 1000, MaxBytes: 1 << 20}
+		})
+		require.NoError(t, source.Apply(source.model.appendPut("key", "value")))
+		export := source.startExport()
+		require.NoError(t, source.Apply(source.model.appendPut("key", "value")))
+		source.clock.Advance(time.Minute)
+		if hasReadPin {
+			source.RetainCursor(export.Head.Cursor)
+		}
+		source.maintainUntilIdle()
+		require.Equal(t, export.Head.Index, source.GetHead().TrimIndex, "hasReadPin is %v", hasReadPin)
+	}
+}

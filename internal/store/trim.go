@@ -91,12 +91,12 @@ func (t *trimmer) shouldTrimOldestBatch(now time.Duration, pinnedIndex uint64) b
 		return age >= retention.MinAge
 	case localAge < retention.MinAge && (!oldest.isReplayed || age <= retention.MaxAge): // An earlier process has served a replayed batch.
 		return false
-	case oldest.position.Index > pinnedIndex && localAge < pinAgeFactor*retention.MinAge: // Also if a read pins the batch.
-		return false
+	case oldest.position.Index > pinnedIndex && (localAge < pinAgeFactor*retention.MinAge || !exceedsLimits(pinRetentionFactor, pinRetentionFactor)):
+		return false // Also if a read pins the batch.
 	case oldest.position.Cursor > min(t.readPin.getCursor(now), t.subscriberPin.getCursor(now)):
 		return age/readPinFactor > retention.MaxAge || exceedsLimits(pinRetentionFactor, readPinFactor)
 	case oldest.position.Index > pinnedIndex:
-		return exceedsLimits(pinRetentionFactor, pinRetentionFactor)
+		return true
 	default:
 		// A watch may start with the change at the compact cursor, so that one stays.
 		isCompacted := oldest.position.Cursor < newest.compactCursor
