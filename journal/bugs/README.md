@@ -411,3 +411,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K572](K572-manager-exhausts-other-managers-limits.md): a manager uses up other managers' limits on grants
 - [K590](K590-relay-stays-with-a-later-voter.md): above 15 MB/s a relay could stay with a later voter for good
 - [K670](K670-simulator-false-alarms-after-a-revert.md): two false alarms of the simulator after a revert
+- [K690](K690-schema-cost-is-not-bounded.md): a small value takes seconds to validate
+- [K691](K691-revert-undoes-a-later-delete.md): `revert --cursor` undoes a later delete
+- [K692](K692-schema-count-overflows.md): a count of 2^63 or more in a schema overflows
+- [K693](K693-read-pins-age-ends-a-snapshots-pin.md): the age limit of a read's pin ends a snapshot's pin
