@@ -28,7 +28,7 @@ The first profile, of 4.8 cores, had 1.6 in the garbage collector, 1.0 in system
 | [Frames directly on TLS](../docs/subscribe-protocol.md#without-http2): two goroutines for each mirror in place of five, and one wakeup for each response in place of two | Idle: 0.95 to 0.69 cores for 10,000 mirrors. Their own processes shrank from 2.6 to 1.1 GB, with a quarter of the records |
 | The collector's headroom is three times the bytes that it scans beyond 64 MiB | Measured only with the previous change. At the peak, the collector fell from 1.6 to 0.5 cores, and the mirrors' whole cost from 4.0 to 2.6 |
 | Heartbeats arrive at multiples of 25 ms | Idle, with 5,000 mirrors on four cores: 0.39 to 0.31 cores, and 5,000 to 1,900 context switches a second |
-| The hub yields after each 32 notifications | Not measured by itself |
+| The hub yields after each 32 notifications | With the changes above and below, and without a profile in the run: the worst replica's own p99 fell from 97 to 35 ms, and the mirrors' p50 from 72 to 38. Not measured by itself |
 | A snapshot's part is encoded in a pooled buffer | Its appends had allocated 15 GB for 3 GB of snapshots. The time was not measured by itself |
 
 The direct frames reach the same handler through the same limits, as a `grpc.ServerStream`. gRPC stays for plaintext, for proxies and for other languages.
@@ -53,6 +53,17 @@ Wrong guesses: the hub's mutex was a suspect, and is small. Removing gRPC was ex
 
 The clock takes 40 to 65 ns of that, since a lease must count a suspend. Filling the result in place showed no gain beyond the noise by itself.
 A copy of the key inside its record saves one of three dependent cache misses, and a hash lookup of the prefix replaces a binary search for absent keys.
+
+## Results
+
+[The manual](../docs/performance.md#mirrors) has the figures. What they showed beside those:
+
+- 40,000 mirrors at the peak overload the machine: writes were refused within 5 s, and the run had no figures. At 5,000 writes/s they run, with every answer right.
+- The first attempt with 40,000 had too little time in any case. The import takes 30 s, and the starts 40.
+- On four contended cores, a start of 3,000 mirrors made the replica stale, so the mirrors reconnected up to 12 times, and it took 28 s. Nothing limits the CPU time of TLS handshakes.
+- The mirrors' p99 is far above their replica's even with 800 on each: 141 against 20 ms. 2,500 mirrors share each process of four threads, and its collections are the suspect. That was not examined.
+- A node reports 64 lagging prefixes, and merges further ones. When dead mirrors exceed that, other keys' confirmations also wait for their leases. No run showed it.
+- `watch-idle` with 10,000 Go clients of one watch each did not finish on four cores, for a cause that is not known, so the scenario leaves that case out.
 
 ## All changes together
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -51,6 +52,8 @@ type freshnessProof struct {
 	headTime time.Duration
 	// echoes identify the reports that a writer had received at headTime.
 	echoes []Echo
+	// sealed is zero unless the proof is this voter's own batch, and holds only if that one is saved.
+	sealed batch.Position
 }
 
 // offerProof keeps about two proofs for each ReportInterval. It returns nil for the others.
@@ -67,8 +70,8 @@ func (f *freshness) offerProof(epoch uint64, proof freshnessProof) (kept *freshn
 }
 
 // offerSealedBatch offers a writer's batch as it is sealed: if that is saved, no later epoch had a writer yet.
-func (w *Writer) offerSealedBatch(index uint64) {
-	proof := w.freshness.offerProof(w.state.Epoch, freshnessProof{index: index, headTime: w.lastTick})
+func (w *Writer) offerSealedBatch(sealed batch.Position) {
+	proof := w.freshness.offerProof(w.state.Epoch, freshnessProof{index: sealed.Index, headTime: w.lastTick, sealed: sealed})
 	if proof == nil {
 		return
 	}
@@ -128,6 +131,11 @@ func (m *StateMachine) updateFreshness() {
 		if found && report.Watermark.Epoch == m.state.Epoch {
 			m.freshness.offerProof(m.state.Epoch, freshnessProof{index: report.Watermark.Index, headTime: headTime})
 		}
+	}
+	if m.writer == nil { // A reverted writer can receive another batch with the epoch and index of its own (I16).
+		m.freshness.pending = slices.DeleteFunc(m.freshness.pending, func(proof freshnessProof) bool {
+			return proof.sealed.Index != 0 && !m.log.containsPosition(proof.sealed)
+		})
 	}
 	applied, _ := m.log.getPosition(m.apply.index)
 	m.freshness.observeApplied(applied)

@@ -237,6 +237,26 @@ func TestRevertedWriterMakesNoFollowerLive(t *testing.T) {
 	}
 }
 
+// The saved branch has other batches at the epoch and indexes of those that A seals after its revert (K671).
+func TestForgottenBranchProvesNoFreshnessOfARevertedWriter(t *testing.T) {
+	c := newCluster(t, 6)
+	snapshot := c.takeSnapshot("A")
+	for range 5 {
+		c.saveBatch("A")
+	}
+	c.advanceTime(3 * time.Second)
+	c.partitionNetwork("A", "BCDEF")
+	c.revertUnnoticed(snapshot)
+	reverted, revertTime := c.getMachine("A"), c.now
+	c.advanceTime(ReportInterval)
+	forkIndex := c.proposeBatch("A").GetIndex()
+	c.waitForRole("B", RoleWriter)
+	c.partitionNetwork("AB")
+	c.waitUntil("A has applied the saved branch", func() bool { return reverted.apply.index >= forkIndex })
+	c.runStep()
+	require.Less(t, reverted.GetProofTime(), revertTime)
+}
+
 func TestRevertedVoterHaltsAlthoughItsClockHasAdvanced(t *testing.T) {
 	c := newCluster(t, 4)
 	snapshot := c.takeSnapshot("B")

@@ -149,7 +149,7 @@ func (w *Writer) Propose(b batch.Batch) {
 func (w *Writer) appendBatch(b batch.Batch) {
 	w.log.appendBatch(b)
 	w.disk.authored = b.GetIndex()
-	w.offerSealedBatch(b.GetIndex())
+	w.offerSealedBatch(b.GetPosition())
 }
 
 // getUnsyncedBatches returns the batches of this epoch that have not left the writer.
