@@ -25,7 +25,7 @@ func TestPauseOfAVoterDoesNotDelayFencing(t *testing.T) {
 	voter, ctx := peerpb.NewInspectionClient(s.connectNode(voterName)), s.newContext()
 	s.injectAction(devcluster.ActionIsolate, "eu-west")
 	// A status dates its proof at the earliest at the probe's start minus its age, and at the latest at the probe's end minus its age.
-	probeProofTime := func() (earliest, latest time.Time, err error) {
+	probeSafeTime := func() (earliest, latest time.Time, err error) {
 		startTime := time.Now()
 		status, err := voter.Probe(ctx, &peerpb.ProbeRequest{})
 		age := time.Duration(status.GetProofAgeNanos())
@@ -38,7 +38,7 @@ func TestPauseOfAVoterDoesNotDelayFencing(t *testing.T) {
 		var probes errgroup.Group
 		for index := range claimedTimes[pauseIndex] {
 			probes.Go(func() (err error) {
-				claimedTimes[pauseIndex][index], _, err = probeProofTime()
+				claimedTimes[pauseIndex][index], _, err = probeSafeTime()
 				return err
 			})
 		}
@@ -47,10 +47,10 @@ func TestPauseOfAVoterDoesNotDelayFencing(t *testing.T) {
 		require.NoError(t, probes.Wait())
 	}
 	time.Sleep(pauseDuration)
-	_, proofTime, err := probeProofTime()
+	_, safeTime, err := probeSafeTime()
 	require.NoError(t, err)
 	for _, times := range claimedTimes {
-		require.LessOrEqual(t, slices.MaxFunc(times[:], time.Time.Compare).Sub(proofTime), time.Duration(0), "the voter claimed a later proof than it has")
+		require.LessOrEqual(t, slices.MaxFunc(times[:], time.Time.Compare).Sub(safeTime), time.Duration(0), "the voter claimed a later proof than it has")
 	}
 	// The two nodes of eu-west are fenced. By now their entries may have been dropped, and then no result names them.
 	confirmation := s.runFleetCommand(0, "fleet wait")

@@ -69,7 +69,7 @@ func computeListenerID(boundAddress, advertisedAddress, hostName, dataDirectory 
 func (n *Node) buildRosterAgent(entry roster.Entry) *roster.Agent {
 	return roster.NewAgent(roster.Options{
 		MemberOptions: roster.MemberOptions{
-			Entry: entry, GetSafeTime: n.getProofTime, GetOwner: n.getRosterOwner,
+			Entry: entry, GetSafeTime: n.getSafeTime, GetOwner: n.getRosterOwner,
 		},
 		Store: n.store, Clock: n.environment.Clock, ObserveStateChanges: n.countPolicyBatch,
 		Authenticate: func(ctx context.Context) (identity.Client, error) {
@@ -97,11 +97,11 @@ func (n *Node) getRosterOwner() string {
 	return peerpb.FormatOwner(n.credentials.GetClient())
 }
 
-func (n *Node) getProofTime() time.Duration {
+func (n *Node) getSafeTime() time.Duration {
 	if n.voter != nil {
-		return n.voter.GetProofTime()
+		return n.voter.GetSafeTime()
 	}
-	return n.replica.GetProofTime()
+	return n.replica.GetSafeTime()
 }
 
 func (n *Node) listRosterWarnings() (warnings []string) {

@@ -42,7 +42,7 @@ func (n *Node) sampleTTLClock(ctx context.Context) {
 	saved, isFailing := n.ttlClock.GetSample(), false
 	for isRunning := true; isRunning; {
 		isRunning = clock.SleepUntilTick(ctx, ttlClockInterval)
-		provenAt := n.getProofTime() // The head must not be older than the proof.
+		provenAt := n.getSafeTime() // The head must not be older than the proof.
 		head := n.store.GetHead()
 		n.ttlClock.ObserveProof(provenAt, head)
 		n.ttlClock.ObserveHead(n.clock.GetElapsed(), head)

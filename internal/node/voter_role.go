@@ -43,7 +43,7 @@ type VoterRole interface {
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
 	GetIncarnation() batch.Incarnation
-	GetProofTime() time.Duration
+	GetSafeTime() time.Duration
 	GetFlowStatus() flowlimit.Status
 	ListMissingVoters() []string
 	ListConfigurationWarnings() []string

@@ -233,7 +233,7 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 	// The reservation keeps a stopped node's address from reappearing in another test, whose cluster has the same ID.
 	listener, err := net.Listen("tcp", testnode.ReserveAddress(c.t))
 	require.NoError(c.t, err)
-	options.GetVoterProofTime = clock.System{}.GetElapsed
+	options.GetVoterSafeTime = clock.System{}.GetElapsed
 	options.Address, options.Clock, options.Store = cmp.Or(options.Address, listener.Addr().String()), clock.System{}, c.openStore(disk, options.IsVoter)
 	options.Liveness = liveness.NewTracker(options.Clock)
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", options.Name)

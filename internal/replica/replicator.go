@@ -41,8 +41,8 @@ type Options struct {
 	IsVoter               bool
 	// MemberID identifies this process in the roster.
 	MemberID uint64
-	// GetVoterProofTime, which only a voter sets, returns an elapsed time such that the store has every batch that was saved before it.
-	GetVoterProofTime func() time.Duration
+	// GetVoterSafeTime, which only a voter sets, returns an elapsed time such that the store has every batch that was saved before it.
+	GetVoterSafeTime func() time.Duration
 	// VerifyArchive, which only a voter sets, reads its history files.
 	VerifyArchive func(context.Context) (damagedFileCount int)
 	// ClusterName is required on a voter. A replica that sets it joins no cluster of another name.

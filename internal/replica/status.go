@@ -66,9 +66,9 @@ func (n *Replicator) GetStatus() Status {
 // buildNodeStatus returns what this node tells other nodes.
 func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 	// The proofs come first, so that the head is no older than they are.
-	view, voterProofTime := n.view.Load(), time.Duration(0)
+	view, voterSafeTime := n.view.Load(), time.Duration(0)
 	if n.options.IsVoter {
-		voterProofTime = n.options.GetVoterProofTime()
+		voterSafeTime = n.options.GetVoterSafeTime()
 	}
 	head := n.options.Store.GetHead()
 	status := &peerpb.NodeStatus{
@@ -96,7 +96,7 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 	now := n.options.Clock.GetElapsed()
 	n.children.FillStatus(status)
 	if n.options.IsVoter {
-		tree.FillVoterStatus(status, voterProofTime, n.options.Liveness, now)
+		tree.FillVoterStatus(status, voterSafeTime, n.options.Liveness, now)
 	} else {
 		view.FillStatus(status, now)
 	}
@@ -132,5 +132,5 @@ func (n *Replicator) GetChildren() []*peerpb.Peer {
 	return children
 }
 
-// GetProofTime returns an elapsed time such that a replica's store has every batch that was saved before it.
-func (n *Replicator) GetProofTime() time.Duration { return n.view.Load().Lag.ProvenAt }
+// GetSafeTime returns an elapsed time such that a replica's store has every batch that was saved before it.
+func (n *Replicator) GetSafeTime() time.Duration { return n.view.Load().Lag.ProvenAt }

@@ -18,10 +18,10 @@ func TestProofAgeOfAVoterIncludesAPause(t *testing.T) {
 	opened, err := store.Open(store.Options{FS: faultfs.NewMemory(0), Directory: "store", Clock: manual})
 	require.NoError(t, err)
 	defer opened.Close()
-	getProofTime := func() time.Duration {
+	getSafeTime := func() time.Duration {
 		defer manual.Advance(pauseDuration)
 		return manual.GetElapsed()
 	}
-	voter := New(Options{IsVoter: true, GetVoterProofTime: getProofTime, Store: opened, Liveness: liveness.NewTracker(manual), Clock: manual})
+	voter := New(Options{IsVoter: true, GetVoterSafeTime: getSafeTime, Store: opened, Liveness: liveness.NewTracker(manual), Clock: manual})
 	require.Equal(t, pauseDuration, time.Duration(voter.buildNodeStatus().ProofAgeNanos))
 }

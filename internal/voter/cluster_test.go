@@ -106,8 +106,8 @@ func (n *testNode) startNode() {
 	require.NoError(t, err)
 	n.liveness = liveness.NewTracker(clock.System{})
 	copier := replica.New(replica.Options{
-		GetVoterProofTime: clock.System{}.GetElapsed,
-		Name:              slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true,
+		GetVoterSafeTime: clock.System{}.GetElapsed,
+		Name:             slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true,
 		Store: n.store, Liveness: n.liveness, Network: testNetwork, Clock: clock.System{}, Logger: logger,
 	})
 	n.ttlClock = new(ttlclock.Estimator)

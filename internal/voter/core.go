@@ -317,7 +317,7 @@ func (c *Core) Flush() Output {
 func (c *Core) takeFirstTTLSample() {
 	head := c.store.GetHead()
 	if !c.ttlClock.HasSample(head) {
-		c.ttlClock.ObserveProof(c.GetStatus().ProofTime, head)
+		c.ttlClock.ObserveProof(c.GetStatus().SafeTime, head)
 	}
 }
 

@@ -19,8 +19,8 @@ func TestVoterPublishesItsProofWithoutPolling(t *testing.T) {
 	// Any new proof gives a tighter bound than this sample, as it does after an outage.
 	n.restoredTTLSample = &ttlclock.Sample{ClusterID: n.store.GetHead().ClusterID, ProvenAt: restartTime, Uptime: time.Hour}
 	n.startNode()
-	testnode.WaitUntil(t, "the voter has a proof", func() bool { return n.voter.GetProofTime() > restartTime })
-	require.Greater(t, n.liveness.GetProofTime(), restartTime)
-	require.LessOrEqual(t, n.liveness.GetProofTime(), n.voter.GetProofTime())
+	testnode.WaitUntil(t, "the voter has a proof", func() bool { return n.voter.GetSafeTime() > restartTime })
+	require.Greater(t, n.liveness.GetSafeTime(), restartTime)
+	require.LessOrEqual(t, n.liveness.GetSafeTime(), n.voter.GetSafeTime())
 	testnode.WaitUntil(t, "the estimator has a new sample", func() bool { return n.ttlClock.GetSample() != n.restoredTTLSample })
 }

@@ -411,6 +411,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K572](K572-manager-exhausts-other-managers-limits.md): a manager uses up other managers' limits on grants
 - [K590](K590-relay-stays-with-a-later-voter.md): above 15 MB/s a relay could stay with a later voter for good
 - [K670](K670-simulator-false-alarms-after-a-revert.md): two false alarms of the simulator after a revert
+- [K671](K671-reverted-writer-takes-another-batch-as-its-proof.md): a reverted writer took another batch as a proof that it was current
 - [K680](K680-reload-command-outlives-its-agent.md): the reload command of a killed agent installs old files after a confirmation
 - [K681](K681-cut-off-agent-keeps-an-expired-key.md): an agent that is cut off keeps an expired key in OPA and in its files
 - [K690](K690-schema-cost-is-not-bounded.md): a small value takes seconds to validate

@@ -20,7 +20,7 @@ func init() { mutations = append(mutations, fleetMutations...) }
 var fleetMutations = []mutation{
 	{
 		"fleet: measure a voter's proof before a pause and date it afterwards",
-		[]edit{{"replica/status.go", "voterProofTime = n.options.GetVoterProofTime()", "voterProofTime = -n.options.Clock.GetElapsed() + n.options.GetVoterProofTime() + n.options.Clock.GetElapsed()"}},
+		[]edit{{"replica/status.go", "voterSafeTime = n.options.GetVoterSafeTime()", "voterSafeTime = -n.options.Clock.GetElapsed() + n.options.GetVoterSafeTime() + n.options.Clock.GetElapsed()"}},
 		"replica.TestProofAgeOfAVoterIncludesAPause",
 	},
 	{

@@ -67,7 +67,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"ttl: do not publish a voter's latest proof",
-		[]edit{{"voter/proof.go", "ObserveProofTime(provenAt)", "ObserveProofTime(0)"}},
+		[]edit{{"voter/proof.go", "ObserveSafeTime(provenAt)", "ObserveSafeTime(0)"}},
 		"voter.TestVoterPublishesItsProofWithoutPolling",
 	},
 	{

@@ -205,10 +205,10 @@ func TestLiveDurationEndsAtTheFirstTimeout(t *testing.T) {
 
 func TestNoticeTimeoutEndsWithinTwoSecondsOfTheProof(t *testing.T) {
 	r := newLiveReplica(t)
-	r.ObserveProofTime(0)
+	r.ObserveSafeTime(0)
 	require.Zero(t, r.GetNoticeTimeout())
 	r.clock.Advance(time.Second)
-	r.ObserveProofTime(r.clock.GetElapsed())
+	r.ObserveSafeTime(r.clock.GetElapsed())
 	r.clock.Advance(1800 * time.Millisecond)
 	require.Equal(t, 150*time.Millisecond, r.GetNoticeTimeout())
 	r.clock.Advance(time.Second)

@@ -51,8 +51,8 @@ type Tracker struct {
 	staleAt atomic.Int64
 	// proofExpiryTime is the elapsed time at which a voter sets a fault without a new proof, or 0 on a replica.
 	proofExpiryTime atomic.Int64
-	// proofTime is the result of GetProofTime. It is written before the state that depends on it.
-	proofTime atomic.Int64
+	// safeTime is the result of GetSafeTime. It is written before the state that depends on it.
+	safeTime atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[string]string
@@ -108,15 +108,15 @@ func (t *Tracker) ObserveLag(lag Lag) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lag = lag
-	t.ObserveProofTime(lag.ProvenAt)
+	t.ObserveSafeTime(lag.ProvenAt)
 	t.publishState(t.findStaleReason(t.clock.GetElapsed()))
 }
 
-// ObserveProofTime records that the store has every batch that was saved before the elapsed time provenAt.
-func (t *Tracker) ObserveProofTime(provenAt time.Duration) { t.proofTime.Store(int64(provenAt)) }
+// ObserveSafeTime records that the store has every batch that was saved before the elapsed time provenAt.
+func (t *Tracker) ObserveSafeTime(provenAt time.Duration) { t.safeTime.Store(int64(provenAt)) }
 
-// GetProofTime returns the latest provenAt, which is not positive without a proof. It takes no lock.
-func (t *Tracker) GetProofTime() time.Duration { return time.Duration(t.proofTime.Load()) }
+// GetSafeTime returns the latest provenAt, which is not positive without a proof. It takes no lock.
+func (t *Tracker) GetSafeTime() time.Duration { return time.Duration(t.safeTime.Load()) }
 
 // ObserveProofLifetime records for how long a voter's proof of being current remains valid. Only GetLiveDuration uses it.
 func (t *Tracker) ObserveProofLifetime(lifetime time.Duration) {
@@ -132,7 +132,7 @@ func (t *Tracker) GetLiveDuration() time.Duration {
 // GetNoticeTimeout returns the time after which the watcher of a live node must take silence for staleness
 // to keep the bound of I9, since a paused node sends no notice. It returns 0 without a proof.
 func (t *Tracker) GetNoticeTimeout() time.Duration {
-	provenAt := t.GetProofTime()
+	provenAt := t.GetSafeTime()
 	if provenAt <= 0 {
 		return 0
 	}

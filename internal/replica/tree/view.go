@@ -42,8 +42,8 @@ func (v *View) FillStatus(status *peerpb.NodeStatus, now time.Duration) {
 
 // FillVoterStatus is View.FillStatus for a voter. It takes the time of the proof,
 // because an age that was measured earlier would omit a pause of the process since then.
-func FillVoterStatus(status *peerpb.NodeStatus, proofTime time.Duration, tracker *liveness.Tracker, now time.Duration) {
-	proofAge := now - proofTime
+func FillVoterStatus(status *peerpb.NodeStatus, safeTime time.Duration, tracker *liveness.Tracker, now time.Duration) {
+	proofAge := now - safeTime
 	status.LagNanos, status.ProofAgeNanos = int64(liveness.GetVoterLag(proofAge)), int64(proofAge)
 	failover := tracker.GetFailover()
 	status.FailoverIndex, status.FailoverReason = failover.Index, failover.Reason

@@ -288,7 +288,7 @@ func TestWatchOfANodeWithAnOldProofGetsAShortTimeoutAndEarlyHeartbeats(t *testin
 	livenessClock := new(clock.Manual)
 	livenessClock.Advance(time.Minute)
 	node := testnode.Start(t, testnode.Options{LivenessClock: livenessClock})
-	node.Liveness.ObserveProofTime(time.Minute - 1890*time.Millisecond)
+	node.Liveness.ObserveSafeTime(time.Minute - 1890*time.Millisecond)
 	stream, err := api.NewTidemarkClient(node.Connect(t, nil)).Watch(testnode.NewContext(t), &api.WatchRequest{})
 	require.NoError(t, err)
 	const responseCount = 30

@@ -32,7 +32,7 @@ type readTime struct {
 // observeSafeHead is observeHead with the node's latest proof, which the TTL clock may not have sampled yet.
 // The order of the loads matters: provenAt must not be older than the header's liveness, nor head older than provenAt.
 func (s *Service) observeSafeHead(state *servingstate.State) (header Header, head *store.Head, provenAt time.Duration) {
-	provenAt = s.options.Liveness.GetProofTime()
+	provenAt = s.options.Liveness.GetSafeTime()
 	header, head = s.observeHead(state)
 	return header, head, provenAt
 }

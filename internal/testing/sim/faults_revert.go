@@ -136,7 +136,7 @@ func (s *simulation) revertMachine(m *machine, snapshot *machineSnapshot) {
 	s.reverts.victim, m.process = m, p
 	m.revertCount++
 	m.resumeRecord, m.durableState, m.lastReport, m.servedCursor = saved.resumeRecord, saved.durableState, saved.lastReport, saved.servedCursor
-	m.ttlSample, m.ttlProofTime = saved.ttlSample, saved.ttlProofTime
+	m.ttlSample, m.ttlSafeTime = saved.ttlSample, saved.ttlSafeTime
 
 	snapshot.disk.restoreMemory()
 	m.disk.Heal()

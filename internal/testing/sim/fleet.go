@@ -69,7 +69,7 @@ func (p *process) startFleetMember() error {
 	}
 	f.Member = roster.NewMember(roster.MemberOptions{
 		Entry: roster.Entry{Location: location, RosterEntry: entry}, Store: p.store,
-		GetSafeTime: p.getProofTime, GetOwner: func() string { return f.owner },
+		GetSafeTime: p.getSafeTime, GetOwner: func() string { return f.owner },
 	})
 	f.serving = servingstate.NewMachine(servingstate.Sources{Clock: p, Liveness: p.liveness, Member: f.Member})
 	p.fleet, f.aggregator = f, roster.NewAggregator(entry.MemberId)
@@ -98,9 +98,9 @@ func (p *process) observeStateChanges(head *store.Head, changes []clusterstate.C
 	}
 }
 
-func (p *process) getProofTime() time.Duration {
+func (p *process) getSafeTime() time.Duration {
 	if p.voter != nil {
-		return p.voter.core.GetStatus().ProofTime
+		return p.voter.core.GetStatus().SafeTime
 	}
 	return p.view.Lag.ProvenAt
 }
@@ -117,7 +117,7 @@ func (p *process) stepFleet() {
 	if f == nil {
 		return
 	}
-	f.AdvanceSafeTime(p.getProofTime())
+	f.AdvanceSafeTime(p.getSafeTime())
 	// The hardest case for an eviction is a member whose last proof is from just before its end.
 	isEvicted := f.GetRegistration().IsMarkedForEviction
 	if isEvicted && !f.wasEvicted && p.sim.isMuted(p.machine) {

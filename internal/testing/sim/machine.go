@@ -32,8 +32,8 @@ type machine struct {
 	// resumeRecord and ttlSample are lost with the power. ttlSample is dated by the simulation's time.
 	resumeRecord consensus.ResumeRecord
 	ttlSample    *ttlclock.Sample
-	// ttlProofTime is the simulation's time of the latest proof that the machine could take a sample from.
-	ttlProofTime time.Duration
+	// ttlSafeTime is the simulation's time of the latest proof that the machine could take a sample from.
+	ttlSafeTime time.Duration
 	// process is nil while the machine is down.
 	process *process
 	// diskDelay is added to each disk task.

@@ -185,7 +185,7 @@ func (p *process) recoverCrash() {
 func (p *process) runTimers() {
 	p.scheduleStep(tickInterval, p.runTimers)
 	p.session.Tick(p.GetElapsed())
-	p.sampleTTLClock(p.getProofTime())
+	p.sampleTTLClock(p.getSafeTime())
 	p.copyValues()
 	// A task can span ticks, and so is interleaved with applies, fills and crashes.
 	for range 1 + p.sim.random.IntN(6) {

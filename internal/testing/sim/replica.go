@@ -49,7 +49,7 @@ func (p *process) buildTreeStatus() *peerpb.NodeStatus {
 	status := p.buildNodeStatus()
 	status.StaleReason, status.Voters = p.liveness.GetState().Reason, peerpb.ListVoters(p.store.GetHead().Membership)
 	if p.children.FillStatus(status); p.voter != nil {
-		tree.FillVoterStatus(status, p.voter.core.GetStatus().ProofTime, p.liveness, p.GetElapsed())
+		tree.FillVoterStatus(status, p.voter.core.GetStatus().SafeTime, p.liveness, p.GetElapsed())
 	} else {
 		p.view.FillStatus(status, p.GetElapsed())
 	}

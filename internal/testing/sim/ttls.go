@@ -49,7 +49,7 @@ func (p *process) sampleTTLClock(provenAt time.Duration) {
 	p.ttlClock.ObserveProof(provenAt, head)
 	p.ttlClock.ObserveHead(p.GetElapsed(), head)
 	if provenAt > 0 && lease.GetDowntime(head.State).Epoch == head.Epoch && head.Index <= p.sim.journal.getLast().Index {
-		p.ttlProofTime = max(p.ttlProofTime, p.sim.now-(p.GetElapsed()-provenAt))
+		p.ttlSafeTime = max(p.ttlSafeTime, p.sim.now-(p.GetElapsed()-provenAt))
 	}
 	if sample := p.ttlClock.GetSample(); sample != nil {
 		p.ttlSample = new(*sample)
@@ -89,9 +89,9 @@ func (s *simulation) computeTTLAllowance(before, after lease.Downtime) time.Dura
 	case before.Epoch == after.Epoch:
 		return 0
 	}
-	proofTime, jumpTimes := s.findMachine(s.journal.membership.GetWriter().Address).ttlProofTime, s.journal.leases.jumpTimes
-	earlierCount, _ := slices.BinarySearch(jumpTimes, proofTime)
-	age := s.now - proofTime
+	safeTime, jumpTimes := s.findMachine(s.journal.membership.GetWriter().Address).ttlSafeTime, s.journal.leases.jumpTimes
+	earlierCount, _ := slices.BinarySearch(jumpTimes, safeTime)
+	age := s.now - safeTime
 	return age + age/100 + maxTTLRounding + time.Duration(len(jumpTimes)-earlierCount)*maxClockJump
 }
 

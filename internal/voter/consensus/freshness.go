@@ -103,8 +103,8 @@ func (f *freshness) isFresh(now time.Duration) bool {
 	return f.provenTime != 0 && now-f.provenTime < maxLag
 }
 
-// GetProofTime returns Status.ProofTime without the allocations of GetStatus.
-func (m *StateMachine) GetProofTime() time.Duration { return m.freshness.provenTime }
+// GetSafeTime returns Status.SafeTime without the allocations of GetStatus.
+func (m *StateMachine) GetSafeTime() time.Duration { return m.freshness.provenTime }
 
 // GetProofLifetime returns the time until the latest freshness proof expires, or 0 if it has.
 func (m *StateMachine) GetProofLifetime() time.Duration {

@@ -233,7 +233,7 @@ func TestRevertedWriterMakesNoFollowerLive(t *testing.T) {
 	c.revertMachineAndClock(snapshot)
 	for range 2 * time.Second / stepDuration {
 		c.runStep()
-		require.Less(t, c.getMachine("F").GetProofTime(), snapshot.time)
+		require.Less(t, c.getMachine("F").GetSafeTime(), snapshot.time)
 	}
 }
 
@@ -254,7 +254,7 @@ func TestForgottenBranchProvesNoFreshnessOfARevertedWriter(t *testing.T) {
 	c.partitionNetwork("AB")
 	c.waitUntil("A has applied the saved branch", func() bool { return reverted.apply.index >= forkIndex })
 	c.runStep()
-	require.Less(t, reverted.GetProofTime(), revertTime)
+	require.Less(t, reverted.GetSafeTime(), revertTime)
 }
 
 func TestRevertedVoterHaltsAlthoughItsClockHasAdvanced(t *testing.T) {

@@ -43,10 +43,10 @@ type Status struct {
 	Writer string
 	Progress
 	Health
-	// ProofTime is 0, or a time on the scale of Tick such that the store has every batch that was saved before it.
+	// SafeTime is 0, or a time on the scale of Tick such that the store has every batch that was saved before it.
 	// Unlike Progress.Lag, it stays true while the process is paused.
-	ProofTime time.Duration
-	Voters    []VoterStatus
+	SafeTime time.Duration
+	Voters   []VoterStatus
 	// MissingVoters names the members that send no usable reports.
 	MissingVoters []string
 	// StaleReason is the result of GetStaleReason.
@@ -62,7 +62,7 @@ func (m *StateMachine) GetStatus() Status {
 		Epoch:         m.state.Epoch,
 		Progress:      m.self.report.Progress,
 		Health:        m.self.report.Health,
-		ProofTime:     m.freshness.provenTime,
+		SafeTime:      m.freshness.provenTime,
 		MissingVoters: m.peers.listMissingVoters(),
 		StaleReason:   m.GetStaleReason(),
 	}

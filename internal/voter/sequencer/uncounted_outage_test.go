@@ -12,7 +12,7 @@ import (
 )
 
 func TestSampleFromBeforeAnUncountedOutageIsUnusable(t *testing.T) {
-	const proofTime, outage = time.Second, 70 * time.Second
+	const safeTime, outage = time.Second, 70 * time.Second
 	for _, hasKeyDuringOutage := range []bool{false, true} {
 		writer := startTTLWriter(t, time.Hour)
 		removeTTL := func() { writer.runTransaction(txn.New(txn.NewPut(temporaryKey, nil))) }
@@ -20,7 +20,7 @@ func TestSampleFromBeforeAnUncountedOutageIsUnusable(t *testing.T) {
 			removeTTL()
 		}
 		var estimator ttlclock.Estimator
-		estimator.ObserveProof(proofTime, writer.store.GetHead())
+		estimator.ObserveProof(safeTime, writer.store.GetHead())
 		require.NotNil(t, estimator.GetSample())
 
 		writer.restartWithoutSample()
@@ -28,10 +28,10 @@ func TestSampleFromBeforeAnUncountedOutageIsUnusable(t *testing.T) {
 		writer.runExpiryAfter(time.Second)
 		require.False(t, writer.hasSavedGap())
 		head := writer.store.GetHead()
-		require.Equal(t, lease.TTLTimestamp{Time: lease.ReadTTLClock(head.Cluster).Time, IsLowerBound: true}, estimator.Estimate(proofTime+outage, head))
-		require.False(t, estimator.Estimate(proofTime+1500*time.Millisecond, head).IsLowerBound, "the sample outlasts an outage of under 1 s")
+		require.Equal(t, lease.TTLTimestamp{Time: lease.ReadTTLClock(head.Cluster).Time, IsLowerBound: true}, estimator.Estimate(safeTime+outage, head))
+		require.False(t, estimator.Estimate(safeTime+1500*time.Millisecond, head).IsLowerBound, "the sample outlasts an outage of under 1 s")
 
-		estimator.ObserveProof(proofTime+outage, head)
-		require.False(t, estimator.Estimate(proofTime+outage+time.Hour, head).IsLowerBound, "a later sample outlasts a partition")
+		estimator.ObserveProof(safeTime+outage, head)
+		require.False(t, estimator.Estimate(safeTime+outage+time.Hour, head).IsLowerBound, "a later sample outlasts a partition")
 	}
 }
