@@ -125,3 +125,11 @@ A failover notifies every watch, so the starved writer had probably begun a plan
 For the original run this is an inference, because it has no trace of the disks. The first guess, a write before the writer had sampled the backlog, was wrong.
 
 **Fix.** The test uses segments of 64 KiB. Its writes, assertions and timeouts are unchanged. With a delay of 150 ms for each MiB by which a buffer grows, 12 of 12 runs failed with that error before, and none of 12 after.
+
+## etcd omits `prev_kv` from a watch's first events
+
+`etcd.TestDifferential` failed once on a busy machine: the real etcd sent two deletes without `prev_kv`, and Tidemark sent them with it.
+
+**Cause.** By its source, etcd 3.7.5 starts a watch and only then records that option. A watch from an earlier revision can deliver in between.
+
+**Fix.** For a watch with the option, the test makes the read that etcd omitted, against etcd. Tidemark's events must still equal the result. The race was not forced.

@@ -249,3 +249,16 @@ A node now encodes on arrival for at most an eighth of the time, and encodes the
 
 The builds alternated. Refusals come within 1.1 s in the earlier steps. In the last one, reading the connections is probably the limit again.
 The shares are less equal, probably because the nodes' windows now divide the capacity, which the scheduler did before. A window's rate falls with the square of its queue, so a region with a lag of its own loses much. That is not fixed.
+
+### On 32 cores
+Three alternating runs each, with six voters and 0.1% loss. The later commit also has the event loop and a lighter emulated network, so the gains are not the flow control's alone.
+
+| | 600ff07 | 2df6703 |
+|---|---|---|
+| `overload --rate 24000 --duration 3s`: best step, saved/s | 6,521, 7,607, 7,802 | 8,516, 9,661, 11,290 |
+| Worst later step, percent of that | 92, 89, 92 | 71, 82, 100 |
+| Least region, percent of an equal share | 11, 35, 31 | 42, 72, 24 |
+| `transfer --bandwidth 1000 --records 300000`: import, MB/s | 79, 79, 96 | 50, 50, 52 |
+| Other writes' p99 beside it, ms | 487, 429, 434 | 182, 264, 212 |
+
+The slow start halves the other writes' delay, and costs this import of 6 s over a third of its rate.

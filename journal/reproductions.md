@@ -33,3 +33,13 @@ The machine's load average was near 100 during the second set, which can explain
 | `TestVoterChangeSeeds` | 770001500 to 770001999 | No failure |
 
 These ran on three builds, from f9f4af7 to about 19d8d9c.
+
+## New seeds with reverts and changes of the voters
+
+Half of each range ran as `TestRevertSeeds`, and half as `TestVoterChangeSeeds`. No seed lost a saved write or forked the journal. The next unused seed is 780300000.
+
+| Commit | Seeds | Failures | Faults of the product | Faults of the simulator |
+|---|---|---|---|---|
+| 600ff07 | 20,000 from 780011000 | 5 | K467 | K464, K466 twice, K468 |
+| 4c9dfe6 | 16,000 from 780100000 | 2 | K469 twice | |
+| ef07dfb | 92,000 from 780200000 | 14 | K671 | 13, all in [K670](bugs/K670-simulator-false-alarms-after-a-revert.md) |

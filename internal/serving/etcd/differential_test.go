@@ -40,6 +40,7 @@ func TestDifferential(t *testing.T) {
 				reference: newRecorder(t, testnode.StartEtcd(t), nil),
 				subject:   newRecorder(t, testnode.Start(t, testnode.Options{}).Address, testtls.GetClientConfig()),
 				outcomes:  map[string]int{},
+				hasPrevKV: map[int64]bool{},
 			}
 			// This watch sees every event, and makes etcd answer progress requests.
 			run.createWatch(&pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true})
@@ -60,6 +61,8 @@ type differentialRun struct {
 	t                  *testing.T
 	reference, subject *recorder
 	outcomes           map[string]int
+	// hasPrevKV holds the option of each watch, by its ID.
+	hasPrevKV map[int64]bool
 }
 
 func (r *differentialRun) sendRandomRequest() {
@@ -141,6 +144,21 @@ func (r *differentialRun) createWatch(request *pb.WatchCreateRequest) {
 		r.reference.cancelWatch(expected.WatchId) // etcd reports no progress while it remembers this watch.
 	default:
 		r.reference.events[expected.WatchId], r.subject.events[expected.WatchId] = nil, nil
+		r.hasPrevKV[expected.WatchId] = request.PrevKv
+	}
+}
+
+// addMissingPrevKVs makes the reads that etcd omits if it sends a watch's first events before it has recorded the option.
+func (r *differentialRun) addMissingPrevKVs(events []*mvccpb.Event) {
+	for _, event := range events {
+		if event.PrevKv != nil || event.Kv.CreateRevision == event.Kv.ModRevision || event.Kv.ModRevision <= r.compactRevision {
+			continue
+		}
+		previous, err := pb.NewKVClient(r.reference.connection).Range(r.t.Context(), &pb.RangeRequest{Key: event.Kv.Key, Revision: event.Kv.ModRevision - 1})
+		require.NoError(r.t, err)
+		if len(previous.Kvs) > 0 {
+			event.PrevKv = previous.Kvs[0]
+		}
 	}
 }
 
@@ -160,6 +178,9 @@ func (r *differentialRun) compareWatches() {
 	r.reference.waitForProgress(r.revision)
 	r.subject.waitForProgress(r.revision)
 	for id, expected := range r.reference.events {
+		if r.hasPrevKV[id] {
+			r.addMissingPrevKVs(expected)
+		}
 		header := &pb.ResponseHeader{ClusterId: 1, MemberId: 1, RaftTerm: 1}
 		r.requireSameResponse(&pb.WatchCancelRequest{WatchId: id},
 			&pb.WatchResponse{Header: proto.CloneOf(header), Events: expected}, &pb.WatchResponse{Header: header, Events: r.subject.events[id]})
