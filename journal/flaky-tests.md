@@ -133,3 +133,11 @@ For the original run this is an inference, because it has no trace of the disks.
 **Cause.** By its source, etcd 3.7.5 starts a watch and only then records that option. A watch from an earlier revision can deliver in between.
 
 **Fix.** For a watch with the option, the test makes the read that etcd omitted, against etcd. Tidemark's events must still equal the result. The race was not forced.
+
+## A confirmation's names miss a timeout of 700 ms
+
+`test.TestFaultOfAnAgentFailsTheConfirmation` failed once in CI. The command exited with status 6, as it must, but printed "no answer within the timeout of 700ms" in place of the agent's name.
+
+**Cause.** A node keeps 1 s of a deadline for its answer, but at most a quarter of it. So the test allowed under 175 ms, on cores that other clusters shared. That the node was late is an inference: the path has no other wait, and the run has no trace.
+
+**Fix.** These tests wait 3 s, which also gives a false confirmation more time to appear. Their assertions are unchanged. No second reader has checked this.

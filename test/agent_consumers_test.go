@@ -32,8 +32,8 @@ allow if {
 	data.policy.opa.users[input.user]
 }
 `
-	// unconfirmedTimeout is how long a test waits for a confirmation that must fail.
-	unconfirmedTimeout = "700ms"
+	// unconfirmedTimeout is how long a test waits for a confirmation that must fail. The node has the last quarter of it to send the names.
+	unconfirmedTimeout = "3s"
 )
 
 func (c *securedCluster) writeConfirmed(operations ...client.Operation) {
