@@ -39,7 +39,7 @@ test-processes:
 # With many clusters in one process under the race detector, nodes miss the protocol's timeouts.
 test-race: build-race
 	@go test -race -timeout 30m -p 8 -parallel 4 -skip '$(SEQUENTIAL_TESTS)' $(filter-out %/client,$(RACE_PACKAGES))
-	go test -race -parallel 4 ./client ./internal/replica
+	go test -race -p 1 -parallel 4 ./client ./internal/replica
 	GORACE=halt_on_error=1 go test ./test -run 'TestRollingRestart' -executable $(CURDIR)/.tools/bin/tidemark-race
 
 build-race:

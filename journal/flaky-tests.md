@@ -141,3 +141,8 @@ For the original run this is an inference, because it has no trace of the disks.
 **Cause.** A node keeps 1 s of a deadline for its answer, but at most a quarter of it. So the test allowed under 175 ms, on cores that other clusters shared. That the node was late is an inference: the path has no other wait, and the run has no trace.
 
 **Fix.** These tests wait 3 s, which also gives a false confirmation more time to appear. Their assertions are unchanged. No second reader has checked this.
+
+## The client's gets time out under the race detector
+
+`client.TestEveryGetIsAnsweredOnceWhileStreamsBreak` exceeded its 30 s once, in a run in which it and `internal/replica` beside it both took 1.7 times as long as usual. Alone it takes 11 to 15 s and 16 cores.
+Its code path had not changed, and the cause of that slow run is not known. The two packages now run one after the other, which adds about two minutes to CI. The test is unchanged.
