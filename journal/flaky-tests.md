@@ -146,3 +146,11 @@ For the original run this is an inference, because it has no trace of the disks.
 
 `client.TestEveryGetIsAnsweredOnceWhileStreamsBreak` exceeded its 30 s once, in a run in which it and `internal/replica` beside it both took 1.7 times as long as usual. Alone it takes 11 to 15 s and 16 cores.
 Its code path had not changed, and the cause of that slow run is not known. The two packages now run one after the other, which adds about two minutes to CI. The test is unchanged.
+
+## An export's stale note counts as a difference
+
+`cli.TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey` failed once under the race detector: the exports before and after the revert differed.
+
+**Cause.** The test compared standard output together with standard error. On starved cores, one of 16 processes repeated the failure, and the difference was the 129 bytes of the note that the node was stale. The original run printed no difference.
+
+**Fix.** The tests of `revert` compare the records alone.
