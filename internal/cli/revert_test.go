@@ -22,7 +22,7 @@ func TestAtomicImportIsOneWriteThatRevertUndoes(t *testing.T) {
 	shell := startTestShell(t)
 	const keyCount = 2 * kv.MaxOperationCount
 	require.Equal(t, `{"outcome":"saved","cursor":2,"records":2000}`+"\n", shell.runCommand("import - --atomic -o json", formatRecords(0, keyCount, "good"), exitSuccess))
-	export := shell.exportRecords("policy/")
+	export := shell.exportPolicies()
 	require.Contains(t, shell.runCommand("import - --atomic", formatRecords(1, keyCount, "bad"), exitSuccess), "up to cursor 3")
 
 	difference := shell.runCommand("revert policy/ --to-cursor 2 --dry-run", "", exitSuccess)
@@ -31,7 +31,7 @@ func TestAtomicImportIsOneWriteThatRevertUndoes(t *testing.T) {
 	require.Equal(t, `{"type":"put","key":"policy/00001","value":"good"}`+"\n", shell.runCommand("revert policy/00001 --to-cursor 2 --dry-run -o json", "", exitSuccess))
 	require.Equal(t, `{"outcome":"saved","cursor":4,"base_cursor":3,"put_count":1999,"delete_count":1,"saved_count":2000,"in_parts":false}`+"\n",
 		shell.runCommand("revert policy/ --to-cursor 2 -o json", "", exitSuccess))
-	require.Equal(t, export, shell.exportRecords("policy/"))
+	require.Equal(t, export, shell.exportPolicies())
 	require.Equal(t, "no key differs\n", shell.runCommand("revert policy/ --to-cursor 2 --dry-run", "", exitSuccess))
 
 	require.Contains(t, shell.runCommand("import - --atomic", formatRecords(0, kv.MaxPushOperationCount+1, "x"), exitRefused), "with 10001 records, exceeds the limit")
@@ -39,7 +39,7 @@ func TestAtomicImportIsOneWriteThatRevertUndoes(t *testing.T) {
 	require.Contains(t, shell.runCommand("import - --atomic", formatRecords(0, 2, "x")+"{", exitFailure), "nothing was imported")
 	require.Contains(t, shell.runCommand("revert policy/", "", exitUsage), "--to-cursor is missing")
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 9", "", exitFailure), "to_cursor is 9, expected 1 to 4")
-	require.Equal(t, export, shell.exportRecords("policy/"))
+	require.Equal(t, export, shell.exportPolicies())
 }
 
 func TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey(t *testing.T) {
 	const keyCount = kv.MaxPushOperationCount
 	goodValue := strings.Repeat("g", 200) // The changes need several pages.
 	shell.runCommand("import - --atomic", formatRecords(0, keyCount, goodValue), exitSuccess)
-	export := shell.exportRecords("policy/")
+	export := shell.exportPolicies()
 	shell.runCommand("delete policy/0000 --prefix", "", exitSuccess)
 	shell.runCommand("import -", formatRecords(1, keyCount+10, "bad"), exitSuccess)
 	// The last page has a delete for each of these keys, which their first change overrides.
@@ -57,7 +57,7 @@ func TestRevertBeyondOnePushNeedsTheFlagAndRestoresEveryKey(t *testing.T) {
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2", "", exitRefused), "the change of 10010 keys exceeds one atomic push")
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --dry-run", "", exitSuccess), "pass --in-parts")
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --in-parts --wait-fleet", "", exitSuccess), "9999 put and 11 deleted in parts")
-	require.True(t, export == shell.exportRecords("policy/"))
+	require.True(t, export == shell.exportPolicies())
 	require.Contains(t, shell.runCommand("revert policy/ --to-cursor 2 --in-parts", "", exitSuccess), "no key differs")
 }
 
@@ -100,10 +100,10 @@ func TestRevertOfOneCursorKeepsLaterChanges(t *testing.T) {
 	require.Contains(t, shell.runCommand("revert p/ --cursor 1", "", exitUsage), "expected at least 2")
 }
 
-// exportRecords omits standard error, which has a note if the node was stale for a moment.
-func (s testShell) exportRecords(prefix string) string {
+// exportPolicies omits standard error, which has a note if the node was stale for a moment.
+func (s testShell) exportPolicies() string {
 	s.t.Helper()
 	var stdout, stderr strings.Builder
-	require.Equal(s.t, exitSuccess, Run(s.buildArguments("export "+prefix), strings.NewReader(""), &stdout, &stderr), stderr.String())
+	require.Equal(s.t, exitSuccess, Run(s.buildArguments("export policy/"), strings.NewReader(""), &stdout, &stderr), stderr.String())
 	return stdout.String()
 }
