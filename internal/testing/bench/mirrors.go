@@ -49,8 +49,6 @@ type mirrorWorker struct {
 	process *exec.Cmd
 	encoder *gob.Encoder
 	decoder *gob.Decoder
-	// startUsage is from when all mirrors had started.
-	startUsage Usage
 }
 
 // mirrorFleet holds the mirrors of a run. It has no worker if the run has no mirrors.
@@ -115,11 +113,6 @@ func (f *mirrorFleet) openMirrors() (durations Histogram, err error) {
 		}
 		for _, duration := range readiness.StartDurations {
 			durations.Record(duration)
-		}
-	}
-	for _, worker := range f.workers {
-		if worker.startUsage, err = SampleUsage(worker.process.Process.Pid); err != nil {
-			return durations, err
 		}
 	}
 	return durations, nil
@@ -201,20 +194,10 @@ func (f *mirrorFleet) stopWorkers() {
 	}
 }
 
-// addUsageFigures reports the workers' resources since the mirrors' start.
-func (f *mirrorFleet) addUsageFigures() error {
-	if len(f.workers) == 0 {
-		return nil
-	}
-	var cores, megabytes float64
+func (f *mirrorFleet) getProcessGroup() processGroup {
+	group := processGroup{name: "mirrors"}
 	for _, worker := range f.workers {
-		usage, err := SampleUsage(worker.process.Process.Pid)
-		if err != nil {
-			return err
-		}
-		cores, megabytes = cores+usage.GetCoresSince(worker.startUsage), megabytes+usage.AnonymousMB
+		group.pids = append(group.pids, worker.process.Process.Pid)
 	}
-	f.run.Report.AddFigure("mirror_cores", cores)
-	f.run.Report.AddFigure("mirror_anonymous_mb", megabytes)
-	return nil
+	return group
 }

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/testing/bench/mirrorload"
@@ -17,8 +19,12 @@ type mirrorAnalysis struct {
 	// clockOffset is mirrorload.ReadMonotonicClock minus workload.GetTime.
 	clockOffset time.Duration
 	// excess holds write-to-visible time minus the floor, by the mirror's region.
-	excess                   map[string]Histogram
+	excess map[string]Histogram
+	// parts divides the same samples by their prefix, and by the number of mirrors in their worker.
+	parts                    map[string]Histogram
 	staleCount, refusalCount int
+	// collectionCount counts the workers' garbage collections since the mirrors' start.
+	collectionCount int
 	// event, if set, gets the samples of each track.
 	event *mirrorEventAnalysis
 }
@@ -37,7 +43,7 @@ func (f *mirrorFleet) finishMirrors(measuredFrom time.Duration) error {
 func (r *Run) newMirrorAnalysis(measuredFrom time.Duration) *mirrorAnalysis {
 	return &mirrorAnalysis{
 		run: r, timelines: r.Ledger.BuildTimelines(), measuredFrom: measuredFrom,
-		clockOffset: mirrorload.ReadMonotonicClock() - workload.GetTime(), excess: map[string]Histogram{},
+		clockOffset: mirrorload.ReadMonotonicClock() - workload.GetTime(), excess: map[string]Histogram{}, parts: map[string]Histogram{},
 	}
 }
 
@@ -53,9 +59,13 @@ func (a *mirrorAnalysis) checkFleet(f *mirrorFleet) error {
 		if err := worker.decoder.Decode(&result); err != nil {
 			return fmt.Errorf("receive the mirrors' observations: %w", err)
 		}
+		a.collectionCount += result.CollectionCount
+		workerPart := ensureHistogram(a.parts, fmt.Sprintf("workers of %d mirrors", len(worker.mirrors)))
 		for index, mirror := range worker.mirrors {
 			for _, track := range result.Tracks[index] {
-				a.checkTrack(mirror, track)
+				for _, sample := range a.checkTrack(mirror, track) {
+					workerPart.Record(sample.excess)
+				}
 			}
 		}
 	}
@@ -75,16 +85,21 @@ func (a *mirrorAnalysis) buildEnd(mirrors []plannedMirror) mirrorload.End {
 	return end
 }
 
-// checkTrack times each write at the first observation whose cursor includes it.
-func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track) {
-	a.staleCount, a.refusalCount = a.staleCount+len(track.StalePeriods), a.refusalCount+track.RefusalCount
-	if _, hasRegion := a.excess[mirror.gateway.Region]; !hasRegion {
-		a.excess[mirror.gateway.Region] = NewHistogram()
+// ensureHistogram returns histograms[name], which it adds if that is absent.
+func ensureHistogram(histograms map[string]Histogram, name string) Histogram {
+	if _, exists := histograms[name]; !exists {
+		histograms[name] = NewHistogram()
 	}
-	excess := a.excess[mirror.gateway.Region]
+	return histograms[name]
+}
+
+// checkTrack times each write at the first observation whose cursor includes it.
+func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track) (samples latencySamples) {
+	a.staleCount, a.refusalCount = a.staleCount+len(track.StalePeriods), a.refusalCount+track.RefusalCount
+	excess := ensureHistogram(a.excess, mirror.gateway.Region)
+	prefixParts := []Histogram{ensureHistogram(a.parts, "the prefix that all hold"), ensureHistogram(a.parts, "the other prefixes")}
 	shownCounts := make([]int, len(mirror.services))
 	var previousCursor uint64
-	var samples latencySamples
 	for _, observation := range track.Observations {
 		var expectedDigest uint64
 		for _, prefixIndex := range track.PrefixIndexes {
@@ -94,6 +109,7 @@ func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track
 				if step.ScheduledAt >= a.measuredFrom {
 					dueAt := step.ScheduledAt + a.run.floors[step.RegionIndex][mirror.gateway.RegionIndex]
 					samples = append(samples, latencySample{dueAt, observation.Time - a.clockOffset - dueAt})
+					prefixParts[min(prefixIndex, 1)].Record(samples[len(samples)-1].excess)
 				}
 			}
 			if shownCounts[prefixIndex] = count; count > 0 {
@@ -117,18 +133,26 @@ func (a *mirrorAnalysis) checkTrack(mirror plannedMirror, track mirrorload.Track
 			a.run.Ledger.ReportViolation("a mirror showed %d of the %d writes of service %d", shownCounts[prefixIndex], len(a.timelines[service]), service)
 		}
 	}
+	return samples
 }
 
 // addFigures reports the worst region, as the main job does for replicas.
 func (a *mirrorAnalysis) addFigures() {
 	table := a.run.Report.AddTable("visible in mirrors over floor", "deliveries", "p50_ms", "p99_ms", "p99.9_ms", "max_ms")
+	addRow := func(name string, excess Histogram) {
+		table.AddRow(name, float64(excess.GetCount()), excess.GetPercentile(50), excess.GetPercentile(99), excess.GetPercentile(99.9), excess.GetPercentile(100))
+	}
 	var worstP50, worstP99 float64
 	for _, region := range a.run.Topology.Regions {
 		if excess, hasMirrors := a.excess[region]; hasMirrors {
-			table.AddRow(region, float64(excess.GetCount()), excess.GetPercentile(50), excess.GetPercentile(99), excess.GetPercentile(99.9), excess.GetPercentile(100))
+			addRow(region, excess)
 			worstP50, worstP99 = max(worstP50, excess.GetPercentile(50)), max(worstP99, excess.GetPercentile(99))
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(a.parts)) {
+		addRow(name, a.parts[name])
+	}
+	a.run.Report.AddFigure("mirror_collections", float64(a.collectionCount))
 	a.run.Report.AddFigure("mirror_over_floor_p50_ms", worstP50)
 	a.run.Report.AddFigure("mirror_over_floor_p99_ms", worstP99)
 	a.run.Report.AddFigure("mirror_stale_periods", float64(a.staleCount))

@@ -25,7 +25,7 @@ func TestMirrorTrackIsCheckedAndTimed(t *testing.T) {
 	service := workload.Service(slices.IndexFunc(timelines, func(timeline workload.Timeline) bool { return len(timeline) > 0 }))
 	checkObservations := func(observations ...mirrorload.Observation) Histogram {
 		violation = nil
-		analysis := mirrorAnalysis{run: &Run{Ledger: ledger, floors: floorTable{{40 * time.Millisecond}}}, timelines: timelines, excess: map[string]Histogram{}}
+		analysis := mirrorAnalysis{run: &Run{Ledger: ledger, floors: floorTable{{40 * time.Millisecond}}}, timelines: timelines, excess: map[string]Histogram{}, parts: map[string]Histogram{}}
 		analysis.checkTrack(plannedMirror{services: []workload.Service{service}}, mirrorload.Track{PrefixIndexes: []int{0}, Observations: observations})
 		return analysis.excess[""]
 	}

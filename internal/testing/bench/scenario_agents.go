@@ -92,7 +92,9 @@ func measureRevocations(ctx context.Context, base *Run) error {
 	}
 	load := run.StartLoad(ctx, peakBacklog)
 	defer load.Stop()
-	if err := run.trackUsage(ctx, func() error { return run.sendRevocations(ctx, load.MeasuredFrom) }); err != nil {
+	agents, opas := run.getProcessGroups()
+	err = run.trackUsage(ctx, func() error { return run.sendRevocations(ctx, load.MeasuredFrom) }, mirrors.getProcessGroup(), agents, opas)
+	if err != nil {
 		return err
 	}
 	load.Stop()
@@ -103,6 +105,17 @@ func measureRevocations(ctx context.Context, base *Run) error {
 	run.AddVisibilityFigures(observers)
 	load.AddFigures()
 	return mirrors.finishMirrors(load.MeasuredFrom)
+}
+
+func (r *revocationRun) getProcessGroups() (agents, opas processGroup) {
+	agents.name, opas.name = "agents", "OPAs"
+	for _, host := range r.hosts {
+		agents.pids = append(agents.pids, host.agent.process.Process.Pid)
+		if host.hasOPA {
+			opas.pids = append(opas.pids, host.opa.process.Process.Pid)
+		}
+	}
+	return agents, opas
 }
 
 // planHosts gives the agents prefixes as those of the first mirrors, so each has the shared one and that of a service with mirrors.
@@ -184,10 +197,7 @@ func (r *revocationRun) recordLatency(latency time.Duration, isConfirmed bool, g
 		r.unconfirmedCount++
 	}
 	for _, group := range groups {
-		if _, exists := r.latencies[group]; !exists {
-			r.latencies[group] = NewHistogram()
-		}
-		r.latencies[group].Record(latency)
+		ensureHistogram(r.latencies, group).Record(latency)
 	}
 }
 

@@ -74,15 +74,12 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	defer fleet.closeClients()
 	err = run.countElections(ctx, func() error {
 		return run.trackCosts(ctx, func() error {
-			return run.trackUsage(ctx, func() error { return fleet.replaceReplicas(ctx) })
+			return run.trackUsage(ctx, func() error { return fleet.replaceReplicas(ctx) }, mirrors.getProcessGroup())
 		})
 	})
 	endMeasurement()
 	disturbance.Wait()
 	if err != nil {
-		return err
-	}
-	if err := mirrors.addUsageFigures(); err != nil {
 		return err
 	}
 	load.Stop()

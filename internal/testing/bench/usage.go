@@ -7,12 +7,14 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dosmark/tidemark/internal/testing/bench/report"
 	"github.com/dosmark/tidemark/internal/testing/packetnet"
 )
 
@@ -100,13 +102,52 @@ func (r *Run) listProcesses() []Endpoint {
 	return append(processes, r.Cluster.GetNodes()...)
 }
 
+// processGroup is processes whose resources are reported as one sum.
+type processGroup struct {
+	name string
+	pids []int
+}
+
+// sampleUsage fails if a process has exited.
+func (g processGroup) sampleUsage() ([]Usage, error) {
+	samples := make([]Usage, len(g.pids))
+	var err error
+	for index := 0; index < len(samples) && err == nil; index++ {
+		samples[index], err = SampleUsage(g.pids[index])
+	}
+	return samples, err
+}
+
+// addUsageRow adds nothing for a group without processes, or with one that has exited.
+func (g processGroup) addUsageRow(table *report.Table, earlier []Usage) {
+	later, err := g.sampleUsage()
+	if err != nil || len(later) == 0 {
+		return
+	}
+	var cores, queuedThreads, switchRate, anonymousMB, readRate, writeRate float64
+	for index, usage := range later {
+		first := earlier[index]
+		seconds := usage.SampledAt.Sub(first.SampledAt).Seconds()
+		cores, anonymousMB = cores+usage.GetCoresSince(first), anonymousMB+usage.AnonymousMB
+		queuedThreads += (usage.QueuedSeconds - first.QueuedSeconds) / seconds
+		switchRate += (usage.ContextSwitches - first.ContextSwitches) / seconds
+		readRate, writeRate = readRate+(usage.ReadMB-first.ReadMB)/seconds, writeRate+(usage.WrittenMB-first.WrittenMB)/seconds
+	}
+	first, last := earlier[0], later[0] // The processes of a group share one host's network counters.
+	table.AddRow(g.name, cores, queuedThreads, math.Round(switchRate), anonymousMB, math.Round(readRate), math.Round(writeRate),
+		(last.SentMB-first.SentMB)/last.SampledAt.Sub(first.SampledAt).Seconds(), last.DroppedDatagrams-first.DroppedDatagrams)
+}
+
 // trackUsage runs measure, and reports the disk's sync latency meanwhile and the resources of the
-// benchmark and of every initial node that runs on this machine.
-func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
+// benchmark, of every initial node that runs on this machine, and of groups.
+func (r *Run) trackUsage(ctx context.Context, measure func() error, groups ...processGroup) error {
 	nodes := r.listProcesses()
-	earlier := make([]Usage, len(nodes))
 	for index, node := range nodes {
-		earlier[index], _ = SampleUsage(node.PID) // The second sample fails too.
+		groups = slices.Insert(groups, index, processGroup{node.Name, []int{node.PID}})
+	}
+	earlier := make([][]Usage, len(groups))
+	for index, group := range groups {
+		earlier[index], _ = group.sampleUsage() // The second sample fails too.
 	}
 	probeContext, stopProbe := context.WithCancel(ctx)
 	var probe errgroup.Group
@@ -131,15 +172,8 @@ func (r *Run) trackUsage(ctx context.Context, measure func() error) error {
 	r.Report.AddFigure("disk_sync_p50_ms", syncs.GetPercentile(50))
 	r.Report.AddFigure("disk_sync_p99_ms", syncs.GetPercentile(99))
 	table := r.Report.AddTable("process", "cores", "queued_threads", "switches_per_s", "anonymous_mb", "read_mb_per_s", "written_mb_per_s", "sent_mb_per_s", "dropped_datagrams")
-	for index, node := range nodes {
-		if usage, err := SampleUsage(node.PID); err == nil {
-			first := earlier[index]
-			seconds := usage.SampledAt.Sub(first.SampledAt).Seconds()
-			table.AddRow(node.Name, usage.GetCoresSince(first), (usage.QueuedSeconds-first.QueuedSeconds)/seconds,
-				math.Round((usage.ContextSwitches-first.ContextSwitches)/seconds), usage.AnonymousMB,
-				math.Round((usage.ReadMB-first.ReadMB)/seconds), math.Round((usage.WrittenMB-first.WrittenMB)/seconds),
-				(usage.SentMB-first.SentMB)/seconds, usage.DroppedDatagrams-first.DroppedDatagrams)
-		}
+	for index, group := range groups {
+		group.addUsageRow(table, earlier[index])
 	}
 	return nil
 }

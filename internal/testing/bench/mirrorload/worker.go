@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -79,7 +80,11 @@ type Track struct {
 type Period struct{ Start, End time.Duration }
 
 // Result holds the tracks of each subscriber.
-type Result struct{ Tracks [][]Track }
+type Result struct {
+	Tracks [][]Track
+	// CollectionCount counts the garbage collections between the Readiness and the End.
+	CollectionCount int
+}
 
 // ReadMonotonicClock returns a time that all processes of the machine share.
 func ReadMonotonicClock() time.Duration { return clockOffset + time.Since(clockOrigin) }
@@ -143,6 +148,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	// A real mirror's collection takes a millisecond, and one of this process pauses thousands of mirrors. This one postpones the next.
 	runtime.GC()
+	startCollectionCount := getCollectionCount()
 	if err := encoder.Encode(readiness); err != nil {
 		return err
 	}
@@ -150,18 +156,24 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&end); err != nil {
 		return err
 	}
+	result := Result{Tracks: make([][]Track, len(recorders)), CollectionCount: getCollectionCount() - startCollectionCount}
 	waitForVersions(ctx, recorders, end)
 	cancel()
 	if err := followers.Wait(); err != nil {
 		return err
 	}
-	result := Result{Tracks: make([][]Track, len(recorders))}
 	for index, subscriber := range recorders {
 		for _, track := range subscriber {
 			result.Tracks[index] = append(result.Tracks[index], track.Track)
 		}
 	}
 	return encoder.Encode(result)
+}
+
+func getCollectionCount() int {
+	var statistics debug.GCStats
+	debug.ReadGCStats(&statistics)
+	return int(statistics.NumGC)
 }
 
 func startSubscribers(ctx context.Context, task Task, tlsConfigs []*tls.Config, followers *errgroup.Group) ([][]*recorder, Readiness, error) {
