@@ -3463,8 +3463,13 @@ type NodeStatus struct {
 	// The mirrors that have a stream to this node, and the leases of mirrors that it counts.
 	MirrorCount      uint32 `protobuf:"varint,50,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
 	MirrorLeaseCount uint32 `protobuf:"varint,51,opt,name=mirror_lease_count,json=mirrorLeaseCount,proto3" json:"mirror_lease_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What has been slow in the last 5 s: on the voters, on this node, and on the nodes that feed it.
+	Bottlenecks []*Bottleneck `protobuf:"bytes,60,rep,name=bottlenecks,proto3" json:"bottlenecks,omitempty"`
+	// The mean milliseconds that writes have spent in each stage in that time: "order", "seal", "sync" and
+	// "quorum" on the writer, "apply" on this node, and the rest, "forward", if this node has taken writes.
+	WriteStagesMs map[string]float64 `protobuf:"bytes,61,rep,name=write_stages_ms,json=writeStagesMs,proto3" json:"write_stages_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3679,6 +3684,93 @@ func (x *NodeStatus) GetMirrorLeaseCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetBottlenecks() []*Bottleneck {
+	if x != nil {
+		return x.Bottlenecks
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetWriteStagesMs() map[string]float64 {
+	if x != nil {
+		return x.WriteStagesMs
+	}
+	return nil
+}
+
+// Bottleneck is a component that is slow. It delays writes unless a quorum can do without it.
+type Bottleneck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "cpu", "disk", "flow", "path", "store" or "voter".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The name of the node that has measured it.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The voter at the other end of a "path", or the missing "voter".
+	Peer string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	// One sentence with the names and the measured values.
+	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bottleneck) Reset() {
+	*x = Bottleneck{}
+	mi := &file_api_tidemark_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bottleneck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bottleneck) ProtoMessage() {}
+
+func (x *Bottleneck) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bottleneck.ProtoReflect.Descriptor instead.
+func (*Bottleneck) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Bottleneck) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Bottleneck) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Bottleneck) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Bottleneck) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An empty prefix selects every key.
@@ -3696,7 +3788,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3800,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3813,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -3777,7 +3869,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3881,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3894,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -3853,7 +3945,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3957,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3970,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Event) GetKey() []byte {
@@ -3938,7 +4030,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4042,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4055,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -4011,7 +4103,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4115,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4128,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -4094,7 +4186,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4198,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4211,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -4148,7 +4240,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4252,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4265,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -4201,7 +4293,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4305,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4318,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -4296,7 +4388,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4400,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4413,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4388,7 +4480,7 @@ type AgentReport struct {
 
 func (x *AgentReport) Reset() {
 	*x = AgentReport{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4492,7 @@ func (x *AgentReport) String() string {
 func (*AgentReport) ProtoMessage() {}
 
 func (x *AgentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4505,7 @@ func (x *AgentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
 func (*AgentReport) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AgentReport) GetRegistration() *AgentRegistration {
@@ -4476,7 +4568,7 @@ type AgentRegistration struct {
 
 func (x *AgentRegistration) Reset() {
 	*x = AgentRegistration{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4580,7 @@ func (x *AgentRegistration) String() string {
 func (*AgentRegistration) ProtoMessage() {}
 
 func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4593,7 @@ func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistration.ProtoReflect.Descriptor instead.
 func (*AgentRegistration) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AgentRegistration) GetName() string {
@@ -4560,7 +4652,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4664,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4677,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AgentStatus) GetSequence() uint64 {
@@ -4658,7 +4750,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4762,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4775,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -4747,7 +4839,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4851,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4864,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -4801,7 +4893,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4813,7 +4905,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4826,7 +4918,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -4890,7 +4982,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +4994,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5007,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -5022,7 +5114,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5034,7 +5126,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5047,7 +5139,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -5101,7 +5193,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5205,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5218,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -5224,7 +5316,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5328,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5341,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -5270,7 +5362,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5374,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5387,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -5338,7 +5430,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5442,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5455,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -5668,7 +5760,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
 	"\x06values\x18\a \x03(\tR\x06values\x12,\n" +
 	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\"\x12\n" +
-	"\x10GetStatusRequest\"\x91\x06\n" +
+	"\x10GetStatusRequest\"\xe2\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5700,7 +5792,18 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\x12/\n" +
 	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\x12!\n" +
 	"\fmirror_count\x182 \x01(\rR\vmirrorCount\x12,\n" +
-	"\x12mirror_lease_count\x183 \x01(\rR\x10mirrorLeaseCount\"\x8b\x01\n" +
+	"\x12mirror_lease_count\x183 \x01(\rR\x10mirrorLeaseCount\x129\n" +
+	"\vbottlenecks\x18< \x03(\v2\x17.tidemark.v1.BottleneckR\vbottlenecks\x12R\n" +
+	"\x0fwrite_stages_ms\x18= \x03(\v2*.tidemark.v1.NodeStatus.WriteStagesMsEntryR\rwriteStagesMs\x1a@\n" +
+	"\x12WriteStagesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"j\n" +
+	"\n" +
+	"Bottleneck\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x8b\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x1d\n" +
@@ -5926,7 +6029,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),                // 0: tidemark.v1.OperationType
 	(Outcome)(0),                      // 1: tidemark.v1.Outcome
@@ -5976,28 +6079,30 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*WriteResponse)(nil),             // 45: tidemark.v1.WriteResponse
 	(*GetStatusRequest)(nil),          // 46: tidemark.v1.GetStatusRequest
 	(*NodeStatus)(nil),                // 47: tidemark.v1.NodeStatus
-	(*WatchRequest)(nil),              // 48: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 49: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 50: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 51: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 52: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 53: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 54: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 55: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 56: tidemark.v1.SubscribeRequest
-	(*AgentReport)(nil),               // 57: tidemark.v1.AgentReport
-	(*AgentRegistration)(nil),         // 58: tidemark.v1.AgentRegistration
-	(*AgentStatus)(nil),               // 59: tidemark.v1.AgentStatus
-	(*SubscribeStart)(nil),            // 60: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 61: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 62: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 63: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 64: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 65: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 66: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 67: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 68: tidemark.v1.Renewal
-	(*timestamppb.Timestamp)(nil),     // 69: google.protobuf.Timestamp
+	(*Bottleneck)(nil),                // 48: tidemark.v1.Bottleneck
+	(*WatchRequest)(nil),              // 49: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 50: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 51: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 52: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 53: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 54: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 55: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 56: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 57: tidemark.v1.SubscribeRequest
+	(*AgentReport)(nil),               // 58: tidemark.v1.AgentReport
+	(*AgentRegistration)(nil),         // 59: tidemark.v1.AgentRegistration
+	(*AgentStatus)(nil),               // 60: tidemark.v1.AgentStatus
+	(*SubscribeStart)(nil),            // 61: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 62: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 63: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 64: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 65: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 66: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 67: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 68: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 69: tidemark.v1.Renewal
+	nil,                               // 70: tidemark.v1.NodeStatus.WriteStagesMsEntry
+	(*timestamppb.Timestamp)(nil),     // 71: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6009,11 +6114,11 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	5,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	69, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	69, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	71, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	71, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	50, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	51, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	4,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
 	41, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	6,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6046,78 +6151,80 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	1,  // 43: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
 	2,  // 44: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
 	26, // 45: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	4,  // 46: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	50, // 47: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	69, // 48: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 49: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	4,  // 50: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	53, // 51: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	41, // 52: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	4,  // 53: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	45, // 54: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	60, // 55: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	61, // 56: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	62, // 57: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	57, // 58: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
-	58, // 59: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
-	61, // 60: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
-	3,  // 61: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
-	61, // 62: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	64, // 63: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	65, // 64: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	62, // 65: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	66, // 66: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	61, // 67: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	68, // 68: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	59, // 69: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
-	67, // 70: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	7,  // 71: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	9,  // 72: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	11, // 73: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	13, // 74: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	15, // 75: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	17, // 76: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
-	20, // 77: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
-	37, // 78: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	38, // 79: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	39, // 80: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	40, // 81: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	41, // 82: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	25, // 83: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	29, // 84: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	33, // 85: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	35, // 86: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	46, // 87: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	48, // 88: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	56, // 89: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	51, // 90: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	54, // 91: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	8,  // 92: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	10, // 93: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	12, // 94: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	14, // 95: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	16, // 96: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	18, // 97: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
-	21, // 98: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
-	45, // 99: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	45, // 100: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	45, // 101: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	45, // 102: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	45, // 103: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	26, // 104: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	30, // 105: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	34, // 106: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	36, // 107: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	47, // 108: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	49, // 109: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	63, // 110: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	52, // 111: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	55, // 112: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	92, // [92:113] is the sub-list for method output_type
-	71, // [71:92] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 46: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
+	70, // 47: tidemark.v1.NodeStatus.write_stages_ms:type_name -> tidemark.v1.NodeStatus.WriteStagesMsEntry
+	4,  // 48: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	51, // 49: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	71, // 50: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 51: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 52: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	54, // 53: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	41, // 54: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	4,  // 55: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	45, // 56: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	61, // 57: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	62, // 58: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	63, // 59: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	58, // 60: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
+	59, // 61: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
+	62, // 62: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
+	3,  // 63: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
+	62, // 64: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	65, // 65: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	66, // 66: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	63, // 67: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	67, // 68: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	62, // 69: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	69, // 70: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	60, // 71: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
+	68, // 72: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	7,  // 73: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	9,  // 74: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	11, // 75: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	13, // 76: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	15, // 77: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	17, // 78: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	20, // 79: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
+	37, // 80: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	38, // 81: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	39, // 82: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	40, // 83: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	41, // 84: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	25, // 85: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	29, // 86: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	33, // 87: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	35, // 88: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	46, // 89: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	49, // 90: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	57, // 91: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	52, // 92: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	55, // 93: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	8,  // 94: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	10, // 95: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	12, // 96: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	14, // 97: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	16, // 98: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	18, // 99: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	21, // 100: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
+	45, // 101: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	45, // 102: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	45, // 103: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	45, // 104: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	45, // 105: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	26, // 106: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	30, // 107: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	34, // 108: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	36, // 109: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	47, // 110: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	50, // 111: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	64, // 112: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	53, // 113: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	56, // 114: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	94, // [94:115] is the sub-list for method output_type
+	73, // [73:94] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -6131,19 +6238,19 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[35].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[45].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[47].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[61].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[64].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   65,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,18 +5,20 @@ import (
 	"io"
 	"math"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
+	"github.com/dosmark/tidemark/internal/model/stage"
 )
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Describe one node",
+		Short: "Describe one node, and what delays its writes",
 		Args:  cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
@@ -28,7 +30,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printFields(command.OutOrStdout(), flags.isJSON(), listStatusFields(status))
+			return printFields(command.OutOrStdout(), flags.isJSON(), append(listStatusFields(status), listDiagnosisFields(status, flags.isJSON())...))
 		})
 	}
 	return command
@@ -56,6 +58,23 @@ func listStatusFields(status *api.NodeStatus) []field {
 	}
 	if len(status.Warnings) > 0 {
 		fields = append(fields, field{"warnings", status.Warnings})
+	}
+	return fields
+}
+
+// listDiagnosisFields gives each bottleneck a line of its own, unless asJSON.
+func listDiagnosisFields(status *api.NodeStatus, asJSON bool) []field {
+	durations := map[stage.Stage]time.Duration{}
+	for name, milliseconds := range status.WriteStagesMs {
+		durations[stage.Stage(name)] = time.Duration(milliseconds * float64(time.Millisecond))
+	}
+	fields, bottlenecks := []field{{"write_stages", stage.FormatDurations(durations)}}, []map[string]string{}
+	for _, b := range status.Bottlenecks {
+		fields = append(fields, field{"bottleneck", b.Description})
+		bottlenecks = append(bottlenecks, map[string]string{"kind": b.Kind, "node": b.Node, "peer": b.Peer, "description": b.Description})
+	}
+	if asJSON {
+		return []field{{"write_stages_ms", status.WriteStagesMs}, {"bottlenecks", bottlenecks}}
 	}
 	return fields
 }

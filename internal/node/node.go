@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/node/diagnosis"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/version"
@@ -137,7 +138,8 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	replication.ExpectWriter = func(writer *peerpb.Peer) { n.forwarder.ExpectWriter(writer) }
 	replication.IsServing = n.servesAllKeys
 	replication.SetReplaced = func(reason string) { n.service.SetReplaced(reason) }
-	n.monitor = monitoring.New()
+	n.monitor = monitoring.New(diagnosis.New(n.identity.Name, n.logger))
+	replication.GetDiagnosis = func() *peerpb.Diagnosis { return n.monitor.Diagnoser.GetReport().Diagnosis }
 	replication.Stages = n.monitor.RecordStage
 	n.replica = replica.New(replication)
 
@@ -188,6 +190,8 @@ func (n *Node) describeNode() service.NodeInfo {
 	if n.voter != nil {
 		description.Warnings = append(description.Warnings, n.voter.ListConfigurationWarnings()...)
 	}
+	report := n.monitor.Diagnoser.GetReport()
+	description.Bottlenecks, description.StageDurations = report.GetBottlenecks(), report.StageDurations
 	if description.DiskError = replication.DiskError; replication.AddressError != nil {
 		description.Warnings = append(description.Warnings, "the advertised address accepts no connection: "+replication.AddressError.Error())
 	}
@@ -211,7 +215,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The parts outlive ctx, because a handover needs them.
 	running, stopParts := context.WithCancelCause(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
-	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.sampleTTLClock, n.forwarder.Run, n.roster.Run, n.monitorSecurity} {
+	for _, run := range []func(context.Context){n.store.Run, n.store.RunScrubs, n.liveness.Run, n.sampleTTLClock, n.forwarder.Run, n.roster.Run, n.monitorSecurity, n.runDiagnoser} {
 		tasks.Go(func() { run(running) })
 	}
 	serving, stopService := context.WithCancelCause(running)

@@ -68,6 +68,8 @@ type Options struct {
 	Clock                 clock.Clock
 	Logger                *slog.Logger
 	Stages                stage.Recorder
+	// GetDiagnosis, if set, returns NodeStatus.Diagnosis.
+	GetDiagnosis func() *peerpb.Diagnosis
 }
 
 // Replicator is the replication side of a voter or a replica.

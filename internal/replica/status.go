@@ -93,6 +93,9 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 		WanTailBytes:      n.feed.GetRemoteBytes(),
 		WanBootstrapBytes: n.wanBootstrapBytes.Load(),
 	}
+	if n.options.GetDiagnosis != nil {
+		status.Diagnosis = n.options.GetDiagnosis()
+	}
 	now := n.options.Clock.GetElapsed()
 	n.children.FillStatus(status)
 	if n.options.IsVoter {
@@ -124,6 +127,11 @@ func (n *Replicator) GetParents() (parents []*peerpb.Peer, isRelay bool) {
 		}
 	}
 	return parents, view.Upstream.GetIsVoter()
+}
+
+// GetUpstreamDiagnosis returns that of the primary parent, or nil.
+func (n *Replicator) GetUpstreamDiagnosis() *peerpb.Diagnosis {
+	return n.view.Load().Upstream.GetDiagnosis()
 }
 
 // GetChildren returns the replicas whose primary parent is this node, or on a voter the relays of all regions.

@@ -49,7 +49,8 @@ func TestBatchReachesOnlyTheCertificateOfItsRecipient(t *testing.T) {
 	go func() { _ = server.Serve(listener) }() // A failure shows as a timeout.
 	t.Cleanup(server.Stop)
 	links := newLinkSet(t.Context(), nil, Options{
-		Config: &config.Voter{}, Clock: clock.System{}, Network: transport.Network{Dialer: &net.Dialer{}, TLS: authority.NewClientConfig(auth.RoleVoter, "a")}, Logger: logger,
+		Monitor: nopMonitor{},
+		Config:  &config.Voter{}, Clock: clock.System{}, Network: transport.Network{Dialer: &net.Dialer{}, TLS: authority.NewClientConfig(auth.RoleVoter, "a")}, Logger: logger,
 		Permissions: auth.NewPermissions(access.NewGrants(), auth.PermissionsOptions{GetState: func() *clusterstate.State { return nil }, Logger: logger}),
 	})
 	t.Cleanup(links.waitForSenders)

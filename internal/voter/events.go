@@ -52,7 +52,7 @@ func (v *Voter) receiveEventReports(core *Core) {
 	for _, report := range v.eventReports {
 		// A late datagram must not undo Disconnect, which saves the wait for a timeout.
 		if v.inboundCounts[report.source.senderName] > 0 {
-			core.Receive(report.message)
+			v.passMessage(core, report.message)
 		}
 	}
 	v.eventReports = v.eventReports[:0]

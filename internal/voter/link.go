@@ -77,6 +77,7 @@ type link struct {
 	recipientNames sync.Map
 	// permissions is nil without TLS.
 	permissions *auth.Permissions
+	monitor     Monitor
 }
 
 type queuedAppend struct {
@@ -119,6 +120,7 @@ func (s *linkSet) openLink(target transport.Target) *link {
 
 		recipientTimes: map[string]time.Duration{},
 		permissions:    s.options.Permissions,
+		monitor:        s.options.Monitor,
 	}
 	l.repeatTimer = eventloop.NewTimer(func() { trySend(l.reports, l.latestReport.Load()) })
 	s.links[target] = l
@@ -228,6 +230,7 @@ func (l *link) sendReports(ctx context.Context, client peerpb.ConsensusClient) e
 	go func() { conns <- transport.WaitForMessageConn(stream) }()
 	defer l.reportConn.Store(nil)
 	var firstDisk batch.DiskID
+	var sentDiagnosis *peerpb.Diagnosis
 	for {
 		select {
 		case conn := <-conns:
@@ -239,7 +242,11 @@ func (l *link) sendReports(ctx context.Context, client peerpb.ConsensusClient) e
 			return context.Cause(ctx)
 		case report := <-l.reports:
 			firstDisk = cmp.Or(firstDisk, report.Disk)
-			if stream.Send(encodeReport(report)) != nil {
+			encoded := encodeReport(report)
+			if diagnosis := l.monitor.GetOwnDiagnosis(); diagnosis != sentDiagnosis {
+				encoded.Diagnosis, sentDiagnosis = diagnosis, diagnosis
+			}
+			if stream.Send(encoded) != nil {
 				<-ctx.Done()
 			}
 		}

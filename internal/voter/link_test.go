@@ -34,7 +34,8 @@ func startLinkPeer(t *testing.T) *linkPeer {
 	go func() { _ = server.Serve(listener) }() // A failure shows as a timeout.
 	t.Cleanup(server.Stop)
 	peer.links = newLinkSet(t.Context(), nil, Options{
-		Config: &config.Voter{}, Clock: &peer.clock, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
+		Monitor: nopMonitor{},
+		Config:  &config.Voter{}, Clock: &peer.clock, Network: transport.Network{Dialer: &net.Dialer{}}, Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(peer.links.waitForSenders)
 	return peer

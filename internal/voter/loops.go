@@ -24,6 +24,9 @@ const (
 	storeSyncAge           = 30 * time.Second
 	storeSyncCheckInterval = 2 * time.Second
 
+	// staleLogInterval separates two records of one reason. With slow disks, a voter becomes stale before each saved batch.
+	staleLogInterval = 10 * time.Second
+
 	// faultSource names this package to the liveness tracker.
 	faultSource = "voter"
 )
@@ -38,7 +41,10 @@ func (v *Voter) runDisk(ctx context.Context) {
 			startTime := time.Now()
 			err := v.disk.Execute(task)
 			v.options.Stages.RecordSince(stage.Sync, startTime)
-			v.runCycle(func(core *Core) { core.CompleteDiskTask(err) })
+			v.runCycle(func(core *Core) {
+				v.stageTimer.observeSync(task)
+				core.CompleteDiskTask(err)
+			})
 		}
 	}
 }
@@ -168,6 +174,7 @@ func (v *Voter) reopenDisk(ctx context.Context) {
 // runMonitor logs changes of the status and closes idle links.
 func (v *Voter) runMonitor(ctx context.Context) {
 	var previous consensus.Status
+	loggedReason, logTime := "", time.Now()
 	staleLevel := slog.LevelInfo // Every voter is stale when it starts.
 	for clock.Sleep(ctx, consensus.ReportInterval) {
 		var status consensus.Status
@@ -179,8 +186,9 @@ func (v *Voter) runMonitor(ctx context.Context) {
 		}
 		if status.StaleReason == "" {
 			staleLevel = slog.LevelWarn
-		} else if status.StaleReason != previous.StaleReason {
-			v.options.Logger.Log(ctx, staleLevel, "voter is stale", "reason", status.StaleReason)
+		} else if status.StaleReason != loggedReason || previous.StaleReason == "" && time.Since(logTime) >= staleLogInterval {
+			loggedReason, logTime = status.StaleReason, time.Now()
+			v.options.Logger.Log(ctx, staleLevel, "voter is stale", "reason", status.StaleReason, "bottlenecks", v.options.Monitor.DescribeBottlenecks())
 		}
 		if status.Admitted && !previous.Admitted {
 			v.options.Logger.Info("voter admitted", "index", status.Watermark.Index)

@@ -42,7 +42,8 @@ func startRemotePeer(t *testing.T, acceptsDatagrams bool) *remotePeer {
 	peerpb.RegisterConsensusServer(server, peer)
 	go func() { _ = server.Serve(transport.NewListener(listener, accepting)) }() // A failure shows as a timeout.
 	peer.links = newLinkSet(t.Context(), nil, Options{
-		Config: &config.Voter{}, Clock: new(clock.Manual), Logger: slog.New(slog.DiscardHandler),
+		Monitor: nopMonitor{},
+		Config:  &config.Voter{}, Clock: new(clock.Manual), Logger: slog.New(slog.DiscardHandler),
 		Network: transport.Network{Dialer: &net.Dialer{}, Region: "here", Endpoint: dialing},
 	})
 	t.Cleanup(func() {

@@ -52,6 +52,9 @@ func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) 
 			if err != nil {
 				return err
 			}
+			if report.Diagnosis != nil && v.options.Permissions.CheckConsensusPeer(auth.GetClient(ctx)) == nil {
+				v.options.Monitor.ObserveDiagnosis(senderName, report.Diagnosis)
+			}
 		}
 	})
 }
@@ -96,7 +99,7 @@ func (v *Voter) receiveMessage(message consensus.Message, decodeErr error) error
 		return decodeErr
 	case decodeErr != nil:
 		return v.convertDecodeError(decodeErr)
-	case !v.runCycle(func(core *Core) { core.Receive(message) }):
+	case !v.runCycle(func(core *Core) { v.passMessage(core, message) }):
 		return ErrNotRunning
 	default:
 		return nil

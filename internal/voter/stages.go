@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/stage"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 // stageTimer derives the stages that span several cycles from the core's output. The Voter's lock guards it.
@@ -33,7 +34,13 @@ func (t *stageTimer) observeOutput(output *Output, recorder stage.Recorder) {
 		recorder.RecordSince(stage.Seal, t.firstWriteTime)
 	}
 	t.firstWriteTime = time.Time{}
-	if t.sampleIndex == 0 {
+}
+
+// observeSync takes a disk task that has ended.
+func (t *stageTimer) observeSync(task *consensus.DiskTask) {
+	if task.IsShipped && len(task.Batches) > 0 { // The voter follows another writer.
+		t.sampleIndex = 0
+	} else if t.sampleIndex == 0 && len(task.Batches) > 0 {
 		t.sampleIndex, t.sampleTime = task.Batches[0].GetIndex(), time.Now()
 	}
 }

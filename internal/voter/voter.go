@@ -4,6 +4,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -46,6 +47,8 @@ type Options struct {
 	CatchUp func(ctx context.Context, addresses []string) error
 	Logger  *slog.Logger
 	Stages  stage.Recorder
+	// Monitor may be nil.
+	Monitor Monitor
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
 	// GetArchiveBacklog is as in CoreOptions.
@@ -77,9 +80,10 @@ type Voter struct {
 	timerDeadline time.Duration
 	links         *linkSet
 	// inboundCounts is the number of open Consensus streams from each peer.
-	inboundCounts  map[string]int
-	forwardStreams map[*forwardStream]struct{}
-	stageTimer     stageTimer
+	inboundCounts        map[string]int
+	forwardStreams       map[*forwardStream]struct{}
+	stageTimer           stageTimer
+	acknowledgementTimer acknowledgementTimer
 	// staleReason is what the liveness tracker was last told.
 	staleReason string
 
@@ -122,6 +126,7 @@ func Format(fs vfs.FS, voterConfig *config.Voter) error {
 
 // New recovers the voter's log. The caller must then call Run, which closes it.
 func New(options Options) (*Voter, error) {
+	options.Monitor = cmp.Or[Monitor](options.Monitor, nopMonitor{})
 	v := &Voter{
 		options:         options,
 		inboundCounts:   map[string]int{},
@@ -133,8 +138,9 @@ func New(options Options) (*Voter, error) {
 		haltErrors:      make(chan error, 1),
 		stopped:         make(chan struct{}),
 
-		storeSyncRequests: syncutil.NewWakeup(),
-		hasDeferredEvents: syncutil.NewWakeup(),
+		acknowledgementTimer: acknowledgementTimer{},
+		storeSyncRequests:    syncutil.NewWakeup(),
+		hasDeferredEvents:    syncutil.NewWakeup(),
 	}
 	v.refusalSecret.Store(v.loadRefusalSecret())
 	if options.ResumeFile != nil {
@@ -280,6 +286,7 @@ func (v *Voter) dispatchOutput(output Output) {
 	}
 	for _, envelope := range output.Messages {
 		v.links.sendEnvelope(envelope)
+		v.acknowledgementTimer.observeEnvelope(&envelope, v.core.now)
 	}
 	// The reason goes first, so that applying a backlog never makes the node live.
 	v.reportStaleReason(v.core.GetStaleReason())

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/flowlimit"
+	"github.com/dosmark/tidemark/internal/node/diagnosis"
 	"github.com/dosmark/tidemark/internal/replica"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/serving/forward"
@@ -60,7 +61,9 @@ func (refusingForwarder) Write(context.Context, forward.Request) forward.Result 
 }
 
 func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
-	monitor := New()
+	monitor := New(diagnosis.New("a", slog.Default()))
+	monitor.RecordDelivery("b", time.Second)
+	monitor.RecordAcknowledgement("b", time.Second)
 	monitor.MeasureWrites(refusingForwarder{}).Write(t.Context(), forward.Request{})
 	monitor.callDurations.WithLabelValues("/tidemark.v1.Tidemark/Get", "OK").Observe(0)
 	metrics := serveGet(monitor.NewMetricsHandler(Sources{

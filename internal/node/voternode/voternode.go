@@ -42,6 +42,7 @@ func openRole(parts node.VoterParts) (node.VoterRole, error) {
 		CatchUp:     parts.Replicator.CatchUp,
 		Logger:      parts.Logger,
 		Stages:      parts.Monitor.RecordStage,
+		Monitor:     parts.Monitor,
 		Limits:      limits,
 		ResumeFile:  openResumeFile(parts),
 

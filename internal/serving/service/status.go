@@ -9,9 +9,11 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
+	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/replica/roster"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // Header says which state a response shows.
@@ -54,6 +56,9 @@ type NodeInfo struct {
 	Upstream string
 	// Warnings names what an operator should correct.
 	Warnings []string
+	// These describe the writes of the last seconds.
+	Bottlenecks    []*peerpb.Bottleneck
+	StageDurations map[stage.Stage]time.Duration
 	// Phase is the step of the bootstrap, and the other three are the progress of its copy of values.
 	Phase                   string
 	CopiedBytes, TotalBytes int64

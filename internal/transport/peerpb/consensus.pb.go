@@ -77,8 +77,10 @@ type VoterReport struct {
 	LacksRequests         bool   `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
 	CopiesHistory         bool   `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
 	HasLateAcks           bool   `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sender's own diagnosis, in the first report on the stream after each new one.
+	Diagnosis     *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -454,6 +456,13 @@ func (x *VoterReport) GetHasLateAcks() bool {
 	return false
 }
 
+func (x *VoterReport) GetDiagnosis() *Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
+}
+
 // VoterAppend encodes consensus.Append.
 type VoterAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +564,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\"\xe3\f\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"\x9e\r\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -610,7 +619,8 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\fneeds_writer\x18. \x01(\bR\vneedsWriter\x12%\n" +
 	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
 	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\x12\"\n" +
-	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\"T\n" +
+	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x129\n" +
+	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosis\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -637,17 +647,19 @@ var file_internal_transport_peerpb_consensus_proto_goTypes = []any{
 	(*VoterReport)(nil), // 0: tidemark.peer.v1.VoterReport
 	(*VoterAppend)(nil), // 1: tidemark.peer.v1.VoterAppend
 	(*StreamEnd)(nil),   // 2: tidemark.peer.v1.StreamEnd
+	(*Diagnosis)(nil),   // 3: tidemark.peer.v1.Diagnosis
 }
 var file_internal_transport_peerpb_consensus_proto_depIdxs = []int32{
-	0, // 0: tidemark.peer.v1.Consensus.SendReports:input_type -> tidemark.peer.v1.VoterReport
-	1, // 1: tidemark.peer.v1.Consensus.SendBatches:input_type -> tidemark.peer.v1.VoterAppend
-	2, // 2: tidemark.peer.v1.Consensus.SendReports:output_type -> tidemark.peer.v1.StreamEnd
-	2, // 3: tidemark.peer.v1.Consensus.SendBatches:output_type -> tidemark.peer.v1.StreamEnd
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: tidemark.peer.v1.VoterReport.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
+	0, // 1: tidemark.peer.v1.Consensus.SendReports:input_type -> tidemark.peer.v1.VoterReport
+	1, // 2: tidemark.peer.v1.Consensus.SendBatches:input_type -> tidemark.peer.v1.VoterAppend
+	2, // 3: tidemark.peer.v1.Consensus.SendReports:output_type -> tidemark.peer.v1.StreamEnd
+	2, // 4: tidemark.peer.v1.Consensus.SendBatches:output_type -> tidemark.peer.v1.StreamEnd
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_consensus_proto_init() }
@@ -655,6 +667,7 @@ func file_internal_transport_peerpb_consensus_proto_init() {
 	if File_internal_transport_peerpb_consensus_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_diagnosis_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -206,8 +206,10 @@ type NodeStatus struct {
 	// The first batch after the latest failure of a writer that the node knows of, or 0, and the stale reason for that failure.
 	FailoverIndex  uint64 `protobuf:"varint,45,opt,name=failover_index,json=failoverIndex,proto3" json:"failover_index,omitempty"`
 	FailoverReason string `protobuf:"bytes,46,opt,name=failover_reason,json=failoverReason,proto3" json:"failover_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the voters, of the node's ancestors and of the node.
+	Diagnosis     *Diagnosis `protobuf:"bytes,90,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -504,6 +506,13 @@ func (x *NodeStatus) GetFailoverReason() string {
 		return x.FailoverReason
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetDiagnosis() *Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
 }
 
 type BatchAge struct {
@@ -1466,14 +1475,14 @@ var File_internal_transport_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"+internal/transport/peerpb/replication.proto\x12\x10tidemark.peer.v1\"L\n" +
+	"+internal/transport/peerpb/replication.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"L\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xbd\f\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf8\f\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1524,7 +1533,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"batch_ages\x18, \x03(\v2\x1a.tidemark.peer.v1.BatchAgeR\tbatchAges\x12%\n" +
 	"\x0efailover_index\x18- \x01(\x04R\rfailoverIndex\x12'\n" +
-	"\x0ffailover_reason\x18. \x01(\tR\x0efailoverReasonB\x15\n" +
+	"\x0ffailover_reason\x18. \x01(\tR\x0efailoverReason\x129\n" +
+	"\tdiagnosis\x18Z \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosisB\x15\n" +
 	"\x13_backup_child_count\"=\n" +
 	"\bBatchAge\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
@@ -1643,6 +1653,7 @@ var file_internal_transport_peerpb_replication_proto_goTypes = []any{
 	(*ReadValuesResponse)(nil),    // 17: tidemark.peer.v1.ReadValuesResponse
 	(*VerifyRequest)(nil),         // 18: tidemark.peer.v1.VerifyRequest
 	(*VerifyResponse)(nil),        // 19: tidemark.peer.v1.VerifyResponse
+	(*Diagnosis)(nil),             // 20: tidemark.peer.v1.Diagnosis
 }
 var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 0: tidemark.peer.v1.NodeStatus.peer:type_name -> tidemark.peer.v1.Peer
@@ -1654,32 +1665,33 @@ var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 6: tidemark.peer.v1.NodeStatus.voters:type_name -> tidemark.peer.v1.Peer
 	4,  // 7: tidemark.peer.v1.NodeStatus.requested_position:type_name -> tidemark.peer.v1.JournalPosition
 	3,  // 8: tidemark.peer.v1.NodeStatus.batch_ages:type_name -> tidemark.peer.v1.BatchAge
-	0,  // 9: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
-	5,  // 10: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
-	4,  // 11: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
-	6,  // 12: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
-	7,  // 13: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
-	8,  // 14: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
-	10, // 15: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
-	12, // 16: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
-	13, // 17: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
-	16, // 18: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
-	1,  // 19: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
-	18, // 20: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
-	2,  // 21: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
-	9,  // 22: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
-	9,  // 23: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
-	11, // 24: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
-	15, // 25: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
-	14, // 26: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
-	17, // 27: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
-	2,  // 28: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
-	19, // 29: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 9: tidemark.peer.v1.NodeStatus.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
+	0,  // 10: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
+	5,  // 11: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
+	4,  // 12: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
+	6,  // 13: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
+	7,  // 14: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
+	8,  // 15: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
+	10, // 16: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
+	12, // 17: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
+	13, // 18: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
+	16, // 19: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
+	1,  // 20: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
+	18, // 21: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
+	2,  // 22: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
+	9,  // 23: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
+	9,  // 24: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
+	11, // 25: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
+	15, // 26: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
+	14, // 27: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
+	17, // 28: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
+	2,  // 29: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
+	19, // 30: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_replication_proto_init() }
@@ -1687,6 +1699,7 @@ func file_internal_transport_peerpb_replication_proto_init() {
 	if File_internal_transport_peerpb_replication_proto != nil {
 		return
 	}
+	file_internal_transport_peerpb_diagnosis_proto_init()
 	file_internal_transport_peerpb_replication_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -90,7 +90,7 @@ func (m *StateMachine) GetStaleReason() string {
 	case m.self.report.SeeksWriter:
 		return m.peers.explainMissingWriter()
 	case !isFresh:
-		return "voter " + m.self.name + " is behind the writer or cannot reach it"
+		return m.explainLag()
 	default:
 		return ""
 	}
