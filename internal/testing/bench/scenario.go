@@ -146,6 +146,7 @@ var Scenarios = append([]Scenario{
 		RequiresTidemark: true, Dataset: workload.Dataset{KeyCount: 10_000, ValueSize: 1 << 10}, Rates: []int{200}, Duration: time.Minute, Measure: measureFleet,
 	},
 	idleWatchScenario,
+	requirementsScenario,
 	newConfirmationScenario("confirm", "T13, T7: 100 writes a second wait for the whole fleet; enlarge it with --replicas, or use a --cluster", false),
 	newConfirmationScenario("confirm-churn", "the same while you add and stop replicas of a --cluster", true),
 	newReplacementScenario("confirm-kill", "T16: writes wait for the whole fleet while a replica is killed and replaced every --join-interval on average", 0),

@@ -52,17 +52,7 @@ func measureContention(ctx context.Context, run *Run) error {
 	race := &race{run: run}
 	startedAt := workload.GetTime()
 	measuredFrom, endsAt := startedAt+warmUp, startedAt+warmUp+run.Duration
-	var contenders sync.WaitGroup
-	for index := range contenderCount {
-		gateway := run.Gateways[index/reservedKeyCount%len(run.Gateways)]
-		contenders.Go(func() {
-			reader := run.NewReader(gateway.Client, 1)
-			for ctx.Err() == nil && workload.GetTime() < endsAt {
-				race.attemptSwap(gateway, reader, uint32(firstKeyIndex+index%reservedKeyCount))
-			}
-		})
-	}
-	contenders.Wait()
+	race.runContenders(ctx, contenderCount, endsAt)
 	load.Stop()
 	race.checkNoLostUpdate(importedVersion)
 
@@ -76,6 +66,21 @@ func measureContention(ctx context.Context, run *Run) error {
 		load.GetLatencies(measuredFrom, endsAt).GetPercentile(99)-load.GetLatencies(load.MeasuredFrom, startedAt).GetPercentile(99))
 	load.AddFigures()
 	return nil
+}
+
+// runContenders races count clients on the reserved keys until endsAt.
+func (r *race) runContenders(ctx context.Context, count int, endsAt time.Duration) {
+	var contenders sync.WaitGroup
+	for index := range count {
+		gateway := r.run.Gateways[index/reservedKeyCount%len(r.run.Gateways)]
+		contenders.Go(func() {
+			reader := r.run.NewReader(gateway.Client, 1)
+			for ctx.Err() == nil && workload.GetTime() < endsAt {
+				r.attemptSwap(gateway, reader, uint32(r.run.KeyCount-reservedKeyCount+index%reservedKeyCount))
+			}
+		})
+	}
+	contenders.Wait()
 }
 
 func (r *race) attemptSwap(gateway Gateway, reader *Reader, keyIndex uint32) {

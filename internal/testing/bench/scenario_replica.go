@@ -84,13 +84,15 @@ func measureReads(ctx context.Context, run *Run, node Endpoint) error {
 		run.Report.AddFigure(prefix+"p50_ms", latencies.GetPercentile(50))
 		run.Report.AddFigure(prefix+"p99_ms", latencies.GetPercentile(99))
 	}
-
-	failedCount := int64(0)
-	for _, reader := range readers {
-		failedCount += reader.failedCount.Load()
-	}
-	run.Report.AddFigure("failed_reads", float64(failedCount))
+	run.Report.AddFigure("failed_reads", countFailedReads(readers))
 	return ctx.Err()
+}
+
+func countFailedReads(readers []*Reader) (count float64) {
+	for _, reader := range readers {
+		count += float64(reader.failedCount.Load())
+	}
+	return count
 }
 
 // measureReadRate returns the successful reads per second of a closed loop.

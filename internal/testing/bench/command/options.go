@@ -84,7 +84,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.mirrors.MirrorRegions, "mirror-regions", nil, "regions that have the mirrors (default: all)")
 	flags.StringSliceVar(&o.caseNames, "cases", nil, "cases of the fairness scenario (default: all of "+strings.Join(heavy.ListCaseNames(), ", ")+")")
 	flags.StringVar(&o.heavyCertificates, "heavy-certificates", "", "of the fairness scenario's heavy client: own (default), shared with the other clients of its node, or many, one for each connection")
-	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of the fairness scenario (default 1)")
+	flags.Float64Var(&o.scale, "scale", 0, "factor on the size of each case of fairness, and on the reads, racing clients and simultaneous joins of requirements (default 1)")
 	flags.DurationVar(&o.fleet.Retention, "retention", 0, "age at which Tidemark nodes trim their history (default: theirs)")
 	flags.Int64Var(&o.fleet.CopyRateLimit, "copy-rate-limit", 0, "bytes per second at which a Tidemark joiner copies values (default: no limit)")
 	flags.BoolVar(&o.fleet.HasSchema, "schema", false, "validate every key's JSON policy against a schema, in a Tidemark cluster that the benchmark starts")

@@ -46,9 +46,28 @@ func checkMainJob(t *testing.T, system bench.System) {
 	require.Equal(t, !system.CannotWatchJoiners, slices.ContainsFunc(result.Figures, func(figure report.Figure) bool { return figure.Name == "joins" }))
 }
 
+func findScenario(name string) bench.Scenario {
+	return bench.Scenarios[slices.IndexFunc(bench.Scenarios, func(scenario bench.Scenario) bool { return scenario.Name == name })]
+}
+
+// checkRequirements shows that each side load of the scenario runs, and that the failed sync replaces the writer.
+func checkRequirements(t *testing.T, system bench.System) {
+	scenario := findScenario("requirements")
+	settings := bench.Settings{
+		Dataset: workload.Dataset{Seed: 1, KeyCount: 500, ValueSize: 15 << 10, Edits: scenario.Dataset.Edits}, Rate: 100, Scale: 0.002,
+		Duration: 2 * time.Second, JoinInterval: time.Minute, Topology: topology.GetDefault(), Directory: t.TempDir(),
+		NetworkOptions: getNetworkOptions(t),
+	}
+	result, err := bench.Execute(t.Context(), scenario, system, settings)
+	require.NoError(t, err)
+	for _, name := range []string{"saved_per_s", "reads_per_s", "successful_swaps", "simultaneous_joins", "keys_checked"} {
+		require.Positive(t, result.GetFigure(name), name)
+	}
+}
+
 // checkInterfaces uses enough data for several pages of a list.
 func checkInterfaces(t *testing.T, system bench.System) {
-	scenario := bench.Scenarios[slices.IndexFunc(bench.Scenarios, func(scenario bench.Scenario) bool { return scenario.Name == "interfaces-15kib" })]
+	scenario := findScenario("interfaces-15kib")
 	zones, err := topology.Load("../../../dev/topology/three-zones.json")
 	require.NoError(t, err)
 	settings := bench.Settings{
@@ -71,6 +90,9 @@ func TestTidemarkRunsScenarios(t *testing.T) {
 			checkMainJob(t, NewTidemark(name, TidemarkOptions{Executable: executable, UsesEtcdAPI: usesEtcdAPI}))
 		})
 	}
+	t.Run("requirements", func(t *testing.T) {
+		checkRequirements(t, NewTidemark("native", TidemarkOptions{Executable: executable}))
+	})
 	t.Run("interfaces", func(t *testing.T) { checkInterfaces(t, NewTidemark("native", TidemarkOptions{Executable: executable})) })
 }
 

@@ -201,6 +201,9 @@ func (l *localTidemark) InjectFault(ctx context.Context, fault bench.Fault, node
 	switch fault {
 	case bench.Kill, bench.Stop, bench.FailSync:
 		return bench.SkipRecovery, l.applyAction(ctx, devcluster.Action(fault), node.Name)
+	case bench.SkewClock:
+		_, err := l.cluster.Inject(ctx, devcluster.Fault{Action: devcluster.ActionSkewClock, Targets: []string{node.Name}, Skew: bench.ClockSkew})
+		return bench.SkipRecovery, err
 	case bench.SlowDisk:
 		return func() error { return l.applyAction(ctx, devcluster.ActionHeal) }, l.applyAction(ctx, devcluster.ActionSlowDisk, node.Name)
 	}
