@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/agent"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
+	"github.com/dosmark/tidemark/internal/platform/maxprocs"
 )
 
 const agentHeadroomBytes = 16 << 20
@@ -45,7 +46,8 @@ A write with --wait-fleet succeeds only once those consumers enforce it.`,
 		}
 		settings.Endpoints, settings.TLS, settings.ClusterID = endpoints, network.TLS, connection.clusterID
 		return logging.runProcess(command, func(logger *slog.Logger) error {
-			gcpacer.Start(agentHeadroomBytes)
+			go maxprocs.RunSingle(command.Context())
+			gcpacer.StartWithMinInterval(agentHeadroomBytes, maxprocs.SingleSampleInterval) // The two share their wake-ups.
 			return agent.Run(command.Context(), *settings, logger)
 		})
 	}

@@ -61,6 +61,7 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 
 func (f *processFlags) runNode(command *cobra.Command, self faults.Peer, isVoter bool, run func(node.Environment) error) error {
 	return f.runProcess(command, func(logger *slog.Logger) error {
+		go maxprocs.Run(command.Context())
 		environment, err := f.newEnvironment(logger, self, isVoter)
 		if err != nil {
 			return err
@@ -80,7 +81,6 @@ func (f *logFlags) runProcess(command *cobra.Command, run func(*slog.Logger) err
 	}
 	queue := logqueue.New(handler)
 	defer queue.Flush()
-	go maxprocs.Run(command.Context())
 	err := run(queue.NewLogger())
 	if err == nil {
 		return nil

@@ -38,19 +38,23 @@ const (
 
 // Start makes each garbage collection begin after about headroomBytes of allocation, for the life of the process. It
 // collects earlier near the memory limit of the process's cgroup. It leaves an explicit GOGC or GOMEMLIMIT alone.
-func Start(headroomBytes uint64) {
+func Start(headroomBytes uint64) { StartWithMinInterval(headroomBytes, pollInterval) }
+
+// StartWithMinInterval is Start for a process that allocates slowly. It reads the heap's size at most once in each minPollInterval.
+func StartWithMinInterval(headroomBytes uint64, minPollInterval time.Duration) {
 	ownsHeap.Store(true)
 	_, _ = memlimit.Set(memlimit.WithRatio(memoryLimitRatio)) // It fails if the process has no cgroup.
 	if os.Getenv("GOGC") == "" {
-		p := &pacer{headroomBytes: headroomBytes}
+		p := &pacer{headroomBytes: headroomBytes, minPollInterval: minPollInterval}
 		p.adjustPercent()
 		go p.adjustAfterEachCycle()
 	}
 }
 
 type pacer struct {
-	headroomBytes uint64
-	percent       int
+	headroomBytes   uint64
+	minPollInterval time.Duration
+	percent         int
 	// allocatedBytes is the process's total at sampledAt, which is the end of the previous cycle.
 	allocatedBytes uint64
 	sampledAt      time.Time
@@ -71,9 +75,9 @@ func (p *pacer) adjustAfterEachCycle() {
 
 func (p *pacer) getPollInterval() time.Duration {
 	if time.Since(p.sampledAt) > idleTimeout {
-		return idlePollInterval
+		return max(idlePollInterval, p.minPollInterval)
 	}
-	return pollInterval
+	return p.minPollInterval
 }
 
 func (p *pacer) adjustPercent() {
