@@ -93,10 +93,20 @@ func newAgent(options *AgentOptions) *agent {
 
 // ReportActivation replaces the previous activation of an agent.
 func (m *Machine) ReportActivation(activation Activation, now time.Duration) {
-	if !m.agent.hasUnreadCount && (m.agent.activation == nil || *m.agent.activation != activation) {
-		m.agent.activation, m.agent.hasNews = &activation, true
+	if a := m.agent; !a.hasUnreadCount {
+		a.hasNews = a.hasNews || a.activation == nil || m.advanceActivation(*a.activation) != m.advanceActivation(activation)
+		a.activation = &activation
 	}
 	m.Tick(now)
+}
+
+// advanceActivation returns equal values for activations that differ only in positions with the published records, as after a renewal.
+func (m *Machine) advanceActivation(activation Activation) Activation {
+	for _, position := range []*Position{&activation.Position, &activation.RejectedPosition} {
+		advanced := m.advancePosition(*position)
+		position.Index, position.Cursor = advanced.GetIndex(), advanced.GetCursor()
+	}
+	return activation
 }
 
 // Deregister removes the agent's row, and then closes the machine.
@@ -213,7 +223,9 @@ func (m *Machine) addAgentReport(s *stream, request *api.SubscribeRequest, now t
 	if s != a.stream || request == nil && registration == nil && (!a.hasNews || now < a.reportTime) {
 		return request
 	}
-	a.hasNews, a.reportTime = false, now+minReportInterval
+	if a.hasNews { // The acknowledgement of a change must not delay the report of its activation.
+		a.hasNews, a.reportTime = false, now+minReportInterval
+	}
 	request = cmp.Or(request, &api.SubscribeRequest{Applied: s.position})
 	request.Agent = &api.AgentReport{Registration: registration, Deregister: a.isDeregistering}
 	report, activation := request.Agent, a.activation

@@ -101,6 +101,25 @@ func TestAgentAcknowledgesOnlyWhatIsActivated(t *testing.T) {
 	require.Nil(t, first.getNextReport().Activated)
 }
 
+func TestAgentReportsAnActivationAtOnceAndARenewalNever(t *testing.T) {
+	m, first := startTestAgent(t)
+	m.activateState()
+	first.renewFor(time.Second, nil)
+	m.advanceTime(minReportInterval)
+	first.sendResponse(first.newCommit(11))
+	requestCount := len(first.requests)
+	m.activateState()
+	m.advanceTime(minReportInterval)
+	require.Len(t, first.requests, requestCount, "the records are unchanged")
+
+	change := first.newCommit(12, newDelete("deny/a", 12))
+	change.Acknowledge = true
+	first.sendResponse(change)
+	m.activateState()
+	require.Len(t, first.requests, requestCount+2)
+	require.EqualValues(t, 12, first.requests[requestCount+1].Agent.Activated.Index)
+}
+
 func TestAgentRegistersAgainAfterAMove(t *testing.T) {
 	m, first := startTestAgent(t)
 	m.activateState()
