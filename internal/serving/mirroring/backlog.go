@@ -41,7 +41,7 @@ func (h *Hub) dispatchBatches(batches []batch.Batch, next *step, now time.Durati
 	for _, b := range batches {
 		changes := b.GetChangeSet().Changes
 		for i := range changes {
-			matches = h.topics.appendMatches(matches[:0], string(changes[i].Key))
+			matches = h.topics.appendMatches(matches[:0], changes[i].Key)
 			if len(matches) == 0 {
 				continue
 			}

@@ -48,7 +48,7 @@ func TestTopicIndexFindsEveryPrefixOfAKey(t *testing.T) {
 		slices.Sort(prefixes)
 		for range 50 {
 			key, found := drawText(), []string{}
-			for _, match := range slices.Backward(index.appendMatches(nil, key)) {
+			for _, match := range slices.Backward(index.appendMatches(nil, []byte(key))) {
 				found = append(found, match.prefix)
 			}
 			expected := slices.DeleteFunc(slices.Compact(append([]string{}, prefixes...)), func(prefix string) bool { return !strings.HasPrefix(key, prefix) })

@@ -273,7 +273,7 @@ func TestRandomMirrorsShowSavedStatesAndKeepEveryReport(t *testing.T) {
 			m.Close()
 		}
 		n.advanceTime(roster.LeaseTimeout)
-		require.Zero(t, n.hub.GetStats().BacklogSize+n.hub.topics.topics.Len()+len(n.hub.subscriptions)+n.hub.leaseSeekerCount)
+		require.Zero(t, n.hub.GetStats().BacklogSize+len(n.hub.topics.topics)+n.hub.topics.lengthCounts.Len()+len(n.hub.subscriptions)+n.hub.leaseSeekerCount)
 		catchUpCount += n.hub.GetStats().CatchUpCount
 	}
 	require.NotZero(t, catchUpCount)

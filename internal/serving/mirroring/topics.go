@@ -37,14 +37,22 @@ type interest struct {
 	confirmed       position
 }
 
-// topicIndex finds the topics of a key. The zero value is empty.
-type topicIndex struct{ topics btree.Map[string, *topic] }
+// topicIndex finds the topics of a key with one hash lookup for each length that a prefix has. The zero value is empty.
+type topicIndex struct {
+	topics map[string]*topic
+	// lengthCounts holds the number of topics with each length of prefix.
+	lengthCounts btree.Map[int, int]
+}
 
 func (x *topicIndex) addInterest(added *interest, prefix []byte) {
-	existing, isFound := x.topics.Get(string(prefix))
+	existing, isFound := x.topics[string(prefix)]
 	if !isFound {
+		if x.topics == nil {
+			x.topics = map[string]*topic{}
+		}
 		existing = &topic{prefix: string(prefix)}
-		x.topics.Set(existing.prefix, existing)
+		x.topics[existing.prefix] = existing
+		x.addLengthCount(len(prefix), 1)
 	}
 	added.topic, added.topicIndex = existing, len(existing.interests)
 	existing.interests = append(existing.interests, added)
@@ -57,37 +65,27 @@ func (x *topicIndex) removeInterest(removed *interest) {
 	interests[removed.topicIndex], interests[lastIndex] = interests[lastIndex], nil
 	removed.topic.interests = interests[:lastIndex]
 	if lastIndex == 0 {
-		x.topics.Delete(removed.topic.prefix)
+		delete(x.topics, removed.topic.prefix)
+		x.addLengthCount(len(removed.topic.prefix), -1)
 	}
 }
 
-// appendMatches appends each topic that is a prefix of key. Every such topic is also
-// a prefix of the last topic up to key, so each search leaves a shorter string to look for.
-func (x *topicIndex) appendMatches(matches []*topic, key string) []*topic {
-	for {
-		var last *topic
-		x.topics.Descend(key, func(_ string, found *topic) bool {
-			last = found
-			return false
-		})
-		switch {
-		case last == nil:
-			return matches
-		case last.prefix == "":
-			return append(matches, last)
-		case strings.HasPrefix(key, last.prefix):
-			matches, key = append(matches, last), key[:len(last.prefix)-1]
-		default:
-			key = key[:countCommonBytes(key, last.prefix)]
+func (x *topicIndex) addLengthCount(length, delta int) {
+	count, _ := x.lengthCounts.Delete(length)
+	if count+delta > 0 {
+		x.lengthCounts.Set(length, count+delta)
+	}
+}
+
+// appendMatches appends each topic that is a prefix of key, the longest first.
+func (x *topicIndex) appendMatches(matches []*topic, key []byte) []*topic {
+	x.lengthCounts.Descend(len(key), func(length, _ int) bool {
+		if found := x.topics[string(key[:length])]; found != nil {
+			matches = append(matches, found)
 		}
-	}
-}
-
-func countCommonBytes(a, b string) (count int) {
-	for count < min(len(a), len(b)) && a[count] == b[count] {
-		count++
-	}
-	return count
+		return true
+	})
+	return matches
 }
 
 // NormalizePrefixes returns prefixes in order, without those that another one covers.
