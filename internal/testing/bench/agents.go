@@ -31,15 +31,14 @@ type localServer struct {
 }
 
 // startLocalServer runs the command line that getArguments returns, until readyPath succeeds. The caller must stop the result unless it is nil.
-func startLocalServer(ctx context.Context, readyPath string, getArguments func(address string) []string) (*localServer, error) {
+func startLocalServer(ctx context.Context, readyPath string, environment []string, getArguments func(address string) []string) (*localServer, error) {
 	port, err := loopback.ReserveAnyPort()
 	if err != nil {
 		return nil, err
 	}
 	arguments, startTime := getArguments(port.Address), time.Now()
 	server := &localServer{process: exec.CommandContext(ctx, arguments[0], arguments[1:]...), url: "http://" + port.Address, port: port}
-	// Real ones have machines of their own, so these must leave the cluster its cores.
-	server.process.Env, server.process.Stderr = append(os.Environ(), "GOMAXPROCS=2"), os.Stderr
+	server.process.Env, server.process.Stderr = append(os.Environ(), environment...), os.Stderr
 	if err := server.process.Start(); err != nil {
 		port.Release()
 		return nil, err
@@ -107,13 +106,14 @@ func (h *agentHost) startProcesses(ctx context.Context, run *Run) (err error) {
 	if err != nil {
 		return err
 	}
-	h.agent, err = startLocalServer(ctx, "/readyz", func(address string) []string {
+	h.agent, err = startLocalServer(ctx, "/readyz", nil, func(address string) []string {
 		return append(append(arguments, credentialFlags...), "--http-listen", address)
 	})
 	if err != nil || !h.hasOPA {
 		return err
 	}
-	h.opa, err = startLocalServer(ctx, "/health?bundles", func(address string) []string {
+	// Real ones have machines of their own, so these must leave the cluster its cores.
+	h.opa, err = startLocalServer(ctx, "/health?bundles", []string{"GOMAXPROCS=2"}, func(address string) []string {
 		return []string{
 			"opa", "run", "--server", "--skip-version-check", "--log-level=error", "--addr", address, "--set=services.tidemark.url=" + h.agent.url + "/opa",
 			"--set=bundles.tidemark.service=tidemark", "--set=bundles.tidemark.polling.long_polling_timeout_seconds=30", "--set=status.service=tidemark",

@@ -86,6 +86,7 @@ func measureRevocations(ctx context.Context, base *Run) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
+	defer limitGenerator()()
 	observers, err := run.ObserveGateways(ctx)
 	if err != nil {
 		return err

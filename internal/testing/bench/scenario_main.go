@@ -25,6 +25,15 @@ const mainJobGCPercent = 1000
 // mainJobProcessorCount bounds the threads that such a collection wakes, which would otherwise occupy every core.
 const mainJobProcessorCount = 14
 
+// limitGenerator applies both limits to this process, until the call of restore.
+func limitGenerator() (restore func()) {
+	processorCount, percent := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mainJobProcessorCount)), debug.SetGCPercent(mainJobGCPercent)
+	return func() {
+		runtime.GOMAXPROCS(processorCount)
+		debug.SetGCPercent(percent)
+	}
+}
+
 const (
 	idleRate   = 100
 	stepPeriod = 20 * time.Second
@@ -56,8 +65,7 @@ func measureShapedMainJob(ctx context.Context, run *Run, shape loadShape, distur
 	if err != nil {
 		return err
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mainJobProcessorCount)))
-	defer debug.SetGCPercent(debug.SetGCPercent(mainJobGCPercent))
+	defer limitGenerator()()
 	observers, err := run.observeNodes(ctx, slices.Concat(run.Gateways, deepest))
 	if err != nil {
 		return err

@@ -127,6 +127,7 @@ func measureMirrorEvent(ctx context.Context, base *Run, event mirrorEvent) error
 	if err != nil {
 		return err
 	}
+	defer limitGenerator()()
 	observers, err := run.ObserveGateways(ctx)
 	if err != nil {
 		return err
