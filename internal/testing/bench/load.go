@@ -92,6 +92,8 @@ func (r *Run) startShapedLoad(ctx context.Context, maxBacklog time.Duration, sha
 
 func (l *Load) sendWrites(ctx context.Context, sender *sender, rate float64, random *rand.Rand) {
 	ledger := l.run.Ledger
+	_, copiesValues := sender.gateway.Client.(ValueCopier)
+	var buffer []byte
 	for scheduledAt := range workload.ScheduleArrivals(ctx, rate, random) {
 		if random.IntN(l.run.Rate) >= l.getRate(scheduledAt) { // A thinned Poisson process is one too.
 			continue
@@ -101,7 +103,10 @@ func (l *Load) sendWrites(ctx context.Context, sender *sender, rate float64, ran
 		case <-ctx.Done():
 			return
 		}
-		write, record := ledger.Begin(l.run.Zipf.DrawKeyIndex(random), sender.gateway.RegionIndex, scheduledAt)
+		write, record := ledger.BeginInto(buffer, l.run.Zipf.DrawKeyIndex(random), sender.gateway.RegionIndex, scheduledAt)
+		if copiesValues {
+			buffer = record.Value
+		}
 		if scheduledAt >= l.MeasuredFrom {
 			sender.lateness.Record(workload.GetTime() - scheduledAt)
 		}

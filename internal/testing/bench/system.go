@@ -136,6 +136,9 @@ type Status struct {
 	IsComplete bool
 }
 
+// ValueCopier is a Client whose Put keeps no reference to the value after it returns.
+type ValueCopier interface{ CopiesValues() }
+
 // Client sends requests to one node, and is safe for concurrent use. Put and Get return without
 // waiting, and call done exactly once, within RequestTimeout. Callbacks must not block or retain
 // a record.

@@ -61,6 +61,9 @@ func (t *tidemarkClient) Put(put bench.Put, done func(uint64, error)) {
 	})
 }
 
+// CopiesValues implements bench.ValueCopier.
+func (*tidemarkClient) CopiesValues() {}
+
 func markRefused(err error) error { return fmt.Errorf("%w: %w", bench.ErrRefused, err) }
 
 func (t *tidemarkClient) Get(key []byte, done func(workload.Record, uint64, error)) {

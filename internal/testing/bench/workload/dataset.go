@@ -124,7 +124,9 @@ func appendPolicy(value []byte, size int, random *rand.PCG) []byte {
 
 func (e element) appendRule(rule []byte) []byte {
 	rule = append(rule, `{"id":"`...)
-	rule = appendHex(appendHex(rule, e.id[0], 8), e.id[1], 8)
+	for _, part := range e.id {
+		rule = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(rule, encodeHex(uint32(part>>32))), encodeHex(uint32(part)))
+	}
 	rule = append(append(rule, `","effect":"`...), e.chooseOption(1, effects)...)
 	rule = append(append(rule, `","principal":"spiffe://dosmark.example/`...), e.chooseOption(2, namespaces)...)
 	rule = strconv.AppendUint(append(rule, "/service-"...), e.service, 10)
@@ -139,6 +141,17 @@ func appendHex(buffer []byte, number uint64, byteCount int) []byte {
 	var encoded [8]byte
 	binary.BigEndian.PutUint64(encoded[:], number)
 	return hex.AppendEncode(buffer, encoded[8-byteCount:])
+}
+
+// encodeHex returns the eight hexadecimal digits of number in big-endian order. hex.Encode took a third of a policy's time.
+func encodeHex(number uint32) uint64 {
+	const ones = 0x0101010101010101
+	nibbles := uint64(number)
+	nibbles = (nibbles | nibbles<<16) & 0x0000ffff0000ffff
+	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles<<4) & (0x0f * ones)
+	letters := (nibbles + 6*ones) >> 4 & ones
+	return nibbles + '0'*ones + letters*('a'-'0'-10)
 }
 
 // parseWriteID returns the write ID in the header of value.

@@ -52,9 +52,9 @@ func (e element) chooseOption(field int, options []string) string {
 	return options[uint8(e.fields>>(8*field))%uint8(len(options))]
 }
 
-// generateDocument returns the value of the write with history[0]. The last ID of history is that of the
+// generateDocument overwrites buffer with the value of the write with history[0]. The last ID of history is that of the
 // write that created the document, and each other one edited the version of the ID after it.
-func (d Dataset) generateDocument(history []uint32) []byte {
+func (d Dataset) generateDocument(buffer []byte, history []uint32) []byte {
 	elementSize := meanRuleSize
 	if d.Edits == YAMLRoutes {
 		elementSize = meanRouteSize
@@ -73,7 +73,7 @@ func (d Dataset) generateDocument(history []uint32) []byte {
 			elements = d.changeDocument(elements, &random)
 		}
 	}
-	value := make([]byte, 0, len(elements)*(elementSize+8)+maxRuleSize)
+	value := slices.Grow(buffer[:0], len(elements)*(elementSize+8)+maxRuleSize)
 	if d.Edits == YAMLRoutes {
 		return appendRoutes(appendHex(append(value, yamlPrefix...), uint64(history[0]), 4), elements)
 	}

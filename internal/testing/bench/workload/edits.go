@@ -12,8 +12,8 @@ const (
 // lastReads holds, by region index, the ID plus 1 of the write of one key that the region's client last read, or 0.
 type lastReads [maxRegionCount]atomic.Uint32
 
-// generateValue returns the value of write. In the Edits workload, it also selects the write's base.
-func (l *Ledger) generateValue(write *Write) []byte {
+// generateValue returns the value of write. In the Edits workload, it also selects the write's base, and overwrites buffer.
+func (l *Ledger) generateValue(buffer []byte, write *Write) []byte {
 	if l.dataset.Edits == "" {
 		return l.dataset.GenerateValue(write.ID)
 	}
@@ -26,7 +26,7 @@ func (l *Ledger) generateValue(write *Write) []byte {
 		write = l.GetWrite(write.baseNumber - 1)
 		history = append(history, write.ID)
 	}
-	return l.dataset.generateDocument(history)
+	return l.dataset.generateDocument(buffer, history)
 }
 
 // RecordRead makes write the base of the region's next edits of its key, unless the region has read a later version.

@@ -82,13 +82,18 @@ func NewLedger(dataset Dataset, onViolation func(error)) *Ledger {
 
 // Begin records a new write to keyIndex, and returns it with the key and value to send.
 func (l *Ledger) Begin(keyIndex uint32, regionIndex int, scheduledAt time.Duration) (*Write, Record) {
+	return l.BeginInto(nil, keyIndex, regionIndex, scheduledAt)
+}
+
+// BeginInto is Begin with a buffer that the value may overwrite.
+func (l *Ledger) BeginInto(buffer []byte, keyIndex uint32, regionIndex int, scheduledAt time.Duration) (*Write, Record) {
 	id := l.writeCount.Add(1) - 1
 	if chunk := &l.chunks[id/chunkSize]; chunk.Load() == nil {
 		chunk.CompareAndSwap(nil, new([chunkSize]Write))
 	}
 	write := l.GetWrite(id)
 	write.ID, write.KeyIndex, write.RegionIndex = id, keyIndex, uint8(regionIndex)
-	record := Record{Key: l.GenerateKey(keyIndex), Value: l.generateValue(write)}
+	record := Record{Key: l.GenerateKey(keyIndex), Value: l.generateValue(buffer, write)}
 	write.ScheduledAt, write.valueHash = scheduledAt, xxh3.Hash(record.Value)
 	return write, record
 }

@@ -19,7 +19,7 @@ func TestGeneratedPoliciesMeetTheirSchema(t *testing.T) {
 	schemas, dataset := newPolicySchemas(t), Dataset{ValueSize: 1 << 10, Edits: JSONPolicies}
 	for writeID := range uint32(200) {
 		require.NoError(t, schemas.CheckValue([]byte(KeyPrefix), dataset.GenerateValue(writeID)))
-		require.NoError(t, schemas.CheckValue([]byte(KeyPrefix), dataset.generateDocument([]uint32{writeID + 1, writeID})))
+		require.NoError(t, schemas.CheckValue([]byte(KeyPrefix), dataset.generateDocument(nil, []uint32{writeID + 1, writeID})))
 	}
 }
 
