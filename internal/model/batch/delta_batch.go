@@ -101,7 +101,7 @@ func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
 	replacements := (*buffers)[:len(mutations)]
 	var size atomic.Int64
 	size.Store(int64(len(data)))
-	err = syncutil.RunInParallel(len(mutations), DeltasPerWorker, func(i int) error {
+	err = syncutil.RunInParallel(len(mutations), func(i int) error {
 		stored, err := expandValue(replacements[i].data, &mutations[i], readBase)
 		if err != nil {
 			return err
@@ -117,9 +117,6 @@ func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
 	}
 	return b.replaceValues(FormatVersion4, replacements, int(size.Load())+binary.MaxVarintLen32*len(mutations)), nil
 }
-
-// DeltasPerWorker is the number of deltas that pay for waking another goroutine.
-const DeltasPerWorker = 8
 
 // listDeltaMutations also establishes what replaceValues relies on.
 func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {

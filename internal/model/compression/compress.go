@@ -13,16 +13,31 @@ const (
 	minValueSize = 64
 	// A value is compressed only if that saves 1/minSavingDivisor of it, since every read pays to decode it.
 	minSavingDivisor = 8
+	// From minLargeValueSize on, a value would touch most cache lines of the table of lz4.Compressor. A node compresses
+	// too rarely to keep those in a processor's cache, so a table of 16 KiB is twice as fast. See journal/edits-at-peak.md.
+	minLargeValueSize = 4 << 10
+	// largeAcceleration saves a fifth of the time for 1% more bytes.
+	largeAcceleration = 2
 )
 
 // encoder is the memory of one call of CompressValue. Its compressor keeps the index of its last dictionary.
 type encoder struct {
 	compressor          lz4.Compressor
+	largeCompressor     lz4.CompressorCCompat
 	compressed, decoded [MaxValueSize]byte
 }
 
 // encoders returns the most recently used one, whose table of 128 KiB is the likeliest to be in a CPU cache.
-var encoders = syncutil.NewFreeList(func() *encoder { return new(encoder) })
+var encoders = syncutil.NewFreeList(func() *encoder {
+	return &encoder{largeCompressor: lz4.CompressorCCompat{Acceleration: largeAcceleration}}
+})
+
+func (e *encoder) compressBlock(value, block, dictionary []byte) (size int, _ error) {
+	if len(value) >= minLargeValueSize && dictionary == nil {
+		return e.largeCompressor.CompressBlock(value, block)
+	}
+	return e.compressor.CompressBlockWithDict(value, block, dictionary)
+}
 
 func isCompressibleSize(size int) bool { return minValueSize <= size && size <= MaxValueSize }
 
@@ -38,7 +53,7 @@ func (d Dictionaries) CompressValue(value []byte) []byte {
 	e := encoders.Get()
 	defer encoders.Put(e)
 	e.compressed[0] = byte(len(d))
-	size, err := e.compressor.CompressBlockWithDict(value, e.compressed[1:len(value)-len(value)/minSavingDivisor], d.getDictionary(len(d)))
+	size, err := e.compressBlock(value, e.compressed[1:len(value)-len(value)/minSavingDivisor], d.getDictionary(len(d)))
 	if err != nil || size == 0 { // It does not fit.
 		return nil
 	}

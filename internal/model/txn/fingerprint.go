@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,13 +25,23 @@ func GetFingerprintKey(state *clusterstate.State) string {
 // ComputeKeyedFingerprint returns the fingerprint of a saved transaction. Without the key, a client
 // cannot search for a collision, and one that it finds by chance holds for no other requestID.
 func ComputeKeyedFingerprint(key string, requestID []byte, transaction *Transaction) uint32 {
-	input := append(append(make([]byte, 0, 2<<10), key...), requestID...)
+	buffer := fingerprintInputs.Get().(*[]byte)
+	defer fingerprintInputs.Put(buffer)
+	input := append(append((*buffer)[:0], key...), requestID...)
 	start, size := len(input), transaction.SizeVT()
 	input = slices.Grow(input, size)[:start+size]
 	_, _ = transaction.MarshalToSizedBufferVT(input[start:]) // No field can fail to encode.
+	if cap(input) <= maxPooledInputSize {
+		*buffer = input
+	}
 	hash := sha256.Sum256(input)
 	return binary.LittleEndian.Uint32(hash[:])
 }
+
+// maxPooledInputSize keeps a large transaction from leaving its size on each processor.
+const maxPooledInputSize = 128 << 10
+
+var fingerprintInputs = sync.Pool{New: func() any { return new([]byte) }}
 
 // ComputeShapeFingerprint returns the fingerprint of a refused transaction. It covers the kinds of
 // the operations and the versions that the conditions expect, and so reveals no key and no value.

@@ -1,31 +1,47 @@
 package syncutil
 
 import (
-	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// maxWorkerCount may exceed the number of processors, since an item may wait for the disk.
-const maxWorkerCount = 16
+const (
+	// maxWorkerCount may exceed the number of processors, since an item may wait for the disk.
+	maxWorkerCount = 16
+	// minWorkerDuration is the work that pays for another goroutine. That needs a wake-up, and moves
+	// its inputs and results between the processors' caches. journal/edits-at-peak.md has the figures.
+	minWorkerDuration = time.Millisecond
+)
 
-// RunInParallel calls run for each index below count, on one goroutine for each itemsPerWorker of them.
-// The caller's goroutine is the first. After an error it starts no further call, and returns that error.
-func RunInParallel(count, itemsPerWorker int, run func(index int) error) error {
-	var nextIndex atomic.Int64
-	var failure atomic.Pointer[error]
-	runItems := func() {
-		for index := nextIndex.Add(1) - 1; index < int64(count) && failure.Load() == nil; index = nextIndex.Add(1) - 1 {
-			if err := run(int(index)); err != nil {
-				failure.CompareAndSwap(nil, new(err))
-			}
+// RunInParallel calls run for each index below count. It starts on the caller's goroutine alone. After minWorkerDuration
+// it adds a goroutine for each minWorkerDuration that the other calls would take at the same speed.
+// After an error it starts no further call, and returns that error.
+func RunInParallel(count int, run func(index int) error) error {
+	startTime := time.Now()
+	for index := range count {
+		if err := run(index); err != nil {
+			return err
+		}
+		elapsed, doneCount := time.Since(startTime), index+1
+		remaining := elapsed / time.Duration(doneCount) * time.Duration(count-doneCount)
+		if workerCount := min(1+int(remaining/minWorkerDuration), count-doneCount, maxWorkerCount); elapsed >= minWorkerDuration && workerCount > 1 {
+			return runOnWorkers(workerCount, doneCount, count, run)
 		}
 	}
-	var workers sync.WaitGroup
-	for range min(count/itemsPerWorker, maxWorkerCount) - 1 {
-		workers.Go(runItems)
-	}
-	runItems()
-	workers.Wait()
+	return nil
+}
+
+// runOnWorkers calls run for each index from startIndex to before endIndex, until a call fails.
+func runOnWorkers(workerCount, startIndex, endIndex int, run func(index int) error) error {
+	var failure atomic.Pointer[error]
+	RunTasks(workerCount, endIndex-startIndex, func(_, taskIndex int) {
+		if failure.Load() != nil {
+			return
+		}
+		if err := run(startIndex + taskIndex); err != nil {
+			failure.CompareAndSwap(nil, new(err))
+		}
+	})
 	if err := failure.Load(); err != nil {
 		return *err
 	}

@@ -38,13 +38,12 @@ func CompressRequest(forwarded *peerpb.ForwardRequest) Request {
 // DecodeRequest is CompressRequest for writes with EncodedValues, which it moves into the operations
 // of forwarded. It keeps the encodings for the batch. After an error, none of the writes may be ordered.
 func DecodeRequest(forwarded *peerpb.ForwardRequest, readBase batch.BaseReader) (Request, error) {
-	puts, deltaCount, err := takeEncodedPuts(forwarded)
+	puts, err := takeEncodedPuts(forwarded)
 	if err != nil {
 		return Request{}, err
 	}
 	request := CompressRequest(forwarded)
-	workerCount := max(1, deltaCount/batch.DeltasPerWorker)
-	err = syncutil.RunInParallel(len(puts), max(1, len(puts)/workerCount), func(i int) error { return puts[i].decodeValue(readBase) })
+	err = syncutil.RunInParallel(len(puts), func(i int) error { return puts[i].decodeValue(readBase) })
 	for i := range puts {
 		request.encodings[puts[i].operation] = puts[i].encodings
 	}
@@ -57,29 +56,26 @@ type encodedPut struct {
 	encodings valueEncodings
 }
 
-func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, deltaCount int, _ error) {
+func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, _ error) {
 	decodedSize := 0
 	for _, write := range forwarded.Writes {
 		values, index := write.EncodedValues, uint32(0)
 		txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
 			if len(values) > 0 && values[0].OperationIndex == index {
-				if values[0].BaseVersion != 0 {
-					deltaCount++
-				}
 				decodedSize += int(values[0].Size)
 				puts, values = append(puts, encodedPut{operation: operation, value: values[0]}), values[1:]
 			}
 			index++
 		})
 		if len(values) > 0 {
-			return nil, 0, fmt.Errorf("an encoded value names operation %d of %d, or is out of order", values[0].OperationIndex, index)
+			return nil, fmt.Errorf("an encoded value names operation %d of %d, or is out of order", values[0].OperationIndex, index)
 		}
 		write.EncodedValues = nil
 	}
 	if decodedSize > maxDecodedSize {
-		return nil, 0, fmt.Errorf("the encoded values have %d bytes; the limit is %d", decodedSize, maxDecodedSize)
+		return nil, fmt.Errorf("the encoded values have %d bytes; the limit is %d", decodedSize, maxDecodedSize)
 	}
-	return puts, deltaCount, nil
+	return puts, nil
 }
 
 var storedBuffers = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
