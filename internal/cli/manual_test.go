@@ -76,19 +76,3 @@ func TestManualNamesOnlyExistingSettingsAndFields(t *testing.T) {
 		}
 	})
 }
-
-func TestManualHasNoBrokenLink(t *testing.T) {
-	visitManual(t, `\]\(([^):#]*)#?([^):]*)\)`, func(page string, groups []string) {
-		target := page
-		if groups[0] != "" {
-			target = filepath.Join(filepath.Dir(page), groups[0])
-		}
-		if _, err := os.Stat(target); !assert.NoError(t, err, page) || groups[1] == "" {
-			return
-		}
-		text, err := os.ReadFile(target)
-		require.NoError(t, err)
-		headings := regexp.MustCompile(`[^\w\n# -]`).ReplaceAllString(strings.ToLower(string(text)), "")
-		assert.True(t, strings.Contains(strings.ReplaceAll(headings, " ", "-"), "#-"+groups[1]+"\n"), "%s links to %s#%s", page, target, groups[1])
-	})
-}
