@@ -110,3 +110,58 @@ A replica then died again in the same test, rarely. Reading the code gave three 
 | Before, six runs, none of which died | 645 to 949 |
 | The first change alone, six runs | 641 to 993 |
 | All three, ten runs | 405 to 541 |
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### What one client can hold on a node
+
+| Resource | One client | Beyond it |
+|---|---|---|
+| Calls | 24,000 unary and 40,000 streaming | Refused |
+| Unary calls that wait for a CPU | 32 for each CPU | The connection is read in the client's turn |
+| Reads that wait for a cursor or a barrier | 10,000, each for 15 s unless it has a deadline | Refused |
+| Watches | 100,000. A watch counts once more for each 512 bytes of its keys | Refused |
+| Writes without a result | 128 MiB, counting 200 bytes more for each operation and condition. A write counts at least 1 KiB on a stream, as the Go client sends it, and 13 KiB in a unary call, which allows 10,000 of those | Refused |
+| Requests over 4 KiB of unary calls, and gzip messages during their decompression | 128 MiB. A request counts by its decoded size, and an HTTP body twice | A unary gRPC call is refused. The others are queued for up to 15 s |
+| Responses over 64 KiB, until they are sent | 128 MiB. An etcd range, also through the gateway, or a gRPC multi-get streams, and counts 2.25 MiB | Queued for up to 15 s |
+| Events of etcd watches at the oldest readable revision, beyond 240 KiB for each watch, until they are sent | 32 MiB | The watch is compacted |
+| Scans of ranges | 512 | Queued for up to 15 s |
+| Connections | 8/9 of `max_connections` | See that setting |
+
+A refusal has the code `overloaded`. The node has an eighth more of each. A client must leave free an eighth of what it would hold, so a lighter one still finds room.
+
+The figures are for 2 GiB of memory, and for a process without a cgroup limit. With a limit they scale with it, by a factor
+from 1/8 to 4. So do the store's buffer for a slow disk and the batches that a voter keeps for a lagging one. Give a replica at least 256 MiB and a voter 512 MiB, in addition to its index. Connections are also fewer if the descriptor limit requires it: a node keeps half of that limit, up to
+4,096, for its files and for other nodes.
+
+Under a cgroup limit, connections, calls, watches, requests, responses and pending writes also share 9/16 of that limit, of which one client can use about 8/9. A connection counts 64 KiB,
+a streaming call 20 KiB, a unary call 16 KiB and a watch 1 KiB. With 2 GiB, a client can therefore reach each limit above, but not all at once.
+With the data in transit and the cache of events, clients then hold at most 1,600 MiB.
+The node also sets Go's memory limit to 80% of the cgroup's, unless `GOMEMLIMIT` is set. An embedded replica leaves that to its process.
+
+A node closes a connection, and logs the client, in these cases. Its writes in flight are then `unknown`.
+
+- Unhandled requests and unsent responses exceed 256 MiB on the node, and this client holds the most. This covers streams by their decoded size, chunked HTTP bodies and large headers. Events that several watchers share count once.
+- It takes no part of a large response for 10 s.
+- It reads a streamed response so slowly that the rest is trimmed.
+- A streamed gRPC response meets a corrupt value that no peer supplies within 500 ms. A repeat of the call waits for that value without delaying other calls.
+
+### Range conditions, prefix deletes and increments
+
+The writer reads what these need beside its other work, in three classes. A transaction starts in the first class, and moves to the next when it exceeds the size,
+so a short one never waits for a long one. Within a class, clients take turns. Each 4 KiB of a record counts as one more key.
+
+| Keys that the transaction reads | Tasks at once |
+|---|---|
+| Up to 256 | 4, of 16 transactions each |
+| Up to 8,192 | 2 |
+| More | 2 |
+
+A transaction whose puts ignore their values (etcd's `WithIgnoreValue`) writes values that its request does not hold. Such transactions have a class of their own with one task,
+and wait while 4 MiB of those values are not yet applied on the writer.
+
+A delete of over 4,096 keys waits while such deletes of 32,768 keys or more are in the journal and not yet applied on the writer.
+
+The writer drops a queued transaction after 15 s. It drops a canceled one with the next write from the same node, once that node's earlier writes have ended.

@@ -66,9 +66,25 @@ and a cache that a watch feeds is the unconfirmed hop that agents exist to remov
 
 ## Measurements
 
-`tidemark-bench agent-cost` and `tidemark-bench agents`, each with `--loss 0.1 --duration 15s`, on 32 cores. [The manual](../docs/agents.md#cost) has the table.
+`tidemark-bench agent-cost` and `tidemark-bench agents`, each with `--loss 0.1 --duration 15s`, on 32 cores. [Measured cost](#measured-cost) has the table.
 
 - An agent without consumers used 0.077, 0.088 and 0.128 cores, so T20 is missed. A bare mirror of that size had measured 0.06. The agent was not profiled.
 - The p99 of T21 was 1,116, 1,536 and 2,421 ms, over a floor of 195 ms. Each replica had 3 to 5 threads waiting for a core, and a p99 of 921 to 1,072 ms over its own floor.
   So these runs say little about the agents' share. With 220 mirrors, 11 agents, 2 OPAs and 300 writes/s on three shared cores, one run of 67 revocations had a p50 of 238 ms and a p99 of 412 ms.
 - After each confirmation the benchmark asks one OPA that holds the key for its cursor. None was behind.
+
+## Measured cost
+
+These are three runs of 15 s on one 32-core machine, at 20,000 writes/s and 0.1% loss, as median (worst). Both commands need `opa` on `PATH`.
+
+`tidemark-bench agent-cost` gives each agent 1% of 2M records of 1 KiB. The targets are 1 s, 0.05 cores and 150 MB.
+
+| Consumer | Ready after | Cores | Memory |
+|---|---|---|---|
+| Local reads | 0.70 (0.76) s | 0.09 (0.13) | 59 (64) MB |
+| OPA | 0.38 (0.44) s | 0.10 (0.17) | 157 (163) MB |
+| OPA with `--opa-deltas` | 0.40 (0.50) s | 0.17 (0.21) | 100 (106) MB |
+| Files on tmpfs | 1.6 (2.1) s | 0.22 (0.29) | 179 (180) MB |
+
+`tidemark-bench agents` confirms 10 revocations a second beside 10,000 mirrors, 500 agents and 50 OPAs. All 454 were confirmed, with a p99 of 1,536 (2,421) ms.
+The target is 500 ms. Those processes overload the one machine: the replicas' own p99 was about 1 s over the floor.

@@ -132,3 +132,77 @@ Both left a node incomplete for ever, and a voter that is incomplete is never ad
 A node sends at most two
 indexes and eight value streams at a time, or 16 if it is a joiner. The copy slows down while the joiner lags its parent by 15 ms,
 or a voter in another region by 250 ms. [One window, and a wait for the source's head](join-tail.md), have since replaced those thresholds.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### Joining
+
+| `phase` in `tidemark status` | What the replica does | Reads |
+|---|---|---|
+| `discovering` | Finds a parent in its region, through the seed and a voter | Refused |
+| `copying_index` | Copies the parent's index at one saved batch, checks its digest, and subscribes to the batches after it | Refused |
+| `copying_values` | Copies values in the background from several peers | Served after one read barrier. A missing value is fetched first |
+| `complete` | Follows the journal | Served locally |
+
+With `--ready-when complete`, `/readyz` waits for the last phase, for services that cannot afford a fetch in a read.
+
+The index holds each value's hash, so the copy continues after a restart or the loss of a source. A replica that falls behind
+every peer's trim point installs a new index, and copies only what changed. A value that was overwritten and trimmed before it was
+copied reads as trimmed history. A source drops a joiner that stalls for 5 s, and a joiner leaves a source from which no byte has arrived for 5 s, or less than 2 KiB of an index.
+A replica that has data installs no index while its disk cannot be written, and keeps serving that data, marked stale.
+
+Values come from replicas of the region, other joiners included, so the data crosses regions once. The copy begins once the joiner has
+caught up with the journal, and these things limit it:
+
+- The joiner keeps three to eight requests in flight to a source, of 128 KiB to 4 MiB or one whole transaction each. It sends fewer and smaller
+  requests when a response takes more than twice the fastest one's time plus 1 ms, because the journal shares the link.
+- The journal has priority. The joiner sends no request while it lacks the batch that was the source's newest in the response that it stored last, unless no batch has arrived for 100 ms.
+- The joiner verifies and writes up to five responses in the background. Each end encodes or loads an index on half of its cores, and on at most four.
+- A complete node serves eight streams of values and two indexes at a time. A node that is joining itself serves 16 streams.
+  A joiner closes a stream that it has not used for 200 ms, so that its rate limit or its disk delays no other node.
+- After a new index, the copy waits while compaction removes the values that it replaces.
+- `--copy-rate-limit` caps the bytes per second. It does not apply to fetches for reads.
+
+### Returning from an outage
+
+A replica that is behind every peer's trim point needs a new index. If it is serving, it first copies the values that have changed, and then switches.
+Until then it answers from its old state, marked stale, and its phase is `copying_index`. So no read waits for a peer, but the outage lasts longer by the time of the copy.
+The region's two relays share that copy, and the other replicas take it from them.
+
+A replica switches at once, and fetches values as reads need them, in these cases:
+
+- It refuses any key, as under a staleness bound, or it lacks values of its old state.
+- Its disk has no room for the old and the new values together.
+- The copy has taken 2 minutes, or no value has arrived for 5 s. If the source trims past the new index during the copy, the replica takes a newer one, and the 5 s start again.
+- It needs a second new index before it has been live again.
+
+### The relay tree
+
+```
+voter ══▶ relay ──▶ up to 3 replicas ──▶ up to 4 each ...
+           ▲ ▼   ╳  backup parents
+voter ══▶ relay ──▶ ...
+```
+
+Two replicas in each region are relays, and bring the journal in from the voters. The tree forms by itself, and
+`tidemark fleet` shows it. Every replica has a second path:
+it pulls from a backup parent what has not arrived within 9 ms. A region has feeds from at least two voters and, except
+beside the writer, from two voter regions.
+
+Each replica sends at most four copies of the journal, apart from those pulls. One of a relay's goes to the other relay.
+Two or three copies enter a region. Above 15 MB/s each relay streams only one, and a failed voter then costs a round trip.
+`tidemark_replication_sources` is below 2 on a replica without a second path.
+
+- A replica that has a parent takes a free relay position only once it is complete. If it joins a region with one replica, it has no second path until then.
+- A relay that has a full disk, cannot keep up or cannot be reached is replaced. A region has at most eight relays, usable or not, plus two whose addresses the admitting voter can reach.
+- A relay follows the voter that delivers soonest, which is often not the nearest. Above 15 MB/s it moves for a gain under 100 ms only after 5 to 15 s. It returns without that wait to its own region, or to the voter that it followed for most of the last 30 s.
+- A relay leaves a stale voter only after 700 ms, so a failover does not move it.
+- A relay that is 256 batches behind another replica of its region, as after a pause, has no feed from a voter while that replica delivers the backlog.
+- A replica searches for a shallower parent about every 20 s, and after about 2 s if its depth grows past 9.
+- A child leaves a crashed parent at once, and a paused or late one within about 0.5 s.
+- On SIGTERM a node keeps feeding its children until they have moved, for at most 3 s.
+
+A failing disk shows in `status`, `fleet`, `/readyz` and `tidemark_store_disk_failing`. A replica whose `--advertise` address accepts
+no connections warns and still serves, but feeds no other.

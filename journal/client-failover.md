@@ -34,3 +34,23 @@ Counting from the stale notice instead would not work: a crash is noticed at onc
 delay both outlasts a failover and keeps the 2 s bound on notices.
 
 With 2,200 callers that never retry, a rolling restart of 11 nodes failed none of 447,673 rounds of a put, a read and a watch event.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+| Situation | What the client does |
+|---|---|
+| The node's connection fails, or it is silent for 2 s | Moves to the next endpoint |
+| The node is stale for 2 s | Moves to a live endpoint if there is one; otherwise stays, and results are marked `Stale` |
+| The node is live, but fenced or without a path to the writer | Moves to a live endpoint on which the failed read, or a barrier, succeeds. Stays if its own node then succeeds too and no write is stalled |
+| An endpoint is a load balancer | Probes each connection, and dials again until all of them reach live nodes of its cluster |
+| One call is silent for 4 s, or one stream is stale for 2 s | Repeats it, since an HTTP/2 load balancer can route it to another node. Each repeat doubles the 4 s |
+| The node asks for a new connection | Connects to the same endpoint again. Watches resume without a notice |
+| The endpoint is nginx | Sends under 1 MiB on each write stream. A larger transaction needs a larger client_max_body_size |
+| The node has trimmed the cursor of a read or a watch | Asks the other endpoints before it returns `ErrTrimmed` |
+| The node refuses a read as unavailable | Repeats it after 50 ms, 200 ms and then every 500 ms. While the node is stale the pauses grow to 10 s, and end when it is live again |
+| The next node is behind | Waits up to 3 s for it to reach the greatest cursor seen, then tries another. No read goes back |
+| A write's result was lost | Resends it with the same request ID until the context ends |
+| A watch's connection is lost, or silent for 1.5 s, or for less if its node lags or was about to become stale | Yields a `Stale` update, then resumes without a gap or a repeat |
+| The endpoints serve a restored cluster | Fails every call with `ErrClusterChanged`. If some endpoints are unreachable, it does so after 5 s, and only until a node of its own cluster answers |

@@ -88,3 +88,58 @@ Fifteen VMs, TLS, an MTU of 1,500, 20,000 keys, one run of 6 to 17 s each. The w
 The injected loss no longer sets the tail. In each run at peak, four voters retransmitted under 200 datagrams, and one had a single
 timeout or about 3,000 retransmissions. The senders' tunnel devices had dropped packets, but we did not match those drops to these events.
 With random values three voters sent more than the 65 MB/s that such a machine can; see [wire-bytes.md](wire-bytes.md).
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### TCP fallback
+
+A connection moves to TCP without an error in two cases. `tidemark status` on either node then has a warning, and the alert `TidemarkTCPFallback` fires.
+
+| Warning ends with | Cause | Return to UDP | Remedy |
+|---|---|---|---|
+| `UDP does not pass` | No datagram was answered for a round trip plus 120 ms. The dialing node tries another of four source ports every 2 s | Within a second of UDP passing | Open the port. A TCP proxy or load balancer between nodes has the same effect |
+| `UDP is throttled` | The path drops datagrams without queueing them, so that it limits the journal or a bulk transfer to less than 3 MB/s. Only the sending node warns | 5 s after UDP could carry the journal again | Remove the limit on UDP. A policer for all protocols gives this warning at times |
+
+After two round trips on TCP, or a second if UDP has never passed, each connection for the journal or for control messages spreads over eight TCP connections. Parity hides
+the stall of one of them, and adds up to 80% to the bytes. A bulk transfer has one TCP connection for each stream, so packet loss slows it greatly.
+When a limit on UDP appears under load, writes are late by over a second while TCP starts. A limit on UDP that is above 3 MB/s, or that queues instead of dropping, is taken for a slow link, and TCP is not tried.
+
+### Priorities and congestion
+
+The journal's connections to one node share a limit on their rate and on their bytes in flight, and so do the bulk transfers.
+
+| Priority | Traffic | Initial rate | Slows down when |
+|---|---|---|---|
+| Control | Reports of voters, status of upstreams | Not limited | Never |
+| Journal | Live batches, forwarded writes | 48 MB/s | The queue has grown by 100 ms, or loss has exceeded 2.5% and the path's random loss for two round trips. Once the link has limited the journal, a queue of 8 ms suffices |
+| Bulk | Snapshots, bulk writes | 16 MB/s | The queue has grown by 8 ms, or loss exceeds 0.2% and the path's random loss. While the link limits the journal, bulk transfers get a sixteenth of the journal's rate |
+
+A load that the link delivers is not slowed down: congestion only lowers its limit to 1.8 times that load. A rate in use grows by up to 30% in each round trip.
+Jitter and a longer route do not count as a queue. If the paths to the quorum are too slow, writes wait or are refused at the node that received them.
+
+Random loss of up to 15% is ignored if the path has measured it without a backlog. With a backlog from the start, the journal ignores about 4% and a bulk transfer about 5%, and both are very slow above that.
+
+After a link has become faster, a rate takes about 30 round trips to resume that growth. A bulk transfer that met a policer or a very small buffer takes up to about 200 round trips, and at least 20 s.
+
+On a link that buffers 10 ms or more, a competing TCP flow gets most of what the journal and its parity leave, but its queue can make relays open further feeds over the link.
+Beside a bulk transfer it gets about half of a link with a small buffer, most of one with a large buffer, and about a fifth of one with a policer.
+
+A bulk transfer delays the journal for a few round trips when it first reaches the link's rate. It keeps causing occasional
+retransmissions if the link buffers less than about 25 ms.
+
+### Redundancy
+
+Parity adds at least one datagram for every 32, and 13% at 1% loss. A batch of eight datagrams or more ends with one. A slower stream gets one every 4 ms, or every 2 ms above 0.3% loss. A burst that it cannot restore costs a round trip. For 30 s after
+such a burst, a node resends as soon as an acknowledgement is late. On a path that reorders packets, a node waits up to 50 ms before it reports a loss.
+
+Under load, most reports between voters are single datagrams without parity or retransmission, because the next report replaces a lost one.
+The TLS stream carries every change of a voter's role or health, the last report before a pause, and one report every 40 ms.
+
+### Security
+
+Each datagram is authenticated with a key from its connection's TLS handshake. A report outside the TLS stream is also encrypted with that key, by AES-GCM,
+and passes the same checks as one inside it. Forged, damaged and replayed datagrams are dropped
+without an answer. A further TCP connection joins by a token from the same handshake, and carries only the TLS stream.
+Without TLS, whoever can read a TCP connection can also forge its datagrams.

@@ -110,3 +110,42 @@ The product keeps whole values for now. The requirements have 50 reads for each 
 - A delta's base is often not the previous version, so the index must keep replaced versions past the trim point.
 
 [patched-values.md](patched-values.md) continues from here, and corrects the prototype's estimate.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### When a write travels as a delta
+
+The node that takes a write encodes each value once. It uses a delta if all of these hold, and otherwise compresses the value:
+
+- The value has at least 2 KiB, and the delta has at most an eighth of its size.
+- The client may read the key. The size of a delta shows how similar two values are.
+- The base is a saved version of the same key that the node holds: the current one, or one of the 15 before it that were replaced in the last 4,096 transactions.
+- The writer does not have `disable_compression`.
+
+So a client gets the smallest traffic by editing a version that it has just read from the same node.
+
+The writer and every other node decode the delta with their own copy of the base, check the result against the value's hash, and compress or patch it for their store.
+A node passes the bytes that it received on to its subscribers, and keeps the last 32 MiB of them in memory for that. A voter acknowledges a batch only after the whole values are in its log.
+
+### Patched values
+
+A node does not compress every version of a key that changes often. It stores a **patched value**: a copy of a recent version's compressed form, the **origin**, and one delta from that.
+It compresses again when the origin is 5 to 10 s old, or the delta exceeds a sixteenth of the value. A read of a patched value of 15 KiB takes about 1 µs longer.
+
+A patched value still holds the text that its edits have removed. Only batches have such values: compaction, the archive, joins and backups compress them.
+So a store keeps removed text until it has also trimmed the key's edits of the next 10 s. `purge-history` trims those with the rest.
+
+### When a node lacks the base
+
+| Node | What happens |
+|---|---|
+| A voter that has yet to apply the base | It waits for up to 400 ms, and then lacks the base |
+| The writer | It ends the stream, and the forwarding node repeats its pending writes with whole values |
+| A follower | It ends the stream. The writer repeats the batch whole after 0.5 s or more, and sends the next 1,000 whole too |
+| A replica, or a voter that catches up | It subscribes again, for whole values, until it has applied 1,000 more batches |
+| A node that is still copying values | It receives whole values until it has all |
+| A subscriber that is more than those 32 MiB behind | It receives whole values |
+
+A voter logs `asking a node for whole values` with the cause. No write is refused or lost in any of these cases.

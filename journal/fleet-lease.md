@@ -94,3 +94,124 @@ One run each on loopback, on a machine with other load.
 - The first simulator seeds missed 6 of 40 mutations, since few had a writer for as long as an eviction takes. Most seeds now have few other faults,
   and cut a member off just after it has seen its mark or a new bound. Two mutations were then caught by some sets of 120 seeds and not by others, and have tests of their own.
 - The README's tour failed in its last line, which we took for a slow election. The node sent the next write to a writer that had just reported its failed sync.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### Mirrors
+
+```sh
+tidemark put access/payments/checkout deny --wait-fleet   # waits for the mirrors that hold this key
+tidemark fleet wait --prefix access/payments/             # for those that hold a key with this prefix
+tidemark fleet wait                                       # for all mirrors
+```
+
+A mirror answers under a lease of at most 5 s from its node, and is not in the roster. A confirmation waits until each mirror of
+its keys has acknowledged the changes of those keys, has surrendered its lease, or has no lease left. It says nothing about a mirror's other keys.
+So **mirrors never delay a confirmation by more than 5.15 s.** With a shorter timeout, the result can list `mirrors of NODE` as unconfirmed.
+
+| Event | Confirmations that wait for up to 5.15 s |
+|---|---|
+| A mirror stops with `Close`, or moves because its node stops | None |
+| A mirror crashes, pauses or loses its connection | Those of its keys, until its lease ends |
+| A mirror loses a grant, or a staleness bound changes | Those of its keys, until it has surrendered or acknowledged |
+| A node with mirrors crashes, is cut off, or stops before they have moved | All, until 5 s after it has restarted, was removed, or has missed four heartbeats |
+| More than 64 prefixes lag on one node | Also those of neighbouring keys, since the node reports the latest ones under shorter prefixes |
+
+- `WaitFleet` takes up to 10,000 `keys` and `prefixes`. Without any it covers all keys, as do `admin revoke` and the changes of permissions.
+- With `--fleet-regions`, a mirror counts in the region of the node that granted its lease.
+- A node grants leases only while the journal lists it as a *lessor*. It adds that row for its first mirror, and removes it 5 s after its last. A cluster without mirrors has no such row, and never waits.
+- Leases need format version 4, because nodes of the previous release would confirm without them.
+
+### Agents
+
+A proxy or a policy engine cannot check a lease, and keeps enforcing what it has after its agent has died. So the journal lists each agent with
+its prefixes, and a confirmation of those keys waits until the agent's consumers have **activated** the change. It waits for no other agent.
+
+| An agent is | When | A confirmation of its keys |
+|---|---|---|
+| Live | Its consumers have activated every change of its keys | Counts it as confirmed |
+| Lagging | They have not, or its node has not reported | Waits. At the timeout it lists the agent as `unconfirmed` |
+| Silent | It has no stream to its node, or it or its node has not reported for 3 s | Waits too, unless the agent is known to have the change |
+| Rejecting | A consumer has refused the newest state | Fails without waiting, and lists it as `unconfirmed`. The next write to its keys gets a new chance |
+| Expired | It has been silent for `member-timeout` | Fails without waiting, and lists it as `expired`, except with `--accept-expired` |
+
+**An agent is never fenced,** not even with `max-staleness`. Its entry stays until it returns, deregisters or is removed, and it outlives the agent's node.
+
+- Results have `agent_count`, `confirmed_agent_count`, and in `agents` the `state` and `reason` of up to 100 that have not confirmed. A reason includes the agent's own
+  text only if the caller may read all of that agent's prefixes. A node passes on 8 different texts at a time.
+- `tidemark fleet`, the status page and the metric `tidemark_fleet_agents` count the agents in each state. The first two list up to 1,000 that are not live, with the reason.
+- An agent activates whole states. While it rejects one key, later writes to its other keys fail too.
+- With `--fleet-regions`, an agent counts in the region of its latest node.
+- `admin revoke` and the changes of permissions wait for no agent, since consumers enforce no grant. An agent that loses its grant gets no further change, and expires.
+- A Go service with a cache or a compiled policy of its own can be an agent: set `MirrorOptions.Agent`, and call `ReportActivation`. Agents need format version 4.
+
+| Event | The agent's entry |
+|---|---|
+| It starts | Is added before it delivers anything, so it delivers nothing from before that write |
+| It starts with `--allow-stale`, and cannot register within 2 s | Is added later. No confirmation covers it until then |
+| It starts again with the same certificate name, name and directory | Is replaced. It keeps the former prefixes until the consumers have activated the new ones |
+| It moves to another node | Names that node. A running agent causes no other write, unless its number of consumers changes |
+| Another agent has its name | Stays. Each has its own, and both must confirm |
+| It stops with its consumers, and deregisters | Is removed. A registration that was delayed can add it again, and it then expires |
+| The cluster is restored | Is that of the backup, and expires unless the agent registers again. Before you remove `replicas-before-restore`, check that the agents which are newer than the backup are back |
+
+An entry may have 64 KiB, and a node 10,000 agents. All entries share 32 MiB, of which one with three short prefixes takes about 220 bytes. The agents
+of one certificate name may take as much as then remains free, so a single client gets half of the table, and cannot fill it.
+
+### The roster
+
+The journal lists every node that may answer reads: voters, replicas and embedded replicas. Membership is a lease, which a node
+renews by answering the writer's heartbeat once a second. The answer may reach any voter that the writer can ask.
+A running replica that cannot reach the writer registers again through another voter.
+
+| Event | The node's entry |
+|---|---|
+| It starts | Is added before its first read |
+| It gets SIGTERM, or `Close` is called | Is removed, if the node can reach the writer within 2 s |
+| It starts again from the same data directory, host name and advertised host | Is replaced |
+| It starts again with an emptied directory, on the same address and without a reboot | Is replaced |
+| It crashes, pauses or is cut off | Stays at first. After 3 s the node is *silent* |
+| It stays silent, with `max-staleness` for all keys | Is removed once the node is fenced. The node registers again before it answers |
+| It stays silent, without that bound | Moves to the expired members. The node registers again before it answers without the stale mark |
+
+An eviction has two steps. The writer first marks the entry, and a member that sees its mark registers again. The writer removes the entry
+once the member's bounds, and at least 3 s, have passed since the mark. A marked member is stale 3 s after its last proof from before the mark.
+One that was marked although it kept reporting through its parent sends its reports itself for 15 minutes. Silence is counted in heartbeats, so no member is evicted while the quorum is lost.
+`tidemark admin set member-timeout 1m` makes confirmations wait longer for a member without a bound. The least value is 8 s, and with `0` no member expires.
+If the response to a saved `admin set` is lost, the command exits with status 4, because a repeat could undo a later change. Run it again.
+
+`tidemark fleet`, `verify` and the status page list silent nodes first, with their last confirmed cursor, and summarize expired nodes by
+region. Their JSON output lists each node. The cluster keeps the names of 4,096 expired nodes, and merges older ones into a count for each region.
+
+A node that starts answers no read until it has registered and passed a barrier, whatever its disk holds. Both need the writer.
+
+A restore adds the entry `replicas-before-restore`, which makes confirmations fail until it is removed.
+
+### Remove nodes
+
+```sh
+tidemark fleet remove replica-17          # from an autoscaler's hook, once the machine is gone
+tidemark fleet remove --silent-for 1h     # every node and agent that has been silent or expired for that long
+```
+
+By a removal you attest that a node is gone, so confirmations stop waiting for it and stop reporting it. That keeps `expired`
+meaningful: on a fleet whose hook removes each terminated machine, it names only the nodes that may be cut off.
+`admin revoke` and `admin permissions apply` have no `--accept-expired`, because such a node still accepts the withdrawn access.
+
+- Give the hook a certificate with the role `remover` (`tidemark certs tls --remover autoscaler`), which may do nothing else.
+- The command can be repeated: a name that the cluster does not have is no error. A node is refused if it answers the called voter at its address,
+  or if it still reports, however far it lags, to any voter that this one can ask. The command takes up to 5 s to find that out, 4 s more
+  while a voter does not answer, and 2 s for each 256 nodes whose addresses drop packets, so raise `--timeout` from its 20 s for many of those.
+- All attempts of a command share one request ID, and only the first that the journal records takes effect. So once the command has succeeded, a delayed attempt removes nothing.
+  In format version 4, an attempt of an abandoned command also removes no entry that changed after the command started. The command needs this release of the CLI and of one voter.
+- One command removes at most 5,000 nodes, or 4 MiB of entries.
+- An agent is removed by its name too, and you attest that its consumers are gone as well. The command waits up to 6 s for it to become silent, and otherwise refuses.
+  One that still runs registers again. Without names, the command takes any number of agents, in groups of 4,000.
+- The voter that takes the call logs the caller and the names.
+- A node with a bound is listed as `pending`, and leaves the roster once that bound has passed. A mistaken removal therefore never weakens a bound.
+- A node of an earlier release with `--serve-stale` would answer from its disk if it started again while cut off. Start it on this release, or erase its data directory and then pass `--data-erased`.
+- The command removes every silent entry of a name. To remove only an earlier entry of a node, run it while `tidemark fleet` shows that node live.
+  If the node is not running and has several entries with `--serve-stale`, one may belong to a copy that still exists, so `--data-erased` also needs `--silent-for`.
+  Give a duration that selects only the erased directories, or `1ms` if all are gone, as in an autoscaler's hook.

@@ -262,3 +262,57 @@ Three alternating runs each, with six voters and 0.1% loss. The later commit als
 | Other writes' p99 beside it, ms | 487, 429, 434 | 182, 264, 212 |
 
 The slow start halves the other writes' delay, and costs this import of 6 s over a third of its rate.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### More writes than the cluster saves
+
+The cluster keeps saving at its capacity, and refuses the excess with the code `overloaded`. Repeat such a write after a backoff.
+
+Each node sends the writer only as much as its recent results show that the path carries, with a short queue. The limit follows any bottleneck: a link, a disk,
+a processor or the archives. The other writes wait on the node, by client in turn. So nodes with a backlog get about equal shares,
+each node divides its share equally among its clients, and a client that needs less than its share does not wait.
+
+| A write waits on its node because | It is refused after |
+|---|---|
+| The node's backlog keeps growing, and has at least 100 writes | 0.5 to 0.8 s |
+| A client sent a burst, or keeps a fixed amount pending, as `import` does | Up to 14 s, once its result could no longer arrive in time |
+| The node has no connection to the writer | 3 s, as `unavailable` |
+
+A busy node compresses a write's values only when it sends them, so a refusal costs little CPU time. These writes were never sent, so their refusal is certain unless their request ID may have been used before.
+Under overload a saved write takes one to two seconds. On a machine whose processors are the limit, the saved rate and the regions' shares are not yet steady. Lease calls and linearizable reads are never refused for a backlog.
+
+A node can send up to 16 MiB before it has measured anything. If a cluster that saves less than 1 MB/s for each writing node is suddenly flooded, some of those writes are `unknown` after 15 s.
+
+### Bulk writes
+
+A client's writes are *bulk* while it has more pending on a node than the path carries without a backlog. That is at least 8 MiB on a healthy cluster, and grows with the client's
+throughput, so a steady load below the cluster's capacity is not bulk. Writes over 64 KiB are also bulk while more than 256 KiB of them are pending. A client's lease calls are counted apart.
+
+Bulk writes have their own connection to the writer, and other writes pass them there. While any node forwards eight or more writes a second for other clients, the writer
+paces bulk writes to the rate at which those meet no lasting queue of over 6 ms, anywhere between the writer and their nodes. The slowest quarter of the nodes is ignored.
+An import of large transactions starts at 24 MB/s beside such writes, and doubles its rate about every second until it meets a queue.
+A node's bulk writes always get at least 1.5 times the rate of any node's other writes, so heavy clients cannot starve each other.
+
+These delays remain:
+
+- The journal has one order, so a write that follows a large transaction waits until that one is copied and applied, on every node on its way.
+  That takes long for the largest ones. Delete prefixes of up to about 20,000 keys where it matters.
+- Other writes wait for up to about 100 ms once, when an import reaches the path's capacity. They can wait for about 150 ms at 50 MB/s, and longer on a slower path,
+  in the first second of a flood of small transactions, and if fewer than eight of them arrive in a second.
+
+### A region with a slower path
+
+While the journal is busy, each voter and relay reports its progress to the writer. A region is behind if all of its reporting nodes are over 350 ms behind the writer.
+
+| The region | The writer |
+|---|---|
+| Is behind | Slows bulk writes to the region's rate, but not below a sixteenth of their earlier rate |
+| Keeps falling behind, and has two or more reporting nodes | Slows all writes in the same way. The heaviest clients are then refused |
+| Takes less than a quarter of the journal, or has only one reporting node | Slows only bulk writes, so that one failure does not stop the other regions |
+
+In the last case the region can fall further behind, and its writes are `unknown` once it is 15 s behind. Write through another region until it has caught up.
+With TLS, nodes whose certificates have the same name count as one, so one leaked key can slow only bulk writes. Give the relays of a region without voters at least two names.
+A cluster in format 3 has no such reports.

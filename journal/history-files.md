@@ -44,3 +44,20 @@ Verification, warnings and the throttle are new besides.
 | `TestCopyDoesNotTakeAFailedSourceForAbsence` | `TestFetcherFindsTheVoterThatHasThePage` |
 | `TestPageWithoutDetailsIsNotCopied`, `TestFetcherPrefersAVoterThatSuppliesDetails`, `TestDetailsAreEncoded`, `TestSkipsMissingRecordsIsEncoded` | None: pages have no details |
 | `TestNothingIsArchivedBeforeFormatVersion3` | None: no node runs in those versions |
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### How it works
+
+The archive follows the voter's store as a watch does, so it sees only saved batches. The store keeps a batch until the file with its changes is durable,
+so a crash leaves no gap unless the voter then installs a snapshot or cannot read its newest history file, or a log file is damaged before the archive has read it again. A store that has lost data also removes the files beyond its cursor. If the archive's disk writes fail, or it falls 4 GiB or 2 million puts behind, the store trims anyway. In each case the voter then copies the changes from the others.
+
+A file ends at 64 MiB, after 10 minutes, or when the store is due to trim its changes. It has its own index by key, so a query reads
+two blocks of each file. A voter reads one page at a time, and clients take turns.
+
+An edit that arrived as a delta is stored as one if the same file has its base.
+
+An undo needs the value that a change replaced, which may be far older than the archive. So a file has a copy of each replaced value, unless the newest eighth of the archive has that value already.
+One transaction's copies stop at an eighth of the archive's size, or at half of the space that it leaves free. A delete of more, by default 3.75 GiB, cannot be undone whole.

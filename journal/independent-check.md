@@ -53,7 +53,7 @@ had restarted killed nodes before their last thread had released the port, and t
 
 ## Runs
 
-[Guarantees](../docs/guarantees.md#results) has the latest one in full.
+[Testing](../docs/testing.md) has the latest results.
 
 | Commit | Where | Saved writes | Reads | Watch events | Violations |
 |---|---|--:|--:|--:|--:|

@@ -37,3 +37,22 @@ The detector, its rows and its probes have 227.
 | `TestEmptyReplicaKeepsItsClusterWithoutFleetRejoin` | `lineage.TestRefusalOutlastsAFailoverAndIsNotLatched` |
 | The case "cluster ID" of `TestReplicaStopsOnMismatch` | `TestReplicaOfAnUnrelatedClusterKeepsItsDataAndNamesTheCause` |
 | `TestRestoreStartsAboveAnEarlierOneThatWasAheadOnMostVoters` | `TestStartCursorFollowsAClockThatIsAhead`, `TestStartCursorFlagReplacesOnlyAClockThatIsBehind` |
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### Which cluster
+
+An address in `--join` can pass to a node of another cluster. Give `--cluster NAME` wherever addresses are reused.
+
+| Case | Result |
+|---|---|
+| An empty replica, with `--cluster` | It uses only the seeds that report that name |
+| An empty replica, without it | It joins a cluster once more than half of its seeds answer for that cluster or are listed by it, and none answers for another. It waits up to 1.5 s for each seed |
+| A replica with data | It skips nodes of other clusters |
+| A restore has replaced the replica's cluster | It refuses reads while its own cluster is not live and a restored voter is. It looks for one at its seeds, at its voters' addresses, and among the voters that those nodes list. The refusal ends when its own cluster is live again, or 10 s after a restored voter last was |
+| That cluster has run `fleet rejoin` | The replica discards its data, unless its own cluster is live |
+| An unrelated cluster or a `restore --drill` answers at those addresses | It has no effect. A replica that starts there answers no read, and its status names the other cluster |
+| A replica that has just discarded its data | It joins the cluster whose voter reported `fleet rejoin`, whatever its seeds answer. It is an empty replica if it restarts before it has joined, or if `--cluster` names another cluster |
+| A restore replaces the cluster that an empty replica has selected | It joins the new cluster after `fleet rejoin` with the ID of the selected one, by the rules for a replica with data |

@@ -56,7 +56,7 @@ A copy of the key inside its record saves one of three dependent cache misses, a
 
 ## Results
 
-[The manual](../docs/performance.md#mirrors) has the figures. What they showed beside those:
+[The manual](../docs/performance.md) has the figures. What they showed beside those:
 
 - 40,000 mirrors at the peak overload the machine: writes were refused within 5 s, and the run had no figures. At 5,000 writes/s they run, with every answer right.
 - The first attempt with 40,000 had too little time in any case. The import takes 30 s, and the starts 40.

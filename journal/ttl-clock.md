@@ -91,3 +91,77 @@ lost a lease. So the window may cost an import some speed on a path that it satu
 
 Each keep-alive checked the permissions of all keys of its lease, which caused an election from 40,000 keys on. A node now remembers the result for
 each lease, caller and policy. Beside 200 streams on a lease of 500,000 keys, another client's p99 is 14 ms.
+
+## The rules in full
+
+This is the behavior when format version 4 was introduced. The manual has what users rely on.
+
+### When a TTL ends
+
+A TTL starts when the writer orders the put. No read that begins after the TTL has passed shows or counts the key, on any node
+and at any cursor, and no condition or increment uses it. Only monotonic clocks decide this, and their rates may differ by 0.1%.
+
+Each node leaves the key out by itself. The writer also deletes it with an ordinary write, so every watcher sees the delete at
+the same cursor. Between those two moments, two reads at one cursor can differ in this key.
+
+A node knows the time only within a lower and an upper bound, which normally differ by its round trip to the writer. If they differ by under 1 s, the upper bound ends a key.
+Otherwise a read of a key whose deadline lies between them fails with the gRPC code `ABORTED`, or HTTP status 409. A linearizable read has the exact time.
+
+| Situation | Effect |
+|---|---|
+| Normal operation | The writer and linearizable reads end the key at its deadline. A local read can end it earlier, by about the node's round trip to the writer: at most 212 ms in `tidemark dev`, over 20 keys on each of 11 nodes |
+| A node is cut off, or the quorum is lost | The node ends the key on time. Its bounds drift apart by 1 s in 8 minutes. It cannot know of a later put that has extended the TTL |
+| The writer is paused or fails | That time counts. A failover can also shorten each TTL by about one round trip between the voters |
+| The first moments after an outage | Until a node has a new proof of being current, its bounds differ by the length of the outage. It refuses reads of the keys that have less time left than that |
+| Processes restart | That time counts. Each node keeps its estimate in the file `ttl-clock`, which is valid until its machine reboots |
+| All voters reboot, or a backup is restored | Keys with a TTL are suspended |
+| Many keys expire at once | Reads leave them all out at once. They are deleted at up to 62,000 a second, and keys that expire later get half of that rate |
+| `export` | Leaves out keys with a TTL or a lease, since `import` would make them permanent |
+
+A watch shows saved changes only. On a stale node it delivers no delete, so a program that caches temporary grants must act on
+the watch's stale notice.
+
+### Suspended TTLs
+
+If the new writer's machine has rebooted since it last heard from a writer, or the cluster was restored from a backup, no clock has measured the outage.
+The same holds for a writer that is elected just after an outage of 1 s or more, before it has a proof from its predecessor.
+Serving a key with a TTL could then extend a grant, and dropping it could lift a ban. So the cluster keeps those keys, and refuses the calls that depend on one:
+
+- A get, list, range or count that covers such a key fails with the gRPC code `ABORTED`, or HTTP status 409. So does `export`. A backup includes such keys.
+- A put with a TTL is refused, and so is a condition on such a key, an increment of it, or a put that keeps its TTL.
+- All other keys and all etcd leases work. A plain put or delete of a suspended key works too.
+- An etcd transaction that writes, and also reads such a key with a range or as the previous value of a put or delete, is saved. Its error says so.
+- Watches continue. If an etcd watch asks for previous values, an event includes the value that it replaced or deleted, even if that was suspended or had expired.
+
+`tidemark status` shows a warning, and the metric `tidemark_ttls_suspended` is 1. An administrator states the length of the outage, which is taken from every TTL:
+
+```sh
+tidemark admin resume-ttls --outage 45m
+```
+
+The outage lasts from the last saved write, or the start of the backup, until writes were saved again. Round it up. A backup of a stale node includes the time since that node's last batch.
+If the node could not measure that, as after a reboot or during a suspension, `restore` tells you to add it. Meanwhile the TTLs keep
+running, and the suspension ends by itself when no key has one. The outage then counts as 31 s, as does one in which no key has a TTL. That matters only to a read at an old
+cursor of a key that has since been deleted or replaced.
+
+A request that the network has delayed does not end a later suspension. That needs this release of the CLI and the voter.
+
+### When a lease ends
+
+The writer deletes the lease's keys with an ordinary write.
+
+| Situation | Effect |
+|---|---|
+| Normal operation | The delete is ordered one commit after the deadline, within about 100 ms, and never before it |
+| A wall clock is wrong or steps | None. Deadlines count the time for which writers have worked, on their monotonic clocks |
+| The writer is paused, or its monotonic clock jumps | At most 200 ms of that counts |
+| No writer or no quorum | The time does not count. A writer stops counting 200 ms after its last saved batch, and it or the next writer gives that time back. A silence of under 200 ms is no outage, nor is a delay of under 600 ms that affects only batches. A lease whose deadline falls within those 200 ms can still be renewed for 200 ms after batches are saved again. |
+| Failovers and restarts | A lease that was never renewed keeps its remaining time. A renewed lease gains at most 30 s in all |
+| A node is cut off | It keeps showing the keys, marked stale. `max-staleness` bounds that |
+| A node cannot reach the writer | It ends a keep-alive stream once a renewal has waited for a fifth of the stream's shortest TTL, at least 2 s, and twice as long as the last saved renewal took, without a result for any request of that node. A client with another endpoint keeps a lease of 10 s |
+| Slow disks, or an import | Keep-alives pass while their node applies a batch at least every 1.75 s. A stock client keeps its lease while a commit takes less than about half of the lease's TTL. A lease lasts longer while batches are saved over 200 ms apart |
+| A lease has many keys | They are deleted at one cursor, up to 1,000 |
+| `backup` and `restore` | Each lease continues with the time that it had left at the backup. A backup whose summary says `stale true` may lack that time, which only the writer knows, and then acts as a failover |
+
+A lock's holder can be paused past its lease. Guard each write with the lock's key, as in
+`Txn(ctx).If(mutex.IsOwner())`: such a write is never saved after the lock was lost.

@@ -19,7 +19,7 @@ Each command had its own guard, with its own call to read the expected state. Th
 A command that finds nothing to change saves an empty update, so that its ID is recorded too.
 
 An absent row has the version of its table's latest removal. That needs no tombstones, and costs a false conflict when another row of the table is removed meanwhile.
-Format version 3 has no row versions, so the request ID and a comparison of values apply there. [The disk format](../docs/disk-format.md#versions) has the encoding.
+Format version 3 has no row versions, so the request ID and a comparison of values apply there. [The disk format](format-version-4.md#versions) has the encoding.
 
 Since a command is one write, `fleet remove` covers at most 5,000 nodes or 4 MiB of rows.
 

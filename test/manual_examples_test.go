@@ -50,13 +50,13 @@ func (c *securedCluster) runUntilOutput(script, expected string) string {
 func TestEtcdExamplesWorkUnderTheSampleGrants(t *testing.T) {
 	testnode.FindProgram(t, "etcdctl")
 	c := startSampleDeployment(t)
-	script := c.replaceAddresses(readRunbook(t, "etcd.md", "etcd v3 API"))
+	script := c.replaceAddresses(readRunbook(t, "etcd.md", "Use etcd clients"))
 	// The start revision makes the watch print the example's put.
 	c.runUntilOutput(strings.TrimSpace(script)+" --rev 2", "allow checkout")
 
 	credentials, _, _ := strings.Cut(script, "\n")
 	c.runScript(exitSuccess, "ln -s $(type -P env) deploy.sh")
-	output := c.runScript(exitSuccess, credentials+"\n"+c.replaceAddresses(readRunbook(t, "leases.md", "TTLs and leases")))
+	output := c.runScript(exitSuccess, credentials+"\n"+c.replaceAddresses(readRunbook(t, "leases.md", "Make keys expire")))
 	require.Contains(t, output, "ETCD_LOCK_KEY=policy/")
 
 	put := credentials + "\netcdctl put policy/billing deny --endpoints " + c.replica.settings.Listen
@@ -78,7 +78,7 @@ func TestMigrationExampleWorksUnderTheSampleGrants(t *testing.T) {
 func TestHTTPExampleWorksUnderTheSampleGrants(t *testing.T) {
 	testnode.FindProgram(t, "curl")
 	c := startSampleDeployment(t)
-	output := c.runUntilOutput(c.replaceAddresses(readRunbook(t, "http.md", "HTTP/JSON")), `"header"`)
+	output := c.runUntilOutput(c.replaceAddresses(readRunbook(t, "http.md", "Read and write over HTTP")), `"header"`)
 	require.Contains(t, output, `"outcome":"saved"`)
 	require.Equal(t, 2, strings.Count(output, `"value":"allow checkout"`), "the get and the list must show the value:\n%s", output)
 }

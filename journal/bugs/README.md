@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it, how it showed, its cause, its fix and its test. The [README](../../README.md#known-issues) lists those that are open.
+One file for each bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are open.
 
 - [K1](K001-witness-fork.md): the journal forks when an omitted witness resumes beside a clone
 - [K2](K002-second-force-quorum.md): a second force-quorum loses saved writes although its assumptions are true

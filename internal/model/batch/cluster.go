@@ -12,7 +12,7 @@ const (
 	FormatVersion1 = 1
 	// FormatVersion2 adds the cluster state, times, authors and the reasons of refusals.
 	FormatVersion2 = 2
-	// FormatVersion3 has the layout of version 2, and adds the records that docs/disk-format.md lists.
+	// FormatVersion3 has the layout of version 2, and adds the records that journal/format-version-4.md lists.
 	FormatVersion3 = 3
 	// FormatVersion4 adds what Features lists.
 	FormatVersion4 = 4
