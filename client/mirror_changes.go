@@ -36,6 +36,12 @@ func (v View) ListChanges(previous View) []Event {
 	return listEvents(v, &previous.state.Records)
 }
 
+// GetTTL returns what remains of the TTL of a key from ListChanges, or 0 if it has none. exists is false once the TTL has passed.
+// Unlike Get, it answers beyond a staleness bound, so that a copy of the key can end on time. Its only error is ErrTTLUnknown.
+func (v View) GetTTL(key string) (remainingTTL time.Duration, exists bool, _ error) {
+	return v.state.GetTTL(key, v.readTime)
+}
+
 // GetStaleness returns a duration such that v has every write that was saved that long before v was taken.
 // isKnown is false if the Mirror has had no such proof, which needs AllowStale.
 func (v View) GetStaleness() (_ time.Duration, isKnown bool) { return v.state.GetStaleness(v.readTime) }

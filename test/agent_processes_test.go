@@ -100,9 +100,13 @@ func newAgent(t *testing.T, name string, arguments ...string) *serverProcess {
 
 // startAgent runs an agent with a client's certificate, which may read policy/.
 func (c *securedCluster) startAgent(name string, arguments ...string) *serverProcess {
+	return c.newClusterAgent(name, arguments...).startProcess().waitUntilReady()
+}
+
+func (c *securedCluster) newClusterAgent(name string, arguments ...string) *serverProcess {
 	files := c.authority.GetFiles(auth.RoleClient, "policy-editor")
 	arguments = append(arguments, "--endpoint", c.replica.settings.Listen, "--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)
-	return newAgent(c.t, name, arguments...).startProcess().waitUntilReady()
+	return newAgent(c.t, name, arguments...)
 }
 
 // writeShippedFile copies a file of deploy to directory, with each old string replaced by the one after it.

@@ -144,6 +144,8 @@ func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mir
 func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	tracker := delivery.Tracker{AllowStale: a.settings.AllowStale}
 	isRefusing := true
+	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.
+	_, _ = mirror.WaitForChange(ctx, client.View{})
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		view, err := mirror.GetView()

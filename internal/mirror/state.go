@@ -159,6 +159,12 @@ func (s *State) ScanRange(prefix, startKey string, now time.Duration, visit func
 	return err
 }
 
+// GetTTL is GetRecord without the lease and the staleness bounds, for a key that the caller has read before.
+func (s *State) GetTTL(key string, now time.Duration) (remainingTTL time.Duration, exists bool, _ error) {
+	record, remainingTTL, err := s.applyTTL(s.Records.GetRecord(key), now)
+	return remainingTTL, record != nil, err
+}
+
 // HasExpired reports whether the TTL of record is known to have passed at now.
 func (s *State) HasExpired(record *recordset.Record, now time.Duration) bool {
 	record, _, err := s.applyTTL(record, now)

@@ -17,7 +17,7 @@ type Tracker struct {
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
-	// hasTTL is true for the keys for which a view has shown a TTL. A staleness bound can hide that a key of expiryTimes has none.
+	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL.
 	hasTTL map[string]bool
 	// omittedCount is the number of keys of snapshot that the last result of OmitExpiredKeys lacks, or 0 after a later view.
 	omittedCount int
@@ -44,9 +44,9 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 			continue
 		}
 		builder.PutRecord(&recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor})
-		if record, err := view.Get(event.Key); err != nil || record.TTL > 0 {
+		if remainingTTL, _, err := view.GetTTL(event.Key); err != nil || remainingTTL > 0 {
 			t.hasTTL[event.Key] = err == nil
-			t.scheduleExpiry(event.Key, startTime.Add(record.TTL))
+			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
 		}
 	}
 	expiredKeys, areTTLsKnown := t.takeExpiredKeys(view, startTime)
@@ -110,17 +110,15 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 			t.scheduleExpiry(key, expiry)
 			continue
 		}
-		switch record, err := view.Get(key); {
-		case err != nil || record.TTL > 0:
-			areAllKnown = areAllKnown && err == nil
-			t.hasTTL[key] = t.hasTTL[key] || err == nil
-			t.scheduleExpiry(key, now.Add(record.TTL))
-		case record.Version == 0:
+		remainingTTL, exists, err := view.GetTTL(key)
+		if err == nil && !exists {
 			keys = append(keys, key)
 			delete(t.expiryTimes, key)
-		default: // A staleness bound had hidden that the key has no TTL.
-			delete(t.expiryTimes, key)
+			continue
 		}
+		areAllKnown = areAllKnown && err == nil
+		t.hasTTL[key] = t.hasTTL[key] || err == nil
+		t.scheduleExpiry(key, now.Add(remainingTTL))
 	}
 	return keys, areAllKnown
 }
