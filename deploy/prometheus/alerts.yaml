@@ -66,7 +66,25 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The p99 of saved writes is {{ $value | humanizeDuration }}.
+          summary: The p99 of saved writes is {{ $value | humanizeDuration }}. `tidemark status` names the bottleneck.
+      - alert: TidemarkDiskSlow
+        expr: avg_over_time(tidemark_bottlenecks{kind=~"disk|store"}[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.kind }} of {{ $labels.instance }} is slow. `tidemark status` gives the durations."
+      - alert: TidemarkPathSlow
+        expr: avg_over_time(tidemark_bottlenecks{kind="path"}[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A path from {{ $labels.instance }} to a voter is slow or loses datagrams. Its status names the voter."
+      - alert: TidemarkCPUStarved
+        expr: avg_over_time(tidemark_bottlenecks{kind="cpu"}[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is short of CPU time. Check its quota and the other processes on its machine."
       - alert: TidemarkJoinStuck
         expr: tidemark_complete == 0
         for: 30m

@@ -82,12 +82,10 @@ func (m *measurements) listBottlenecks(others []*peerpb.Bottleneck) []*peerpb.Bo
 	hasBottleneck := func(nodeName string, kinds ...string) bool {
 		return slices.ContainsFunc(known, func(b *peerpb.Bottleneck) bool { return b.Node == nodeName && slices.Contains(kinds, b.Kind) })
 	}
-	if hasBottleneck(m.nodeName, kindCPU) {
-		return found
-	}
+	isStarved := hasBottleneck(m.nodeName, kindCPU)
 	if !m.IsWriter {
 		isSlow := m.forward.mean > m.writes.getMean()/2 && (m.forward.mean > forwardLimit || m.forward.exceedsBaseline())
-		if isSlow && !hasBottleneck(m.Writer, kindCPU, kindFlow) || m.isLossy(m.Writer, m.forward) {
+		if isSlow && !isStarved && !hasBottleneck(m.Writer, kindCPU, kindFlow) || m.isLossy(m.Writer, m.forward) {
 			found = append(found, m.describePath(m.Writer, "a write waits %v to reach the writer and for its result", m.forward))
 		}
 		return found
@@ -95,7 +93,8 @@ func (m *measurements) listBottlenecks(others []*peerpb.Bottleneck) []*peerpb.Bo
 	for _, name := range slices.Sorted(maps.Keys(m.deliveries)) {
 		delivery := m.deliveries[name]
 		isSlow := delivery.mean > deliveryLimit || delivery.exceedsBaseline()
-		if isSlow && !hasBottleneck(name, kindCPU, kindStore) && !slices.Contains(m.MissingVoters, name) || m.isLossy(name, delivery) {
+		isExplained := isStarved || hasBottleneck(name, kindCPU, kindStore) || slices.Contains(m.MissingVoters, name)
+		if isSlow && !isExplained || m.isLossy(name, delivery) {
 			found = append(found, m.describePath(name, "a batch and its receipt take %v", delivery))
 		}
 	}

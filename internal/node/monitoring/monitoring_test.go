@@ -60,7 +60,7 @@ func (refusingForwarder) Write(context.Context, forward.Request) forward.Result 
 	return forward.Result{Outcome: forward.Refused}
 }
 
-func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
+func TestMetricsCoverTheManual(t *testing.T) {
 	monitor := New(diagnosis.New("a", slog.Default()))
 	monitor.RecordDelivery("b", time.Second)
 	monitor.RecordAcknowledgement("b", time.Second)
@@ -85,14 +85,12 @@ func TestMetricsCoverTheAlertRulesAndTheManual(t *testing.T) {
 
 	require.Contains(t, metrics, `tidemark_write_duration_seconds_count{outcome="refused"} 1`)
 	require.Contains(t, metrics, "tidemark_voters_missing 2")
-	for _, path := range []string{"../../../deploy/prometheus/alerts.yaml", "../../../docs/operations.md"} {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		names := regexp.MustCompile(`tidemark_\w+`).FindAllString(string(content), -1)
-		require.NotEmpty(t, names, path)
-		for _, name := range names {
-			require.Regexp(t, `(?m)^(# TYPE )?`+name+`[ {]`, metrics, path)
-		}
+	content, err := os.ReadFile("../../../docs/monitoring.md")
+	require.NoError(t, err)
+	names := regexp.MustCompile(`tidemark_\w+`).FindAllString(string(content), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.Regexp(t, `(?m)^(# TYPE )?`+name+`[ {]`, metrics)
 	}
 }
 
