@@ -65,7 +65,7 @@ The guesses are the 5 s limit on a connection's first request, and a port that a
 `TestStalenessBoundFencesOnlyMembersThatHaveAdoptedIt -full` failed on 8 cores of a busy machine: 60 s after the workload ended, a watch was at cursor 397,624 of 481,714, and not stale.
 Its node had joined an isolated region from a snapshot. The checker watches from the start of the run, so once the region reconnected, that node had to replay the whole run from a voter's archive.
 
-A page holds about 3,640 cursors of this workload. Over a round trip of 190 ms it takes 0.32 s, which is the [documented rate](../docs/history.md#watches-that-were-away), and 0.4 to 1.1 s while the CPUs are busy.
+A page holds about 3,640 cursors of this workload. Over a round trip of 190 ms it takes 0.32 s, which is the [documented rate](../docs/history.md#resume-a-watch-from-the-archive), and 0.4 to 1.1 s while the CPUs are busy.
 Three runs on four cores traced the watch:
 
 | Run | Replay | Result |
