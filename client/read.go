@@ -97,7 +97,13 @@ func (c *Client) GetStatus(ctx context.Context) (nodeStatus *api.NodeStatus, err
 	}
 	for endpoint := range dialer.OrderByLookup(ctx, endpoints, connectTimeout) {
 		var endpointError error
-		nodeStatus, endpointError = dialOwnCluster(c, func() (*api.NodeStatus, error) { return c.getEndpointStatus(ctx, endpoint) })
+		nodeStatus, endpointError = dialOwnCluster(c, func() (hostStatus *api.NodeStatus, err error) {
+			err = dialer.TryEachIP(ctx, endpoint, func() (err error) {
+				hostStatus, err = c.getEndpointStatus(ctx, endpoint)
+				return err
+			})
+			return hostStatus, err
+		})
 		if err == nil || !errors.Is(endpointError, ErrClusterChanged) {
 			err = endpointError
 		}

@@ -49,3 +49,15 @@ func TestClientLeavesASilentAddressOfItsHost(t *testing.T) {
 	_, err = c.Get(newContext(t, 30*time.Second), "key")
 	require.NoError(t, err)
 }
+
+func TestGetStatusLeavesASilentAddressOfItsHost(t *testing.T) {
+	t.Parallel()
+	_, port, err := net.SplitHostPort(newFakeCluster("cluster").startNode(t, fakeFaults{}).address)
+	require.NoError(t, err)
+	silent, err := net.Listen("tcp", net.JoinHostPort("127.0.0.2", port))
+	require.NoError(t, err)
+	defer silent.Close()
+	c := connectClient(t, &fakeNode{address: net.JoinHostPort(client.TwoAddressHost, port)})
+	_, err = c.GetStatus(newContext(t, 30*time.Second))
+	require.NoError(t, err)
+}

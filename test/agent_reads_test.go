@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
@@ -38,6 +39,13 @@ func TestAgentServesReadsOfItsPrefixesAndNothingElse(t *testing.T) {
 	require.Contains(t, stdout+stderr, "an agent serves only reads")
 	c.runScript(exitSuccess, "tidemark put policy/a/3 three")
 	runCommand(t, exitSuccess, "get", "policy/a/3", "--linearizable", "--endpoint", address)
+
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	health, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{})
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status)
 
 	for _, call := range []struct {
 		method, path, body string

@@ -40,6 +40,7 @@ func (a *Agent) newServers(controller *admission.Controller) (*servers, error) {
 	limiter := server.NewLimiter(controller, 0, a.logger)
 	grpcServer, registrar := limiter.NewServer(insecure.NewCredentials())
 	api.RegisterTidemarkServer(registrar, a.localAPI)
+	server.RegisterHealth(grpcServer, registrar, a.checkReady)
 	gateway, err := httpapi.NewHandler(a.localAPI, limiter)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 	"github.com/dosmark/tidemark/internal/transport"
 )
 
-// statusTimeout bounds fetchStatuses.
+// statusTimeout bounds fetchStatuses, for each IP address of an endpoint.
 const statusTimeout = 2 * time.Second
 
 // runWithPool calls run with the selected endpoints, and a pool for connections to them.
@@ -46,15 +46,8 @@ func fetchStatusesWithTimeout(ctx context.Context, pool *transport.Pool, endpoin
 			if pool.WaitForLookup(ctx, endpoint) != nil {
 				return
 			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			_ = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) (err error) {
-				node, startTime := api.NewTidemarkClient(connection), time.Now()
-				statuses[index], err = node.GetStatus(ctx, &api.GetStatusRequest{})
-				// A connection attempt to a silent endpoint ends before timeout. One that is refused at once is not repeated.
-				if status.Code(err) == codes.Unavailable && time.Since(startTime) >= statusTimeout {
-					statuses[index], err = node.GetStatus(ctx, &api.GetStatusRequest{}, grpc.WaitForReady(true))
-				}
+			_ = pool.TryEachIP(ctx, endpoint, func() (err error) {
+				statuses[index], err = fetchStatus(ctx, pool, endpoint, timeout)
 				return err
 			})
 			if statuses[index] != nil {
@@ -64,4 +57,19 @@ func fetchStatusesWithTimeout(ctx context.Context, pool *transport.Pool, endpoin
 	}
 	calls.Wait()
 	return statuses
+}
+
+func fetchStatus(ctx context.Context, pool *transport.Pool, endpoint string, timeout time.Duration) (nodeStatus *api.NodeStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) (err error) {
+		node, startTime := api.NewTidemarkClient(connection), time.Now()
+		nodeStatus, err = node.GetStatus(ctx, &api.GetStatusRequest{})
+		// A connection attempt to a silent endpoint ends before timeout. One that is refused at once is not repeated.
+		if status.Code(err) == codes.Unavailable && time.Since(startTime) >= statusTimeout {
+			nodeStatus, err = node.GetStatus(ctx, &api.GetStatusRequest{}, grpc.WaitForReady(true))
+		}
+		return err
+	})
+	return nodeStatus, err
 }

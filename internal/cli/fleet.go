@@ -184,7 +184,10 @@ func (f *clientFlags) probeEndpoints(ctx context.Context, pool *transport.Pool, 
 			var status *peerpb.NodeStatus
 			err := pool.WaitForLookup(ctx, node.Address)
 			if err == nil {
-				status, err = replica.ProbeAddress(ctx, pool, node.Address, &peerpb.ProbeRequest{})
+				err = pool.TryEachIP(ctx, node.Address, func() (err error) {
+					status, err = replica.ProbeAddress(ctx, pool, node.Address, &peerpb.ProbeRequest{})
+					return err
+				})
 			}
 			if err == nil {
 				pool.LimitLookups()

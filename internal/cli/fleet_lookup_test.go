@@ -18,7 +18,9 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testdns"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/transport/rpc"
+	"github.com/dosmark/tidemark/internal/voter/admin"
 )
 
 func TestEndpointProbeWaitsForASlowLookup(t *testing.T) {
@@ -77,4 +79,46 @@ func TestStepsOfACommandShareTheirLookups(t *testing.T) {
 	second, err := flags.loadNetwork()
 	require.NoError(t, err)
 	require.Same(t, first.Dialer, second.Dialer)
+}
+
+func TestCommandsLeaveASilentAddressOfTheirHost(t *testing.T) {
+	t.Parallel()
+	cluster, err := testcluster.StartCluster(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	_, port, err := net.SplitHostPort(cluster.Endpoints[0])
+	require.NoError(t, err)
+	silent, err := net.Listen("tcp", net.JoinHostPort("127.0.0.2", port))
+	require.NoError(t, err)
+	t.Cleanup(func() { silent.Close() })
+	endpoint := "two.tidemark.test.:" + port
+	for name, callNode := range map[string]func(context.Context, transport.Network, *transport.Pool) error{
+		"probe": func(ctx context.Context, _ transport.Network, pool *transport.Pool) error {
+			flags := clientFlags{timeout: time.Minute}
+			return flags.probeEndpoints(ctx, pool, []devcluster.NodeSpec{{Address: endpoint}})[0].Err
+		},
+		"status": func(ctx context.Context, _ transport.Network, pool *transport.Pool) error {
+			if fetchStatuses(ctx, pool, []string{endpoint})[0] == nil {
+				return errors.New("fetchStatuses returned no status")
+			}
+			return nil
+		},
+		"admin": func(ctx context.Context, network transport.Network, _ *transport.Pool) error {
+			return admin.Call(ctx, network, []string{endpoint}, func(voter peerpb.AdminClient) error {
+				_, err := voter.GetCommandHeader(ctx, &peerpb.GetCommandHeaderRequest{})
+				return err
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			resolver := testdns.NewResolver(func(string) []byte { return []byte{2, 1} })
+			network, err := addClientFlags(&cobra.Command{}).loadNetwork()
+			require.NoError(t, err)
+			network.Dialer = &rpc.Dialer{Base: net.Dialer{Resolver: resolver}}
+			pool := transport.NewPool(network)
+			defer pool.Close()
+			require.NoError(t, callNode(t.Context(), network, pool))
+		})
+	}
 }

@@ -57,6 +57,8 @@ var rolesByMethodPrefix = map[string][]auth.Role{
 	// The service checks these against the permissions.
 	"/tidemark.v1.":  auth.Roles,
 	"/etcdserverpb.": auth.Roles,
+
+	"/grpc.health.v1.": auth.Roles,
 }
 
 // loadSecurity reads the node's files. It does nothing without TLS.

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"github.com/dosmark/tidemark/internal/config"
+	"github.com/dosmark/tidemark/internal/node/monitoring"
 	"github.com/dosmark/tidemark/internal/platform/vmgeneration"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/etcd"
@@ -122,6 +124,8 @@ type servers struct {
 	limiter *server.Limiter
 	// sharedListener has the HTTP connections to the gRPC address.
 	sharedListener net.Listener
+	// proxyListener has the gRPC calls that arrive on those connections.
+	proxyListener net.Listener
 }
 
 func (n *Node) newServers() (*servers, error) {
@@ -132,10 +136,14 @@ func (n *Node) newServers() (*servers, error) {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))
 		options = append(options, grpc.ChainUnaryInterceptor(n.redirectAdminCall))
 	}
-	credentials := transport.NewCredentials(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
+	credentials := transport.NewCredentials(limiter.DetectMixedClients(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert)))
 	grpcServer, clientRegistrar := limiter.NewServer(n.connections.TrackGRPC(credentials), options...)
 	nativeServer := native.Register(clientRegistrar, n.service)
 	etcd.Register(clientRegistrar, n.service)
+	server.RegisterHealth(grpcServer, clientRegistrar, func() error {
+		const isStrict = false
+		return monitoring.CheckReadiness(n.service.GetStatus(), n.settings.ReadyWhen == config.ReadyWhenComplete, isStrict)
+	})
 	n.replica.Register(grpcServer)
 	n.roster.Register(grpcServer)
 	adminRegistrar := limiter.NewSharedRegistrar(grpcServer, n.checkMethod)
@@ -157,9 +165,13 @@ func (n *Node) newServers() (*servers, error) {
 			return context.WithValue(context.Background(), listenerAddressKey{}, listener.Addr().String())
 		},
 	}
+	proxyListener := limiter.ProxyGRPC(httpServer, n.listener.Addr())
 	limiter.LimitHTTPConnections(httpServer, n.isClientRequest, httpapi.WriteOverloadResponse)
 	n.connections.TrackHTTP(httpServer)
-	return &servers{node: n, grpc: grpcServer, http: httpServer, limiter: limiter, sharedListener: limiter.ListenForHTTP(n.listener.Addr())}, err
+	return &servers{
+		node: n, grpc: grpcServer, http: httpServer, limiter: limiter,
+		sharedListener: limiter.ListenForHTTP(n.listener.Addr()), proxyListener: proxyListener,
+	}, err
 }
 
 // isClientRequest reports whether request is neither a probe nor a scrape, and has a certificate if it needs one.
@@ -216,13 +228,8 @@ type listenerAddressKey struct{}
 // listTasks returns a function for each listener, which serves it until stopServing.
 func (s *servers) listTasks() []func(context.Context) error {
 	tasks := []func(context.Context) error{
-		func(ctx context.Context) error {
-			err := s.grpc.Serve(s.node.listener)
-			if err == nil || errors.Is(err, grpc.ErrServerStopped) {
-				<-ctx.Done() // The other parts outlive beginDrain.
-			}
-			return err
-		},
+		func(ctx context.Context) error { return s.serveGRPC(ctx, s.node.listener) },
+		func(ctx context.Context) error { return s.serveGRPC(ctx, s.proxyListener) },
 		func(context.Context) error { return s.http.Serve(s.sharedListener) },
 	}
 	if listener := s.node.httpListener; listener != nil {
@@ -230,6 +237,14 @@ func (s *servers) listTasks() []func(context.Context) error {
 		tasks = append(tasks, func(context.Context) error { return s.http.Serve(listener) })
 	}
 	return tasks
+}
+
+func (s *servers) serveGRPC(ctx context.Context, listener net.Listener) error {
+	err := s.grpc.Serve(listener)
+	if err == nil || errors.Is(err, grpc.ErrServerStopped) {
+		<-ctx.Done() // The other parts outlive beginDrain.
+	}
+	return err
 }
 
 // beginDrain sends GOAWAY while the service still answers, since clientv3 repeats no RangeStream that a stopping node refuses.

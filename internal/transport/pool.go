@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,14 +82,21 @@ func (p *Pool) UseTargetWithProgress(target Target, progress *Progress, use func
 
 // ReportFailure makes the next use of address reach another node, if its host has several IP addresses.
 func (p *Pool) ReportFailure(address string) {
-	dialer, resolvesHosts := p.network.Dialer.(*rpc.Dialer)
-	if !resolvesHosts || !dialer.ReportFailure(address) {
+	if !p.network.ReportFailure(address) {
 		return
 	}
 	hasAddress := func(entry *idleConnection) bool { return entry.target.Address == address }
 	for connection := p.takeIdle(hasAddress); connection != nil; connection = p.takeIdle(hasAddress) {
 		connection.Close()
 	}
+}
+
+// TryEachIP is rpc.Dialer.TryEachIP. It calls attempt once if the network has another dialer.
+func (p *Pool) TryEachIP(ctx context.Context, address string, attempt func() error) error {
+	if dialer, resolvesHosts := p.network.Dialer.(*rpc.Dialer); resolvesHosts {
+		return dialer.TryEachIP(ctx, address, attempt)
+	}
+	return attempt()
 }
 
 func (p *Pool) openConnection(target Target) (_ *pooledConnection, err error) {

@@ -52,6 +52,12 @@ func (n Network) newCredentials() credentials.TransportCredentials {
 	return n.WrapCredentials(NewCredentials(n.TLS))
 }
 
+// ReportFailure is rpc.Dialer.ReportFailure. It does nothing if the network has another dialer.
+func (n Network) ReportFailure(address string) (hasOtherIP bool) {
+	dialer, resolvesHosts := n.Dialer.(*rpc.Dialer)
+	return resolvesHosts && dialer.ReportFailure(address)
+}
+
 // NewServer returns a gRPC server with the settings that match Connect. tlsConfig is nil for plaintext.
 func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server {
 	return rpc.NewServer(append([]grpc.ServerOption{grpc.Creds(bypassCredentials{NewCredentials(tlsConfig)}), grpc.ChainStreamInterceptor(bypass.SendResponses)}, options...)...)

@@ -11,6 +11,6 @@ An address that was reached only after a wait for another is not demoted, or a d
 
 **Rejected.** A random order would put one client's connections on different nodes. Making each address an endpoint of its own would change the lists of seeds at run time, which several state machines index.
 
-**Limit.** A command that calls each endpoint once, such as `status`, still fails if the first address is paused.
+**Later.** Commands that call each endpoint once, such as `status`, still failed if the first address was paused. They now repeat the call once for each address, through `Dialer.TryEachIP`.
 
-**Test.** `rpc.TestDialAfterAFailureReachesAnotherAddressOfTheHost` and `client.TestClientLeavesASilentAddressOfItsHost`.
+**Test.** `rpc.TestDialAfterAFailureReachesAnotherAddressOfTheHost`, `client.TestClientLeavesASilentAddressOfItsHost`, `client.TestGetStatusLeavesASilentAddressOfItsHost` and `cli.TestCommandsLeaveASilentAddressOfTheirHost`.

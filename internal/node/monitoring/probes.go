@@ -19,7 +19,7 @@ func ServeLiveness(writer http.ResponseWriter, _ *http.Request) {
 // "strict" asks whether the node has fully recovered, as a rolling restart must.
 func NewReadinessHandler(getStatus func() service.Status, mustBeComplete bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if err := checkReadiness(getStatus(), mustBeComplete, request.URL.Query().Has("strict")); err != nil {
+		if err := CheckReadiness(getStatus(), mustBeComplete, request.URL.Query().Has("strict")); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -27,9 +27,9 @@ func NewReadinessHandler(getStatus func() service.Status, mustBeComplete bool) h
 	}
 }
 
-// checkReadiness accepts a stale node unless isStrict. When the quorum is lost
+// CheckReadiness accepts a stale node unless isStrict. When the quorum is lost
 // every node is stale, and a load balancer that dropped them all would stop reads.
-func checkReadiness(status service.Status, mustBeComplete, isStrict bool) error {
+func CheckReadiness(status service.Status, mustBeComplete, isStrict bool) error {
 	switch {
 	case !status.IsServing:
 		return fmt.Errorf("not serving: %s", cmp.Or(status.StaleReason, "the node is stopping"))

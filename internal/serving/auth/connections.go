@@ -145,8 +145,8 @@ func (c *Connections) TrackHTTP(server *http.Server) {
 	previousHook := server.ConnState
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		previousHook(connection, state)
-		// Any other connection comes from the gRPC server.
-		if secured, isFromListener := connection.(*tls.Conn); isFromListener && state == http.StateClosed {
+		// Any other connection wraps a trackedConnection.
+		if secured, isUnwrapped := connection.(*tls.Conn); isUnwrapped && state == http.StateClosed {
 			c.bySocket.Delete(secured.NetConn())
 		}
 	}
@@ -199,6 +199,9 @@ type trackedConnection struct {
 	socket      net.Conn
 	connections *Connections
 }
+
+// Unwrap returns the *tls.Conn, for a server with TrackHTTP.
+func (c trackedConnection) Unwrap() net.Conn { return c.Conn }
 
 func (c trackedConnection) Close() error {
 	c.connections.bySocket.Delete(c.socket)

@@ -220,7 +220,7 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 	}
 	protocols := []string{"h2", "http/1.1"}
 	if clientAuth == tls.RequireAndVerifyClientCert {
-		protocols = []string{rpc.DirectProtocol, "http/1.1", "h2"} // On the gRPC address, HTTP/2 means gRPC, whose clients offer nothing else.
+		protocols = []string{rpc.DirectProtocol, "h2", "http/1.1"} // This is the gRPC address.
 	}
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		material := c.current.Load()

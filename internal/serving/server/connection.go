@@ -36,7 +36,7 @@ type meteringCredentials struct {
 func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	m.limiter.grpcSlots.addSocket(socket)
 	cancelAbort := context.AfterFunc(m.limiter.handshakeContext, func() { socket.Close() })
-	secured, info, err := m.TransportCredentials.ServerHandshake(socket)
+	secured, info, isMixed, err := m.secureSocket(socket)
 	secure, isSecure := info.(credentials.TLSInfo)
 	readBufferSize := plainReadBufferSize
 	if isSecure {
@@ -47,7 +47,11 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	reader := bufio.NewReaderSize(secured, readBufferSize)
-	if listener := m.limiter.httpListener; listener != nil && err == nil {
+	switch listener := m.limiter.httpListener; {
+	case listener == nil || err != nil:
+	case isMixed:
+		err = m.limiter.dispatchMixedConnection(secured, info)
+	default:
 		err = listener.dispatchHTTP(socket, secured, info, reader)
 	}
 	if err != nil {
@@ -61,6 +65,18 @@ func (m meteringCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		return bypass.NewServerConn(connection), info, nil
 	}
 	return connection, info, nil
+}
+
+// secureSocket also reports whether the client offers both HTTP versions.
+func (m meteringCredentials) secureSocket(socket net.Conn) (secured net.Conn, info credentials.AuthInfo, isMixed bool, err error) {
+	if proxied, isProxied := socket.(*proxiedConnection); isProxied {
+		return socket, proxied.info, false, nil
+	}
+	addresses := getAddressPair(socket)
+	m.limiter.proxy.handshakes.Store(addresses, false)
+	secured, info, err = m.TransportCredentials.ServerHandshake(socket)
+	offersBoth, _ := m.limiter.proxy.handshakes.LoadAndDelete(addresses)
+	return secured, info, offersBoth == true, err
 }
 
 func (m meteringCredentials) newConnection(socket, secured net.Conn, state *tls.ConnectionState, cancelAbort func() bool) *meteredConnection {

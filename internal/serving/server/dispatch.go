@@ -10,30 +10,46 @@ import (
 	"google.golang.org/grpc/credentials"
 )
 
-// httpListener yields the connections on the gRPC address that speak HTTP/1.
-type httpListener struct {
+// channelListener yields connections that another server has accepted.
+type channelListener struct {
 	address     net.Addr
 	connections chan net.Conn
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 }
 
-// ListenForHTTP returns a listener for the HTTP/1 connections that the gRPC server accepts on
+// ListenForHTTP returns a listener for the HTTP connections that the gRPC server accepts on
 // address, where etcd's clients expect both protocols. Call it before the server starts.
 func (l *Limiter) ListenForHTTP(address net.Addr) net.Listener {
-	l.httpListener = &httpListener{address: address, connections: make(chan net.Conn)}
-	l.httpListener.lifetime, l.httpListener.endLifetime = context.WithCancel(context.Background())
+	l.httpListener = newChannelListener(address)
 	return l.httpListener
 }
 
-func (l *httpListener) Addr() net.Addr { return l.address }
+func newChannelListener(address net.Addr) *channelListener {
+	listener := &channelListener{address: address, connections: make(chan net.Conn)}
+	listener.lifetime, listener.endLifetime = context.WithCancel(context.Background())
+	return listener
+}
 
-func (l *httpListener) Close() error {
+// offerConnection waits for Accept. It closes connection if the listener is closed.
+func (l *channelListener) offerConnection(connection net.Conn) error {
+	select {
+	case l.connections <- connection:
+		return nil
+	case <-l.lifetime.Done():
+		connection.Close()
+		return net.ErrClosed
+	}
+}
+
+func (l *channelListener) Addr() net.Addr { return l.address }
+
+func (l *channelListener) Close() error {
 	l.endLifetime()
 	return nil
 }
 
-func (l *httpListener) Accept() (net.Conn, error) {
+func (l *channelListener) Accept() (net.Conn, error) {
 	select {
 	case connection := <-l.connections:
 		return connection, nil
@@ -44,7 +60,7 @@ func (l *httpListener) Accept() (net.Conn, error) {
 
 // dispatchHTTP waits for the first bytes of a connection, and returns nil if they are gRPC's.
 // Otherwise it passes the connection on, or closes it.
-func (l *httpListener) dispatchHTTP(socket, secured net.Conn, info credentials.AuthInfo, reader *bufio.Reader) error {
+func (l *channelListener) dispatchHTTP(socket, secured net.Conn, info credentials.AuthInfo, reader *bufio.Reader) error {
 	const methodSize = len("PRI")
 	method, err := reader.Peek(methodSize)
 	if string(method) == http2.ClientPreface[:methodSize] {
@@ -55,13 +71,10 @@ func (l *httpListener) dispatchHTTP(socket, secured net.Conn, info credentials.A
 		connection = secureConnection{connection, &secure.State}
 	}
 	if err == nil {
-		select {
-		case l.connections <- connection:
-			return credentials.ErrConnDispatched
-		case <-l.lifetime.Done():
-		}
+		_ = l.offerConnection(connection) // The server is stopping.
+	} else {
+		secured.Close()
 	}
-	secured.Close()
 	return credentials.ErrConnDispatched
 }
 

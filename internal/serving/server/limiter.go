@@ -58,7 +58,8 @@ type Limiter struct {
 	// sharedMethods holds the check of each method between nodes that some clients may call. It is complete likewise.
 	sharedMethods        map[string]MethodCheck
 	grpcSlots, httpSlots *connectionSlots
-	httpListener         *httpListener
+	httpListener         *channelListener
+	proxy                grpcProxy
 	// directHandler serves directMethod with directServer.
 	directHandler grpc.StreamHandler
 	directServer  any

@@ -84,6 +84,13 @@ func (s *connectionSlots) removeSocket(socket io.Closer) {
 	s.removePending(socket)
 }
 
+func (s *connectionSlots) hasSlot(socket io.Closer) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, hasSlot := s.holders[socket]
+	return hasSlot
+}
+
 func (s *connectionSlots) hasFreeSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -14,6 +14,7 @@ type addressOrder struct {
 }
 
 type dialHistory struct {
+	ipCount int
 	// failedIPs is in the order of the latest failures.
 	failedIPs []string
 	// acceptedIP accepted the latest dial as its first choice. It is empty if that dial has changed the order already.
@@ -38,6 +39,7 @@ func (o *addressOrder) sortIPs(address string, ipAddresses []net.IPAddr) (ips []
 		o.histories[address] = &dialHistory{}
 	}
 	history := o.histories[address]
+	history.ipCount = len(ips)
 	history.failedIPs = slices.DeleteFunc(history.failedIPs, func(ip string) bool { return !slices.Contains(ips, ip) })
 	slices.SortStableFunc(ips, func(a, b string) int { return slices.Index(history.failedIPs, a) - slices.Index(history.failedIPs, b) })
 	return ips
@@ -71,6 +73,15 @@ func (o *addressOrder) demoteAcceptedIP(address string) bool {
 		history.acceptedIP = ""
 	}
 	return history != nil
+}
+
+func (o *addressOrder) countIPs(address string) int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if history := o.histories[address]; history != nil {
+		return history.ipCount
+	}
+	return 1
 }
 
 func (h *dialHistory) addFailure(ip string) {

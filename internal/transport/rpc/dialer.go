@@ -42,6 +42,16 @@ func (d *Dialer) ReportFailure(address string) (hasOtherIP bool) {
 	return d.order.demoteAcceptedIP(address)
 }
 
+// TryEachIP repeats attempt, which must dial address, until it succeeds or has failed once for each IP address of the host.
+func (d *Dialer) TryEachIP(ctx context.Context, address string, attempt func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := attempt()
+		if err == nil || ctx.Err() != nil || !d.ReportFailure(address) || attemptCount >= d.order.countIPs(address) {
+			return err
+		}
+	}
+}
+
 // WaitForLookup lets a caller that dials only once keep the first lookup out of its timeout. The dial reports a failure.
 func (d *Dialer) WaitForLookup(ctx context.Context, address string) {
 	if host, _, err := net.SplitHostPort(address); err == nil {

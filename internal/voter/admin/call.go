@@ -64,6 +64,9 @@ func callEachNode(network transport.Network, queue []string, call func(*grpc.Cli
 		if status.Code(err) != codes.Unavailable {
 			return err
 		}
+		if findRedirect(err) == nil {
+			network.ReportFailure(queue[0])
+		}
 		queue = slices.Concat(findRedirect(err).GetAddresses(), queue)
 		queue = slices.DeleteFunc(queue, func(address string) bool { return slices.Contains(tried, address) })
 	}
