@@ -21,7 +21,7 @@ func TestEveryMutationStillApplies(t *testing.T) {
 }
 
 func TestEveryScheduleNamesAnExistingTest(t *testing.T) {
-	page, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "schedules.md"))
+	page, err := os.ReadFile(filepath.Join(repositoryRoot, "test", "schedules.md"))
 	require.NoError(t, err)
 	rows := regexp.MustCompile(`(?m)^\| [SH]\d+ \|.*$`).FindAllString(string(page), -1)
 	require.NotEmpty(t, rows)

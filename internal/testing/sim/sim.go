@@ -5,7 +5,7 @@
 //
 // A seed decides the cluster's shape, the workload and the faults. The
 // invariants I1 to I10 are checked as the run goes. Then the faults end, and the
-// cluster must recover by itself. docs/testing.md describes the fault model.
+// cluster must recover by itself. README.md describes the fault model.
 package sim
 
 import (
