@@ -117,3 +117,14 @@ An independent model tester read the commits, and ran the tests that their recor
 | K670: a step skips a discarded core | Holds. No check changed, and the enclosing step has the same condition |
 
 No test fails if one of K670's four changes is undone. Its last two seeds still fail checks of progress; their stated causes were not verified.
+
+## The fix of K671, and four changes of tests
+An independent model tester read the commits. It ran the test of K671 with and without the fix, and did not repeat the four failures.
+
+| Change | Verdict |
+|---|---|
+| K671: a writer's proof names its batch by hash | Holds. A proof is checked before it is accepted, in every step in which the voter is not the writer, and a batch that the log no longer has drops its proof. A batch's hash covers its wall time, so only a reverted clock can seal the same batch twice, and the fault model allows for that. The test fails without the fix |
+| 6df3832: a confirmation that must fail waits 3 s instead of 700 ms | As strict. The tests still require status 6 and the agent's name, and a false confirmation has four times as long to appear. The node answers after 2.25 s, before an agent is silent or expired, so the same state is tested. They no longer show that the names arrive within a timeout below 1 s |
+| b6e2a01: the differential test completes etcd's `prev_kv` | As strict. etcd's `v3rpc/watch.go` does record the option after it has started the watch. The test adds the read that etcd would make, at the same revision, and only to etcd's events. It skips compacted revisions, where both must omit the value |
+| d0399b5: two packages run one after the other under the race detector | As strict: no test, timeout or workload changed. It fixes no known cause. A get that is never answered would also end in that timeout, and only the slowness of the other package speaks against that |
+| d3904e8: the tests of `revert` compare only an export's standard output | As strict for the records, and the exit status is still checked. An export is linearizable, so the omitted note of staleness says nothing about them |
