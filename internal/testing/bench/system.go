@@ -65,6 +65,8 @@ type FleetOptions struct {
 	PreloadDirectory string `json:",omitempty"`
 	// HasSchema makes every node validate every value against workload.PolicySchema.
 	HasSchema bool `json:",omitempty"`
+	// DiskSize, if not 0, is the size in bytes of each node's tmpfs. Nodes fit their garbage and their archives to it.
+	DiskSize uint64 `json:",omitempty"`
 }
 
 // Endpoint is one server process.

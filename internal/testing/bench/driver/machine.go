@@ -28,6 +28,8 @@ type machine struct {
 	*packetnet.Host
 	// mountPoint is "" if the data directory is on a shared disk.
 	mountPoint string
+	// sizeOption is the mount option that sets the size of the tmpfs.
+	sizeOption string
 }
 
 func createMachine(options bench.ClusterOptions, region, dataDirectory string) (*machine, error) {
@@ -35,10 +37,14 @@ func createMachine(options bench.ClusterOptions, region, dataDirectory string) (
 	if err != nil || !bench.IsOnTmpfs(options.Directory) {
 		return &machine{Host: host}, err
 	}
-	if err := errors.Join(os.MkdirAll(dataDirectory, 0o700), unix.Mount("tmpfs", dataDirectory, "tmpfs", 0, "mode=700")); err != nil {
+	sizeOption := "size=50%"
+	if options.DiskSize != 0 {
+		sizeOption = fmt.Sprint("size=", options.DiskSize)
+	}
+	if err := errors.Join(os.MkdirAll(dataDirectory, 0o700), unix.Mount("tmpfs", dataDirectory, "tmpfs", 0, "mode=700,"+sizeOption)); err != nil {
 		return nil, fmt.Errorf("mount a tmpfs on %s: %w", dataDirectory, err)
 	}
-	return &machine{Host: host, mountPoint: dataDirectory}, nil
+	return &machine{Host: host, mountPoint: dataDirectory, sizeOption: sizeOption}, nil
 }
 
 // Close disconnects the machine, and discards its tmpfs.
@@ -73,7 +79,7 @@ func (m *machine) fillDisk(ctx context.Context) (bench.Recovery, error) {
 	}
 	remount := func(options string) error { return unix.Mount("", m.mountPoint, "", unix.MS_REMOUNT, options) }
 	// An attempt fails if the server has allocated more since Statfs.
-	return func() error { return remount("size=50%") }, bench.WaitUntil(ctx, bench.RequestTimeout, func(context.Context) error {
+	return func() error { return remount(m.sizeOption) }, bench.WaitUntil(ctx, bench.RequestTimeout, func(context.Context) error {
 		var usage unix.Statfs_t
 		if err := unix.Statfs(m.mountPoint, &usage); err != nil {
 			return err
