@@ -105,9 +105,13 @@ func (c *compaction) copyValues(victim uint32) error {
 	f.resolveValueIDs(&c.selected, f.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
 	var copiedBytes int64
 	c.moves = c.moves[:0]
+	readLock := f.mutex.RLock()
+	source := f.segments[victim]
+	readLock.Unlock()
+	isWarm := source != nil && source.IsWarm()
 	for i, value := range f.values.readStoredValues(&c.readBuffer, c.selected.refs) {
 		if value.Data != nil {
-			c.moves = append(c.moves, valueMove{key: c.selected.refs[i].Key, id: c.selected.ids[i], value: value})
+			c.moves = append(c.moves, valueMove{key: c.selected.refs[i].Key, id: c.selected.ids[i], value: value, isFromWarmSegment: isWarm})
 			copiedBytes += int64(len(value.Data))
 		}
 	}

@@ -29,9 +29,10 @@ type filler struct {
 
 // valueMove is a verified value that is to get a new location.
 type valueMove struct {
-	key   []byte
-	id    index.ValueID
-	value compression.StoredValue
+	key               []byte
+	id                index.ValueID
+	value             compression.StoredValue
+	isFromWarmSegment bool
 }
 
 var moveBuffers = syncutil.NewFreeList(func() *[]valueMove { return new([]valueMove) })
@@ -130,6 +131,7 @@ func encodeValueGroup(moves []valueMove, maxSize int) (group *segment.ValueGroup
 		length++
 	}
 	group = segment.NewValueGroup(bodySize, footerSize)
+	group.IsFromWarmSegment = moves[0].isFromWarmSegment
 	for _, move := range moves[:length] {
 		group.AddValue(move.key, move.id.Version, move.value.Data)
 	}

@@ -196,6 +196,8 @@ func (f *memoryFile) Map(size int) (mapping []byte, unmap func() error, err erro
 	return mapping, func() error { return nil }, err
 }
 
+func (*memoryFile) IsCached([]byte, int, int) bool { return false }
+
 func (f *memoryFile) Close() error {
 	return f.changeInode("close", false, nil, 0, func() { f.isClosed = true })
 }

@@ -125,6 +125,8 @@ func (f osFile) Map(size int) ([]byte, func() error, error) {
 	return data, func() error { return unix.Munmap(data) }, f.wrapError("mmap", err)
 }
 
+func (osFile) IsCached(mapping []byte, offset, size int) bool { return IsCached(mapping, offset, size) }
+
 func (f osFile) wrapError(operation string, err error) error {
 	if err == nil {
 		return nil

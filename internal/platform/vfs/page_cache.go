@@ -45,9 +45,9 @@ func StartLoad(mapping []byte, offset, size int) {
 	_ = unix.Madvise(getPages(mapping, offset, size), unix.MADV_WILLNEED) // This is only advice.
 }
 
-// IsCached reports whether a short range of mapping, a result of File.Map, can be read without waiting for the device.
+// IsCached reports whether a range of mapping, a result of File.Map, can be read without waiting for the device. It is false beyond 1 MiB.
 func IsCached(mapping []byte, offset, size int) bool {
-	var flags [32]byte
+	var flags [1<<20/BlockSize + 1]byte
 	pages := getPages(mapping, offset, size)
 	pageCount := (len(pages) + os.Getpagesize() - 1) / os.Getpagesize()
 	if pageCount > len(flags) {

@@ -48,4 +48,6 @@ type File interface {
 	// but bytes past the end must not be touched. A mapping outlives Close and Remove.
 	// A page fault reads one page from the device, without read-ahead.
 	Map(size int) (data []byte, unmap func() error, err error)
+	// IsCached is the function of that name for a mapping of this file. It is false for a simulated file.
+	IsCached(mapping []byte, offset, size int) bool
 }

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"errors"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,13 +13,16 @@ import (
 // Files are written past the page cache, so a node that serves few reads spends
 // neither memory nor time on it. A segment is loaded into the page cache, in the
 // background, once its reads have cost about as much as loading it would.
-// One that has had those reads before its flush is written through the page cache instead.
+// One that has had those reads before its flush, or is likely to have them, is written through the page cache instead.
 // If the files exceed the page cache, loads would only evict each other, so the kernel caches single pages instead.
 const (
 	// warmThreshold is that cost, in bytes of sequential reading.
 	warmThreshold = 8 << 20
 	// singleReadCost is the cost of one small read from the device.
 	singleReadCost = 32 << 10
+	// expectedReadCostFactor is the cost for each byte that is likely to be read: the base of a later
+	// edit, or a value that compaction takes from the page cache. A third of a full segment then reaches warmThreshold.
+	expectedReadCostFactor = 3
 
 	// At heavyColdReadRate reads per second from segments that are not loaded,
 	// readers spend much of their time waiting for the device. Each read then
@@ -49,8 +50,8 @@ type warmer struct {
 // SetExceedsCache reports whether the directory's files are larger than the page cache.
 func (d *Directory) SetExceedsCache(exceedsCache bool) { d.warmer.exceedsCache.Store(exceedsCache) }
 
-// isWarm reports whether the whole segment is in the page cache, as far as the directory knows.
-func (s *Segment) isWarm() bool { return s.isLoaded.Load() && !s.directory.warmer.exceedsCache.Load() }
+// IsWarm reports whether the whole segment is in the page cache, as far as the directory knows.
+func (s *Segment) IsWarm() bool { return s.isLoaded.Load() && !s.directory.warmer.exceedsCache.Load() }
 
 // isRangeCached reports whether a read of a flushed segment's mapping would take no page fault that waits for the device.
 func (s *Segment) isRangeCached(offset, size int) bool {
@@ -117,12 +118,14 @@ func (d *Directory) loadSegment(s *Segment, readPermits permits) {
 		return // Compaction has removed it, or the next read will report the error.
 	}
 	defer file.Close()
-	buffer := ioBuffers.Get()
+	buffer, mapping := ioBuffers.Get(), *s.mapping.Load()
 	defer ioBuffers.Put(buffer)
-	for offset := int64(0); err == nil; offset += readSize {
-		_, err = bulkReader{file, readPermits}.ReadAt(buffer[:readSize], offset)
+	for offset := 0; offset < len(mapping) && err == nil; offset += readSize {
+		if size := min(readSize, len(mapping)-offset); !file.IsCached(mapping, offset, size) {
+			_, err = bulkReader{file, readPermits}.ReadAt(buffer[:size], int64(offset))
+		}
 	}
-	s.isLoaded.Store(errors.Is(err, io.EOF))
+	s.isLoaded.Store(err == nil)
 }
 
 func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
@@ -171,7 +174,7 @@ func PrefetchRanges(ranges []Range) {
 		}
 		switch mapping := *r.Segment.mapping.Load(); {
 		case int(r.Offset)+int(r.Size) > len(mapping):
-		case r.Segment.isWarm():
+		case r.Segment.IsWarm():
 			values = append(values, mapping[r.Offset:][:min(r.Size, maxSize)])
 		default:
 			vfs.StartLoad(mapping, int(r.Offset), int(r.Size))

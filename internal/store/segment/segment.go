@@ -93,6 +93,9 @@ func (s *Segment) mapFile() error {
 // AppendBatch adds b to a log segment and returns its offset.
 func (s *Segment) AppendBatch(b batch.Batch) uint32 {
 	offset := s.appendExtent(extent{data: b.GetBytes(), batch: b})
+	if b.HasDeltas() {
+		s.addReadCost(expectedReadCostFactor * int64(b.GetSize()))
+	}
 	for range b.GetEntries() {
 		s.contents.entriesOffset.CompareAndSwap(noEntries, offset)
 		break
@@ -103,6 +106,9 @@ func (s *Segment) AppendBatch(b batch.Batch) uint32 {
 // AppendValues adds group to a values segment and returns the offset of its first value.
 func (s *Segment) AppendValues(group *ValueGroup) uint32 {
 	s.contents.valueCount.Add(group.count)
+	if group.IsFromWarmSegment {
+		s.addReadCost(expectedReadCostFactor * int64(len(group.body)))
+	}
 	return s.appendExtent(extent{data: group.body, footer: group.footer, buffer: group.buffer})
 }
 
@@ -250,7 +256,7 @@ func (s *Segment) VisitRange(offset, size uint32, visit func(data []byte)) {
 	if s.memory.Load() != nil {
 		return
 	}
-	if mapping := *s.mapping.Load(); s.isWarm() && int(offset+size) <= len(mapping) {
+	if mapping := *s.mapping.Load(); s.IsWarm() && int(offset+size) <= len(mapping) {
 		_ = catchPageFault(func() { visit(mapping[offset:][:size]) }) // The bytes that visit skips cost nothing.
 		runtime.KeepAlive(s)
 		return
@@ -267,7 +273,7 @@ func (s *Segment) readRange(offset, size uint32, buffer *Buffer) ([]byte, error)
 	// Reading a segment once, as a joiner or compaction does, is no reason to cache it.
 	s.addReadCost(singleReadCost + int64(size)/2)
 	mode := vfs.ModeDirect
-	if s.isWarm() {
+	if s.IsWarm() {
 		mode = 0
 	}
 	file, err := s.directory.fs.OpenFile(s.directory.getPath(s.Name), mode)

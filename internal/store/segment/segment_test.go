@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
+	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -64,7 +65,7 @@ func TestSegmentIsWarmedOnlyIfReadOften(t *testing.T) {
 	require.False(t, directory.WarmSegments(time.Second))
 	readValue(first, heavyColdReadRate)
 	require.True(t, directory.WarmSegments(2*time.Second))
-	require.True(t, first.isWarm())
+	require.True(t, first.IsWarm())
 
 	readValue(second, warmThreshold/heavyReadCost)
 	require.True(t, directory.WarmSegments(2*time.Second), "under heavy cold reads, a few are enough")
@@ -100,7 +101,7 @@ func TestFilesThatExceedTheCacheAreCachedByPage(t *testing.T) {
 	s.addReadCost(warmThreshold)
 	require.True(t, directory.WarmSegments(2*time.Second))
 	directory.SetExceedsCache(true)
-	require.False(t, s.isWarm(), "a loaded segment may have been evicted")
+	require.False(t, s.IsWarm(), "a loaded segment may have been evicted")
 }
 
 func TestOpenDirectoryRemovesOnlyUnfinishedFiles(t *testing.T) {
@@ -182,5 +183,34 @@ func TestSegmentThatIsReadOftenBeforeItsFlushStaysCached(t *testing.T) {
 		stored, err := s.ReadFromDevice(0, uint32(len(value)), new(Buffer))
 		require.NoError(t, err)
 		require.Equal(t, value, stored)
+	}
+}
+
+func TestLogOfEditsStaysCached(t *testing.T) {
+	directory, _, err := OpenDirectory(vfs.OS{}, t.TempDir())
+	require.NoError(t, err)
+	for index, hasDeltas := range []bool{false, true} {
+		s, journal := directory.NewSegment(Name{ID: uint32(1 + index), Kind: KindLog}), batchtest.NewJournal()
+		write := batchtest.Write{Key: "key", Value: make([]byte, 256<<10)}
+		for s.GetSize() < warmThreshold/2 {
+			s.AppendBatch(journal.BuildBatch(write))
+			if hasDeltas {
+				write.Base = journal.Records["key"]
+			}
+		}
+		require.NoError(t, s.Flush())
+		require.Equal(t, hasDeltas, s.IsWarm())
+	}
+}
+
+func TestValuesFromAWarmSegmentStayCached(t *testing.T) {
+	directory, _, err := OpenDirectory(vfs.OS{}, t.TempDir())
+	require.NoError(t, err)
+	for index, isFromWarmSegment := range []bool{false, true} {
+		s, group := directory.NewSegment(Name{ID: uint32(1 + index), Kind: KindValues}), ValueGroup{IsFromWarmSegment: isFromWarmSegment}
+		group.AddValue([]byte("key"), 2, make([]byte, warmThreshold/2))
+		s.AppendValues(&group)
+		require.NoError(t, s.Flush())
+		require.Equal(t, isFromWarmSegment, s.IsWarm())
 	}
 }

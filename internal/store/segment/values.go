@@ -33,6 +33,9 @@ var groupBuffers = syncutil.NewFreeList(func() *[GroupBufferSize]byte { return n
 
 // ValueGroup is consecutive values of a values segment. It is encoded without the store's lock.
 type ValueGroup struct {
+	// IsFromWarmSegment keeps values that move in the page cache.
+	IsFromWarmSegment bool
+
 	body, footer []byte
 	count        int64
 	// buffer, if not nil, holds body and footer, and is from groupBuffers.
