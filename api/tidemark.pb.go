@@ -2209,8 +2209,10 @@ type BackupRequest struct {
 	Options *ReadOptions `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
 	// If not 0, a linearizable backup ends as stale, and does not fail, if the node cannot repeat its proof within this time.
 	ProofTimeoutMs uint32 `protobuf:"varint,2,opt,name=proof_timeout_ms,json=proofTimeoutMs,proto3" json:"proof_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for BackupEnd.journal_start. BackupEnd.state then has exactly the rows of the journal.
+	ForJournal    bool `protobuf:"varint,3,opt,name=for_journal,json=forJournal,proto3" json:"for_journal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -2255,6 +2257,13 @@ func (x *BackupRequest) GetProofTimeoutMs() uint32 {
 		return x.ProofTimeoutMs
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetForJournal() bool {
+	if x != nil {
+		return x.ForJournal
+	}
+	return false
 }
 
 // BackupResponse has at most one of snapshot, tail and end.
@@ -2434,7 +2443,8 @@ type BackupEnd struct {
 	UptimeNs      uint64 `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// An upper bound of the times of all changes so far, in Unix nanoseconds, or 0 if none is recorded.
-	MaxChangeTimeNs int64 `protobuf:"varint,6,opt,name=max_change_time_ns,json=maxChangeTimeNs,proto3" json:"max_change_time_ns,omitempty"`
+	MaxChangeTimeNs int64         `protobuf:"varint,6,opt,name=max_change_time_ns,json=maxChangeTimeNs,proto3" json:"max_change_time_ns,omitempty"`
+	JournalStart    *JournalStart `protobuf:"bytes,7,opt,name=journal_start,json=journalStart,proto3" json:"journal_start,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2511,6 +2521,185 @@ func (x *BackupEnd) GetMaxChangeTimeNs() int64 {
 	return 0
 }
 
+func (x *BackupEnd) GetJournalStart() *JournalStart {
+	if x != nil {
+		return x.JournalStart
+	}
+	return nil
+}
+
+// JournalStart relates a backup to the batches that follow it.
+type JournalStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last batch that the backup includes, in the encoding of docs/disk-format.md.
+	Position []byte `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The writer's wall time at that batch in Unix nanoseconds, or the node's if it does not have the former.
+	TimeNs int64 `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// The cursor of the latest purge of the history before the backup began, or 0.
+	PurgeCursor   uint64 `protobuf:"varint,3,opt,name=purge_cursor,json=purgeCursor,proto3" json:"purge_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalStart) Reset() {
+	*x = JournalStart{}
+	mi := &file_api_tidemark_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalStart) ProtoMessage() {}
+
+func (x *JournalStart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalStart.ProtoReflect.Descriptor instead.
+func (*JournalStart) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *JournalStart) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *JournalStart) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *JournalStart) GetPurgeCursor() uint64 {
+	if x != nil {
+		return x.PurgeCursor
+	}
+	return 0
+}
+
+type StreamJournalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the node refuses the call unless it belongs to this cluster.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The stream begins after this position, which is encoded as in JournalStart.
+	Position      []byte `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamJournalRequest) Reset() {
+	*x = StreamJournalRequest{}
+	mi := &file_api_tidemark_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamJournalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamJournalRequest) ProtoMessage() {}
+
+func (x *StreamJournalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamJournalRequest.ProtoReflect.Descriptor instead.
+func (*StreamJournalRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *StreamJournalRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *StreamJournalRequest) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type StreamJournalResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive batches, at least one.
+	Batches [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The cursor of the latest purge of the history that the node has applied, or 0.
+	PurgeCursor   uint64 `protobuf:"varint,2,opt,name=purge_cursor,json=purgeCursor,proto3" json:"purge_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamJournalResponse) Reset() {
+	*x = StreamJournalResponse{}
+	mi := &file_api_tidemark_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamJournalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamJournalResponse) ProtoMessage() {}
+
+func (x *StreamJournalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamJournalResponse.ProtoReflect.Descriptor instead.
+func (*StreamJournalResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *StreamJournalResponse) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *StreamJournalResponse) GetPurgeCursor() uint64 {
+	if x != nil {
+		return x.PurgeCursor
+	}
+	return 0
+}
+
 type GetClusterStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// at_cursor is ignored.
@@ -2521,7 +2710,7 @@ type GetClusterStateRequest struct {
 
 func (x *GetClusterStateRequest) Reset() {
 	*x = GetClusterStateRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2722,7 @@ func (x *GetClusterStateRequest) String() string {
 func (*GetClusterStateRequest) ProtoMessage() {}
 
 func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[29]
+	mi := &file_api_tidemark_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2735,7 @@ func (x *GetClusterStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetClusterStateRequest) GetOptions() *ReadOptions {
@@ -2571,7 +2760,7 @@ type GetClusterStateResponse struct {
 
 func (x *GetClusterStateResponse) Reset() {
 	*x = GetClusterStateResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2772,7 @@ func (x *GetClusterStateResponse) String() string {
 func (*GetClusterStateResponse) ProtoMessage() {}
 
 func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[30]
+	mi := &file_api_tidemark_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2785,7 @@ func (x *GetClusterStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStateResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetClusterStateResponse) GetHeader() *Header {
@@ -2637,7 +2826,7 @@ type ExportRequestIDsRequest struct {
 
 func (x *ExportRequestIDsRequest) Reset() {
 	*x = ExportRequestIDsRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2838,7 @@ func (x *ExportRequestIDsRequest) String() string {
 func (*ExportRequestIDsRequest) ProtoMessage() {}
 
 func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[31]
+	mi := &file_api_tidemark_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2851,7 @@ func (x *ExportRequestIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportRequestIDsRequest) GetOptions() *ReadOptions {
@@ -2684,7 +2873,7 @@ type ExportRequestIDsResponse struct {
 
 func (x *ExportRequestIDsResponse) Reset() {
 	*x = ExportRequestIDsResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2885,7 @@ func (x *ExportRequestIDsResponse) String() string {
 func (*ExportRequestIDsResponse) ProtoMessage() {}
 
 func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[32]
+	mi := &file_api_tidemark_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2898,7 @@ func (x *ExportRequestIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequestIDsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRequestIDsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportRequestIDsResponse) GetChunk() []byte {
@@ -2743,7 +2932,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2944,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[33]
+	mi := &file_api_tidemark_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2957,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2825,7 +3014,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3026,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[34]
+	mi := &file_api_tidemark_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3039,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2886,7 +3075,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3087,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[35]
+	mi := &file_api_tidemark_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3100,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{35}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2946,7 +3135,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3147,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[36]
+	mi := &file_api_tidemark_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3160,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{36}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() []byte {
@@ -3006,7 +3195,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3207,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[37]
+	mi := &file_api_tidemark_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3220,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{37}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransactRequest) GetConditions() []*Condition {
@@ -3076,7 +3265,7 @@ type PrefixState struct {
 
 func (x *PrefixState) Reset() {
 	*x = PrefixState{}
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3277,7 @@ func (x *PrefixState) String() string {
 func (*PrefixState) ProtoMessage() {}
 
 func (x *PrefixState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[38]
+	mi := &file_api_tidemark_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3290,7 @@ func (x *PrefixState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixState.ProtoReflect.Descriptor instead.
 func (*PrefixState) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{38}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PrefixState) GetPrefix() []byte {
@@ -3138,7 +3327,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3339,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[39]
+	mi := &file_api_tidemark_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3352,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{39}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -3204,7 +3393,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3405,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[40]
+	mi := &file_api_tidemark_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3418,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{40}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Operation) GetType() OperationType {
@@ -3293,7 +3482,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3494,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[41]
+	mi := &file_api_tidemark_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3507,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{41}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteResponse) GetOutcome() Outcome {
@@ -3385,7 +3574,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3586,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[42]
+	mi := &file_api_tidemark_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3599,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{42}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
 }
 
 type NodeStatus struct {
@@ -3474,7 +3663,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3675,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[43]
+	mi := &file_api_tidemark_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3688,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{43}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3715,7 +3904,7 @@ type Bottleneck struct {
 
 func (x *Bottleneck) Reset() {
 	*x = Bottleneck{}
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3916,7 @@ func (x *Bottleneck) String() string {
 func (*Bottleneck) ProtoMessage() {}
 
 func (x *Bottleneck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[44]
+	mi := &file_api_tidemark_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3929,7 @@ func (x *Bottleneck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bottleneck.ProtoReflect.Descriptor instead.
 func (*Bottleneck) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{44}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Bottleneck) GetKind() string {
@@ -3788,7 +3977,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3989,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[45]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +4002,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{45}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -3869,7 +4058,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4070,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[46]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4083,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{46}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -3945,7 +4134,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4146,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4159,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Event) GetKey() []byte {
@@ -4030,7 +4219,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4231,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4244,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -4103,7 +4292,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4304,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4317,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -4186,7 +4375,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4387,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4400,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -4240,7 +4429,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4441,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4454,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -4293,7 +4482,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4494,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4507,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -4388,7 +4577,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4589,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4602,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4480,7 +4669,7 @@ type AgentReport struct {
 
 func (x *AgentReport) Reset() {
 	*x = AgentReport{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4681,7 @@ func (x *AgentReport) String() string {
 func (*AgentReport) ProtoMessage() {}
 
 func (x *AgentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4694,7 @@ func (x *AgentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
 func (*AgentReport) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AgentReport) GetRegistration() *AgentRegistration {
@@ -4568,7 +4757,7 @@ type AgentRegistration struct {
 
 func (x *AgentRegistration) Reset() {
 	*x = AgentRegistration{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4769,7 @@ func (x *AgentRegistration) String() string {
 func (*AgentRegistration) ProtoMessage() {}
 
 func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4782,7 @@ func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistration.ProtoReflect.Descriptor instead.
 func (*AgentRegistration) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AgentRegistration) GetName() string {
@@ -4652,7 +4841,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4853,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4866,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AgentStatus) GetSequence() uint64 {
@@ -4750,7 +4939,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4951,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4964,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -4839,7 +5028,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +5040,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +5053,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -4893,7 +5082,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +5094,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +5107,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -4982,7 +5171,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5183,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5196,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -5114,7 +5303,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5315,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5328,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -5193,7 +5382,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5394,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5407,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -5316,7 +5505,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5517,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5530,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -5362,7 +5551,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5563,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5576,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -5430,7 +5619,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5442,7 +5631,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5455,7 +5644,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -5663,10 +5852,12 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ffenced_count\x18\x02 \x01(\x04R\vfencedCount\x12#\n" +
 	"\rexpired_count\x18\x03 \x01(\x04R\fexpiredCount\x12+\n" +
-	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\"m\n" +
+	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCount\"\x8e\x01\n" +
 	"\rBackupRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\x12(\n" +
-	"\x10proof_timeout_ms\x18\x02 \x01(\rR\x0eproofTimeoutMs\"\xcd\x01\n" +
+	"\x10proof_timeout_ms\x18\x02 \x01(\rR\x0eproofTimeoutMs\x12\x1f\n" +
+	"\vfor_journal\x18\x03 \x01(\bR\n" +
+	"forJournal\"\xcd\x01\n" +
 	"\x0eBackupResponse\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x125\n" +
 	"\bsnapshot\x18\x02 \x03(\v2\x19.tidemark.v1.BackupRecordR\bsnapshot\x12-\n" +
@@ -5680,14 +5871,26 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12%\n" +
 	"\x0ecreate_version\x18\x05 \x01(\x04R\rcreateVersion\x12\x1b\n" +
 	"\tput_count\x18\x06 \x01(\x04R\bputCount\x12\x14\n" +
-	"\x05lease\x18\a \x01(\x03R\x05lease\"\xda\x01\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\"\x9a\x02\n" +
 	"\tBackupEnd\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12#\n" +
 	"\rrecord_digest\x18\x02 \x01(\x06R\frecordDigest\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
 	"\tuptime_ns\x18\x04 \x01(\x04R\buptimeNs\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
-	"\x12max_change_time_ns\x18\x06 \x01(\x03R\x0fmaxChangeTimeNs\"L\n" +
+	"\x12max_change_time_ns\x18\x06 \x01(\x03R\x0fmaxChangeTimeNs\x12>\n" +
+	"\rjournal_start\x18\a \x01(\v2\x19.tidemark.v1.JournalStartR\fjournalStart\"f\n" +
+	"\fJournalStart\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\fR\bposition\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12!\n" +
+	"\fpurge_cursor\x18\x03 \x01(\x04R\vpurgeCursor\"Q\n" +
+	"\x14StreamJournalRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\fR\bposition\"T\n" +
+	"\x15StreamJournalResponse\x12\x18\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\x12!\n" +
+	"\fpurge_cursor\x18\x02 \x01(\x04R\vpurgeCursor\"L\n" +
 	"\x16GetClusterStateRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.tidemark.v1.ReadOptionsR\aoptions\"\xa0\x01\n" +
 	"\x17GetClusterStateResponse\x12+\n" +
@@ -5990,7 +6193,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x16AGENT_STATE_REGISTERED\x10\x01\x12\x14\n" +
 	"\x10AGENT_STATE_LOST\x10\x02\x12\x17\n" +
 	"\x13AGENT_STATE_REFUSED\x10\x03\x12\x1c\n" +
-	"\x18AGENT_STATE_DEREGISTERED\x10\x042\xb6\f\n" +
+	"\x18AGENT_STATE_DEREGISTERED\x10\x042\x90\r\n" +
 	"\bTidemark\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
 	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
@@ -6006,7 +6209,8 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\fDeletePrefix\x12 .tidemark.v1.DeletePrefixRequest\x1a\x1a.tidemark.v1.WriteResponse\x12D\n" +
 	"\bTransact\x12\x1c.tidemark.v1.TransactRequest\x1a\x1a.tidemark.v1.WriteResponse\x12J\n" +
 	"\tWaitFleet\x12\x1d.tidemark.v1.WaitFleetRequest\x1a\x1e.tidemark.v1.FleetConfirmation\x12C\n" +
-	"\x06Backup\x12\x1a.tidemark.v1.BackupRequest\x1a\x1b.tidemark.v1.BackupResponse0\x01\x12\\\n" +
+	"\x06Backup\x12\x1a.tidemark.v1.BackupRequest\x1a\x1b.tidemark.v1.BackupResponse0\x01\x12X\n" +
+	"\rStreamJournal\x12!.tidemark.v1.StreamJournalRequest\x1a\".tidemark.v1.StreamJournalResponse0\x01\x12\\\n" +
 	"\x0fGetClusterState\x12#.tidemark.v1.GetClusterStateRequest\x1a$.tidemark.v1.GetClusterStateResponse\x12a\n" +
 	"\x10ExportRequestIDs\x12$.tidemark.v1.ExportRequestIDsRequest\x1a%.tidemark.v1.ExportRequestIDsResponse0\x01\x12C\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12@\n" +
@@ -6029,7 +6233,7 @@ func file_api_tidemark_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemark_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_api_tidemark_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_api_tidemark_proto_goTypes = []any{
 	(OperationType)(0),                // 0: tidemark.v1.OperationType
 	(Outcome)(0),                      // 1: tidemark.v1.Outcome
@@ -6064,45 +6268,48 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*BackupResponse)(nil),            // 30: tidemark.v1.BackupResponse
 	(*BackupRecord)(nil),              // 31: tidemark.v1.BackupRecord
 	(*BackupEnd)(nil),                 // 32: tidemark.v1.BackupEnd
-	(*GetClusterStateRequest)(nil),    // 33: tidemark.v1.GetClusterStateRequest
-	(*GetClusterStateResponse)(nil),   // 34: tidemark.v1.GetClusterStateResponse
-	(*ExportRequestIDsRequest)(nil),   // 35: tidemark.v1.ExportRequestIDsRequest
-	(*ExportRequestIDsResponse)(nil),  // 36: tidemark.v1.ExportRequestIDsResponse
-	(*PutRequest)(nil),                // 37: tidemark.v1.PutRequest
-	(*IncrementRequest)(nil),          // 38: tidemark.v1.IncrementRequest
-	(*DeleteRequest)(nil),             // 39: tidemark.v1.DeleteRequest
-	(*DeletePrefixRequest)(nil),       // 40: tidemark.v1.DeletePrefixRequest
-	(*TransactRequest)(nil),           // 41: tidemark.v1.TransactRequest
-	(*PrefixState)(nil),               // 42: tidemark.v1.PrefixState
-	(*Condition)(nil),                 // 43: tidemark.v1.Condition
-	(*Operation)(nil),                 // 44: tidemark.v1.Operation
-	(*WriteResponse)(nil),             // 45: tidemark.v1.WriteResponse
-	(*GetStatusRequest)(nil),          // 46: tidemark.v1.GetStatusRequest
-	(*NodeStatus)(nil),                // 47: tidemark.v1.NodeStatus
-	(*Bottleneck)(nil),                // 48: tidemark.v1.Bottleneck
-	(*WatchRequest)(nil),              // 49: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 50: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 51: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 52: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 53: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 54: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 55: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 56: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 57: tidemark.v1.SubscribeRequest
-	(*AgentReport)(nil),               // 58: tidemark.v1.AgentReport
-	(*AgentRegistration)(nil),         // 59: tidemark.v1.AgentRegistration
-	(*AgentStatus)(nil),               // 60: tidemark.v1.AgentStatus
-	(*SubscribeStart)(nil),            // 61: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 62: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 63: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 64: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 65: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 66: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 67: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 68: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 69: tidemark.v1.Renewal
-	nil,                               // 70: tidemark.v1.NodeStatus.WriteStagesMsEntry
-	(*timestamppb.Timestamp)(nil),     // 71: google.protobuf.Timestamp
+	(*JournalStart)(nil),              // 33: tidemark.v1.JournalStart
+	(*StreamJournalRequest)(nil),      // 34: tidemark.v1.StreamJournalRequest
+	(*StreamJournalResponse)(nil),     // 35: tidemark.v1.StreamJournalResponse
+	(*GetClusterStateRequest)(nil),    // 36: tidemark.v1.GetClusterStateRequest
+	(*GetClusterStateResponse)(nil),   // 37: tidemark.v1.GetClusterStateResponse
+	(*ExportRequestIDsRequest)(nil),   // 38: tidemark.v1.ExportRequestIDsRequest
+	(*ExportRequestIDsResponse)(nil),  // 39: tidemark.v1.ExportRequestIDsResponse
+	(*PutRequest)(nil),                // 40: tidemark.v1.PutRequest
+	(*IncrementRequest)(nil),          // 41: tidemark.v1.IncrementRequest
+	(*DeleteRequest)(nil),             // 42: tidemark.v1.DeleteRequest
+	(*DeletePrefixRequest)(nil),       // 43: tidemark.v1.DeletePrefixRequest
+	(*TransactRequest)(nil),           // 44: tidemark.v1.TransactRequest
+	(*PrefixState)(nil),               // 45: tidemark.v1.PrefixState
+	(*Condition)(nil),                 // 46: tidemark.v1.Condition
+	(*Operation)(nil),                 // 47: tidemark.v1.Operation
+	(*WriteResponse)(nil),             // 48: tidemark.v1.WriteResponse
+	(*GetStatusRequest)(nil),          // 49: tidemark.v1.GetStatusRequest
+	(*NodeStatus)(nil),                // 50: tidemark.v1.NodeStatus
+	(*Bottleneck)(nil),                // 51: tidemark.v1.Bottleneck
+	(*WatchRequest)(nil),              // 52: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 53: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 54: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 55: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 56: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 57: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 58: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 59: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 60: tidemark.v1.SubscribeRequest
+	(*AgentReport)(nil),               // 61: tidemark.v1.AgentReport
+	(*AgentRegistration)(nil),         // 62: tidemark.v1.AgentRegistration
+	(*AgentStatus)(nil),               // 63: tidemark.v1.AgentStatus
+	(*SubscribeStart)(nil),            // 64: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 65: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 66: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 67: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 68: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 69: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 70: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 71: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 72: tidemark.v1.Renewal
+	nil,                               // 73: tidemark.v1.NodeStatus.WriteStagesMsEntry
+	(*timestamppb.Timestamp)(nil),     // 74: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6114,13 +6321,13 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	6,  // 6: tidemark.v1.ListRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 7: tidemark.v1.ListResponse.header:type_name -> tidemark.v1.Header
 	5,  // 8: tidemark.v1.ListResponse.records:type_name -> tidemark.v1.Record
-	71, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	71, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	74, // 9: tidemark.v1.ListHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	74, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	51, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	54, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	4,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
-	41, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
+	44, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	6,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 17: tidemark.v1.ListRevertChangesResponse.header:type_name -> tidemark.v1.Header
 	19, // 18: tidemark.v1.ListRevertChangesResponse.changes:type_name -> tidemark.v1.RevertChange
@@ -6136,95 +6343,98 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	31, // 28: tidemark.v1.BackupResponse.snapshot:type_name -> tidemark.v1.BackupRecord
 	31, // 29: tidemark.v1.BackupResponse.tail:type_name -> tidemark.v1.BackupRecord
 	32, // 30: tidemark.v1.BackupResponse.end:type_name -> tidemark.v1.BackupEnd
-	6,  // 31: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
-	4,  // 32: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
-	6,  // 33: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
-	23, // 34: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
-	23, // 35: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
-	23, // 36: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
-	23, // 37: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
-	43, // 38: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
-	44, // 39: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
-	23, // 40: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
-	42, // 41: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
-	0,  // 42: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
-	1,  // 43: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
-	2,  // 44: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
-	26, // 45: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	48, // 46: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
-	70, // 47: tidemark.v1.NodeStatus.write_stages_ms:type_name -> tidemark.v1.NodeStatus.WriteStagesMsEntry
-	4,  // 48: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	51, // 49: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
-	71, // 50: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 51: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
-	4,  // 52: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	54, // 53: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
-	41, // 54: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
-	4,  // 55: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
-	45, // 56: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	61, // 57: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	62, // 58: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	63, // 59: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	58, // 60: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
-	59, // 61: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
-	62, // 62: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
-	3,  // 63: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
-	62, // 64: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	65, // 65: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	66, // 66: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	63, // 67: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	67, // 68: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	62, // 69: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	69, // 70: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	60, // 71: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
-	68, // 72: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
-	7,  // 73: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
-	9,  // 74: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	11, // 75: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
-	13, // 76: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
-	15, // 77: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
-	17, // 78: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
-	20, // 79: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
-	37, // 80: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
-	38, // 81: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
-	39, // 82: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
-	40, // 83: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
-	41, // 84: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
-	25, // 85: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
-	29, // 86: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
-	33, // 87: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
-	35, // 88: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
-	46, // 89: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	49, // 90: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	57, // 91: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	52, // 92: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	55, // 93: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
-	8,  // 94: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
-	10, // 95: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	12, // 96: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
-	14, // 97: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
-	16, // 98: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
-	18, // 99: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
-	21, // 100: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
-	45, // 101: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
-	45, // 102: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
-	45, // 103: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
-	45, // 104: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
-	45, // 105: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
-	26, // 106: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
-	30, // 107: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
-	34, // 108: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
-	36, // 109: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
-	47, // 110: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	50, // 111: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	64, // 112: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	53, // 113: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	56, // 114: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
-	94, // [94:115] is the sub-list for method output_type
-	73, // [73:94] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	33, // 31: tidemark.v1.BackupEnd.journal_start:type_name -> tidemark.v1.JournalStart
+	6,  // 32: tidemark.v1.GetClusterStateRequest.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 33: tidemark.v1.GetClusterStateResponse.header:type_name -> tidemark.v1.Header
+	6,  // 34: tidemark.v1.ExportRequestIDsRequest.options:type_name -> tidemark.v1.ReadOptions
+	23, // 35: tidemark.v1.PutRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 36: tidemark.v1.IncrementRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 37: tidemark.v1.DeleteRequest.options:type_name -> tidemark.v1.WriteOptions
+	23, // 38: tidemark.v1.DeletePrefixRequest.options:type_name -> tidemark.v1.WriteOptions
+	46, // 39: tidemark.v1.TransactRequest.conditions:type_name -> tidemark.v1.Condition
+	47, // 40: tidemark.v1.TransactRequest.operations:type_name -> tidemark.v1.Operation
+	23, // 41: tidemark.v1.TransactRequest.options:type_name -> tidemark.v1.WriteOptions
+	45, // 42: tidemark.v1.Condition.unchanged:type_name -> tidemark.v1.PrefixState
+	0,  // 43: tidemark.v1.Operation.type:type_name -> tidemark.v1.OperationType
+	1,  // 44: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
+	2,  // 45: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
+	26, // 46: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
+	51, // 47: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
+	73, // 48: tidemark.v1.NodeStatus.write_stages_ms:type_name -> tidemark.v1.NodeStatus.WriteStagesMsEntry
+	4,  // 49: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
+	54, // 50: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	74, // 51: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 52: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
+	4,  // 53: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
+	57, // 54: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	44, // 55: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
+	4,  // 56: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
+	48, // 57: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
+	64, // 58: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	65, // 59: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	66, // 60: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	61, // 61: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
+	62, // 62: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
+	65, // 63: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
+	3,  // 64: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
+	65, // 65: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	68, // 66: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	69, // 67: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	66, // 68: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	70, // 69: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	65, // 70: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	72, // 71: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	63, // 72: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
+	71, // 73: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	7,  // 74: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
+	9,  // 75: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	11, // 76: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
+	13, // 77: tidemark.v1.Tidemark.ListHistory:input_type -> tidemark.v1.ListHistoryRequest
+	15, // 78: tidemark.v1.Tidemark.PlanRevert:input_type -> tidemark.v1.PlanRevertRequest
+	17, // 79: tidemark.v1.Tidemark.ListRevertChanges:input_type -> tidemark.v1.ListRevertChangesRequest
+	20, // 80: tidemark.v1.Tidemark.ListSchemas:input_type -> tidemark.v1.ListSchemasRequest
+	40, // 81: tidemark.v1.Tidemark.Put:input_type -> tidemark.v1.PutRequest
+	41, // 82: tidemark.v1.Tidemark.Increment:input_type -> tidemark.v1.IncrementRequest
+	42, // 83: tidemark.v1.Tidemark.Delete:input_type -> tidemark.v1.DeleteRequest
+	43, // 84: tidemark.v1.Tidemark.DeletePrefix:input_type -> tidemark.v1.DeletePrefixRequest
+	44, // 85: tidemark.v1.Tidemark.Transact:input_type -> tidemark.v1.TransactRequest
+	25, // 86: tidemark.v1.Tidemark.WaitFleet:input_type -> tidemark.v1.WaitFleetRequest
+	29, // 87: tidemark.v1.Tidemark.Backup:input_type -> tidemark.v1.BackupRequest
+	34, // 88: tidemark.v1.Tidemark.StreamJournal:input_type -> tidemark.v1.StreamJournalRequest
+	36, // 89: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
+	38, // 90: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
+	49, // 91: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	52, // 92: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	60, // 93: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	55, // 94: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	58, // 95: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	8,  // 96: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
+	10, // 97: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	12, // 98: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
+	14, // 99: tidemark.v1.Tidemark.ListHistory:output_type -> tidemark.v1.ListHistoryResponse
+	16, // 100: tidemark.v1.Tidemark.PlanRevert:output_type -> tidemark.v1.PlanRevertResponse
+	18, // 101: tidemark.v1.Tidemark.ListRevertChanges:output_type -> tidemark.v1.ListRevertChangesResponse
+	21, // 102: tidemark.v1.Tidemark.ListSchemas:output_type -> tidemark.v1.ListSchemasResponse
+	48, // 103: tidemark.v1.Tidemark.Put:output_type -> tidemark.v1.WriteResponse
+	48, // 104: tidemark.v1.Tidemark.Increment:output_type -> tidemark.v1.WriteResponse
+	48, // 105: tidemark.v1.Tidemark.Delete:output_type -> tidemark.v1.WriteResponse
+	48, // 106: tidemark.v1.Tidemark.DeletePrefix:output_type -> tidemark.v1.WriteResponse
+	48, // 107: tidemark.v1.Tidemark.Transact:output_type -> tidemark.v1.WriteResponse
+	26, // 108: tidemark.v1.Tidemark.WaitFleet:output_type -> tidemark.v1.FleetConfirmation
+	30, // 109: tidemark.v1.Tidemark.Backup:output_type -> tidemark.v1.BackupResponse
+	35, // 110: tidemark.v1.Tidemark.StreamJournal:output_type -> tidemark.v1.StreamJournalResponse
+	37, // 111: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
+	39, // 112: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
+	50, // 113: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
+	53, // 114: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	67, // 115: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	56, // 116: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	59, // 117: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	96, // [96:118] is the sub-list for method output_type
+	74, // [74:96] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemark_proto_init() }
@@ -6234,23 +6444,23 @@ func file_api_tidemark_proto_init() {
 	}
 	file_api_tidemark_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[35].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[54].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemark_proto_rawDesc), len(file_api_tidemark_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   67,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Tidemark_Transact_FullMethodName          = "/tidemark.v1.Tidemark/Transact"
 	Tidemark_WaitFleet_FullMethodName         = "/tidemark.v1.Tidemark/WaitFleet"
 	Tidemark_Backup_FullMethodName            = "/tidemark.v1.Tidemark/Backup"
+	Tidemark_StreamJournal_FullMethodName     = "/tidemark.v1.Tidemark/StreamJournal"
 	Tidemark_GetClusterState_FullMethodName   = "/tidemark.v1.Tidemark/GetClusterState"
 	Tidemark_ExportRequestIDs_FullMethodName  = "/tidemark.v1.Tidemark/ExportRequestIDs"
 	Tidemark_GetStatus_FullMethodName         = "/tidemark.v1.Tidemark/GetStatus"
@@ -101,6 +102,10 @@ type TidemarkClient interface {
 	// Backup streams a snapshot of all records, a tail with the changes since its start, and the cluster
 	// state. The caller must be allowed to read every key. docs/disk-format.md describes the content.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
+	// StreamJournal streams the saved batches after the position of a backup, for a continuous backup. It fails with
+	// OUT_OF_RANGE if the node has trimmed the next batch, and with INVALID_ARGUMENT if the position is not in its
+	// journal. The caller must be allowed to read every key.
+	StreamJournal(ctx context.Context, in *StreamJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamJournalResponse], error)
 	// GetClusterState is the part of a backup by the previous release that holds no records. From format version 4
 	// on, it fails with FAILED_PRECONDITION. The caller must be allowed to read every key.
 	GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error)
@@ -278,6 +283,25 @@ func (c *tidemarkClient) Backup(ctx context.Context, in *BackupRequest, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tidemark_BackupClient = grpc.ServerStreamingClient[BackupResponse]
 
+func (c *tidemarkClient) StreamJournal(ctx context.Context, in *StreamJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamJournalResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[1], Tidemark_StreamJournal_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StreamJournalRequest, StreamJournalResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_StreamJournalClient = grpc.ServerStreamingClient[StreamJournalResponse]
+
 func (c *tidemarkClient) GetClusterState(ctx context.Context, in *GetClusterStateRequest, opts ...grpc.CallOption) (*GetClusterStateResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetClusterStateResponse)
@@ -290,7 +314,7 @@ func (c *tidemarkClient) GetClusterState(ctx context.Context, in *GetClusterStat
 
 func (c *tidemarkClient) ExportRequestIDs(ctx context.Context, in *ExportRequestIDsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportRequestIDsResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[1], Tidemark_ExportRequestIDs_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[2], Tidemark_ExportRequestIDs_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +343,7 @@ func (c *tidemarkClient) GetStatus(ctx context.Context, in *GetStatusRequest, op
 
 func (c *tidemarkClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[2], Tidemark_Watch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_Watch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -338,7 +362,7 @@ type Tidemark_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
 func (c *tidemarkClient) Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[3], Tidemark_Subscribe_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[4], Tidemark_Subscribe_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -351,7 +375,7 @@ type Tidemark_SubscribeClient = grpc.BidiStreamingClient[SubscribeRequest, Subsc
 
 func (c *tidemarkClient) StreamGets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[GetBatch, GetResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[4], Tidemark_StreamGets_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[5], Tidemark_StreamGets_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -364,7 +388,7 @@ type Tidemark_StreamGetsClient = grpc.BidiStreamingClient[GetBatch, GetResultBat
 
 func (c *tidemarkClient) StreamWrites(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteBatch, WriteResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[5], Tidemark_StreamWrites_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tidemark_ServiceDesc.Streams[6], Tidemark_StreamWrites_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -432,6 +456,10 @@ type TidemarkServer interface {
 	// Backup streams a snapshot of all records, a tail with the changes since its start, and the cluster
 	// state. The caller must be allowed to read every key. docs/disk-format.md describes the content.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
+	// StreamJournal streams the saved batches after the position of a backup, for a continuous backup. It fails with
+	// OUT_OF_RANGE if the node has trimmed the next batch, and with INVALID_ARGUMENT if the position is not in its
+	// journal. The caller must be allowed to read every key.
+	StreamJournal(*StreamJournalRequest, grpc.ServerStreamingServer[StreamJournalResponse]) error
 	// GetClusterState is the part of a backup by the previous release that holds no records. From format version 4
 	// on, it fails with FAILED_PRECONDITION. The caller must be allowed to read every key.
 	GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error)
@@ -501,6 +529,9 @@ func (UnimplementedTidemarkServer) WaitFleet(context.Context, *WaitFleetRequest)
 }
 func (UnimplementedTidemarkServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedTidemarkServer) StreamJournal(*StreamJournalRequest, grpc.ServerStreamingServer[StreamJournalResponse]) error {
+	return status.Error(codes.Unimplemented, "method StreamJournal not implemented")
 }
 func (UnimplementedTidemarkServer) GetClusterState(context.Context, *GetClusterStateRequest) (*GetClusterStateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterState not implemented")
@@ -789,6 +820,17 @@ func _Tidemark_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tidemark_BackupServer = grpc.ServerStreamingServer[BackupResponse]
 
+func _Tidemark_StreamJournal_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(StreamJournalRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TidemarkServer).StreamJournal(m, &grpc.GenericServerStream[StreamJournalRequest, StreamJournalResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tidemark_StreamJournalServer = grpc.ServerStreamingServer[StreamJournalResponse]
+
 func _Tidemark_GetClusterState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetClusterStateRequest)
 	if err := dec(in); err != nil {
@@ -940,6 +982,11 @@ var Tidemark_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Backup",
 			Handler:       _Tidemark_Backup_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StreamJournal",
+			Handler:       _Tidemark_StreamJournal_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -119,6 +119,7 @@ func buildRequests(s requestShape) map[string]proto.Message {
 		api.Tidemark_Transact_FullMethodName:          newTransactRequest(s),
 		api.Tidemark_WaitFleet_FullMethodName:         &api.WaitFleetRequest{Cursor: 1},
 		api.Tidemark_Backup_FullMethodName:            nil,
+		api.Tidemark_StreamJournal_FullMethodName:     nil,
 		api.Tidemark_GetClusterState_FullMethodName:   nil,
 		api.Tidemark_ExportRequestIDs_FullMethodName:  nil,
 		api.Tidemark_GetStatus_FullMethodName:         nil,

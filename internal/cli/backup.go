@@ -27,19 +27,33 @@ func addAllowStaleFlag(command *cobra.Command) *bool {
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Copy the state at one cursor to a file, while the cluster runs",
-		Long: `Copy every record, with its version, at one cursor to FILE. The backup includes every write that was saved
+		Use:   "backup URL [--follow]",
+		Short: "Back up a running cluster to a file, a directory or S3, once or continuously",
+		Long: `Copy every record, with its version, at one cursor to URL. The backup includes every write that was saved
 before the command began. If no endpoint can prove that, --allow-stale takes the greatest cursor and reports it as stale.
-FILE is replaced only once the backup is durable, and has been read back and checked against the cluster's digest.
+A file is replaced only once the backup is durable, and has been read back and checked against the cluster's digest.
 
-If FILE is -, the backup goes to standard output and the summary to standard error.`,
-		Example: "  tidemark backup - | age --recipient KEY > backup.age",
+If URL is -, the backup goes to standard output and the summary to standard error.
+
+If URL is a directory, ends in a slash or is s3://BUCKET/PREFIX, a snapshot is added to it. With --follow the command also
+stores every later change, so that restore can select any cursor or time. S3 needs AWS_ACCESS_KEY_ID and
+AWS_SECRET_ACCESS_KEY, and reads AWS_REGION and AWS_ENDPOINT_URL.`,
+		Example: "  tidemark backup s3://backups/tidemark --follow\n  tidemark backup - | age --recipient KEY > backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags, allowsStale := addClientFlags(command), addAllowStaleFlag(command)
 	flags.addClusterFlag(command)
+	follow := addFollowFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := follow.validateValues(command, arguments[0]); err != nil {
+			return err
+		}
+		if follow.isEnabled || isObjectStoreURL(arguments[0]) {
+			if *allowsStale {
+				return newUsageError("--allow-stale needs a file or -, because a directory or a bucket takes only current backups")
+			}
+			return runObjectStoreBackup(command, arguments[0], flags, follow)
+		}
 		saveBackup := func(write func(io.Writer) error) error { return replaceFile(arguments[0], write, backup.Verify) }
 		summaryOutput := command.OutOrStdout()
 		if arguments[0] == "-" {
@@ -55,14 +69,9 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		progress := newProgressLine(command.ErrOrStderr(), "copying", 0)
 		omitsProof := false
 		copyFromEndpoint := func(pool *transport.Pool, connection *grpc.ClientConn, isClusterAmbiguous bool) error {
-			source := backup.Source{
-				Node: api.NewTidemarkClient(connection), ClusterID: flags.clusterID, OmitsProof: omitsProof, IgnoresStalenessBound: *allowsStale,
-				AcceptsLostProof: *allowsStale && arguments[0] == "-", // A stream cannot start again with OmitsProof.
-				Timeout:          flags.timeout, Progress: progress.showCount,
-				CallVoter: func(address string, call func(api.TidemarkClient) error) error {
-					return pool.UseConnection(address, func(voter *grpc.ClientConn) error { return call(api.NewTidemarkClient(voter)) })
-				},
-			}
+			source := flags.newBackupSource(pool, connection)
+			source.OmitsProof, source.IgnoresStalenessBound, source.Progress = omitsProof, *allowsStale, progress.showCount
+			source.AcceptsLostProof = *allowsStale && arguments[0] == "-" // A stream cannot start again with OmitsProof.
 			writeBackup := func(output io.Writer) (err error) {
 				summary, err = source.Write(command.Context(), output)
 				if err == nil && isClusterAmbiguous && arguments[0] != "-" {
@@ -87,6 +96,15 @@ If FILE is -, the backup goes to standard output and the summary to standard err
 		return printFields(summaryOutput, flags.isJSON(), listBackupFields(summary))
 	}
 	return command
+}
+
+func (f *clientFlags) newBackupSource(pool *transport.Pool, connection *grpc.ClientConn) backup.Source {
+	return backup.Source{
+		Node: api.NewTidemarkClient(connection), ClusterID: f.clusterID, Timeout: f.timeout, Progress: func(int) {},
+		CallVoter: func(address string, call func(api.TidemarkClient) error) error {
+			return pool.UseConnection(address, func(voter *grpc.ClientConn) error { return call(api.NewTidemarkClient(voter)) })
+		},
+	}
 }
 
 // rankFunc gives a greater rank to the better source of a backup.

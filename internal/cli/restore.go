@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/model/lineage"
 	"github.com/dosmark/tidemark/internal/node/voternode"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/store"
@@ -22,80 +25,107 @@ import (
 // startCursorDelay is twice the permitted error of a clock. A restore that begins after this one has ended therefore chooses a greater cursor.
 var startCursorDelay = 10 * time.Second
 
+// restoration is the flags and the state of the command restore.
+type restoration struct {
+	source                                      *restoreSource
+	requestedCursor                             uint64
+	reviewerPath                                string
+	isDrill, forgetsRequestIDs, omitsLeasedKeys bool
+
+	reviewer identity.Client
+	// loadContent sets the fields below.
+	opened      *backup.Backup
+	startCursor uint64
+	delayEnded  <-chan time.Time
+}
+
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore BACKUP --config FILE",
+		Use:   "restore URL --config FILE [--to-cursor N | --to-time T]",
 		Short: "Format a voter of a new cluster that starts from a backup",
-		Long: `Format a voter of a new cluster that starts with the records of BACKUP. Run it instead of init, with the
-same BACKUP and reviewer on every voter. The cluster gets a new identity, so old replicas, clients and cursors are refused.
-It replaces the cluster of BACKUP, whose replicas refuse reads once they find it. Pass --drill if it must replace nothing.
+		Long: `Format a voter of a new cluster that starts with the records of the backup at URL. Run it instead of init, with the
+same URL, target and reviewer on every voter. The cluster gets a new identity, so old replicas, clients and cursors are refused.
+It replaces the cluster of the backup, whose replicas refuse reads once they find it. Pass --drill if it must replace nothing.
 The command takes at least 10 s, so that a later restore starts at a greater cursor.
 
-BACKUP lacks later withdrawals and revocations. With TLS, the cluster therefore admits
+URL is a file, a directory or s3://BUCKET/PREFIX. The last two give the newest state, or that at --to-cursor or
+--to-time, and the history up to it.
+
+The backup lacks later withdrawals and revocations. With TLS, the cluster therefore admits
 only the reviewer, until that administrator runs "tidemark admin permissions approve".`,
 		Args: cobra.ExactArgs(1),
 	}
-	configPath := addConfigFlag(command)
-	startCursor := command.Flags().Uint64("start-cursor", 0, "only if the clock is behind the backup: a `cursor` above every one that the old cluster assigned (default: the microseconds since 1970)")
-	isDrill := command.Flags().Bool("drill", false, "start an unrelated cluster, which the replicas of the backup's cluster ignore; pass it on every voter or on none")
-	reviewerPath := command.Flags().String("reviewer", os.Getenv("TIDEMARK_TLS_CERT"), "with TLS, the certificate `file` of the administrator who will review access ($TIDEMARK_TLS_CERT)")
-	forgetsRequestIDs := command.Flags().Bool("forget-request-ids", false, "attest that no client will repeat a request ID from before the restore")
-	omitsLeasedKeys := command.Flags().Bool("omit-leased-keys", false, "accept a backup that the CLI of 0.1.0 took of a later cluster, without its keys that have a TTL or a lease")
+	configPath, r, flags := addConfigFlag(command), &restoration{source: addRestoreSourceFlags(command)}, command.Flags()
+	flags.Uint64Var(&r.requestedCursor, "start-cursor", 0, "only if the clock is behind the backup: a `cursor` above every one that the old cluster assigned (default: the microseconds since 1970)")
+	flags.BoolVar(&r.isDrill, "drill", false, "start an unrelated cluster, which the replicas of the backup's cluster ignore; pass it on every voter or on none")
+	flags.StringVar(&r.reviewerPath, "reviewer", os.Getenv("TIDEMARK_TLS_CERT"), "with TLS, the certificate `file` of the administrator who will review access ($TIDEMARK_TLS_CERT)")
+	flags.BoolVar(&r.forgetsRequestIDs, "forget-request-ids", false, "attest that no client will repeat a request ID from before the restore")
+	flags.BoolVar(&r.omitsLeasedKeys, "omit-leased-keys", false, "accept a backup that the CLI of 0.1.0 took of a later cluster, without its keys that have a TTL or a lease")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if arguments[0] == "-" {
-			return newUsageError("BACKUP is read twice, so it must be a file and not standard input")
+		if err := r.source.parseArguments(command, arguments[0]); err != nil {
+			return err
 		}
 		settings, err := config.LoadVoter(*configPath)
 		if err != nil {
 			return err
 		}
 		settings.Insecure = true // Restoring opens no listener.
-		reviewer, err := loadReviewer(settings, *reviewerPath)
+		r.reviewer, err = loadReviewer(settings, r.reviewerPath)
 		if err != nil {
 			return err
 		}
-		file, err := os.Open(arguments[0])
-		if err != nil {
+		err = voternode.RestoreVoter(settings, func() (store.Content, error) { return r.loadContent(command, settings) })
+		if err := errors.Join(err, r.source.closeBackup()); err != nil {
 			return err
 		}
-		defer file.Close()
-		source, err := backup.Open(file)
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
-		}
-		if source.OrphanedKeyCount > 0 && !*omitsLeasedKeys {
-			return fmt.Errorf("%s was taken by the CLI of 0.1.0, so it lacks grants, revocations, settings, and the remaining time of %s with a TTL or a lease: "+
-				"use another backup, or pass --omit-leased-keys", arguments[0], formatRecordCount(source.OrphanedKeyCount))
-		}
-		cursor, err := source.ChooseStartCursor(*startCursor, time.Now())
-		if err != nil {
-			return err
-		}
-		delayEnded := time.After(startCursorDelay)
-		cluster, err := source.NewRestoredCluster(reviewer, *isDrill)
-		if err != nil {
-			return err
-		}
-		if *forgetsRequestIDs {
-			source.RetainedRequests = nil
-		} else if !source.HasRequestIDs {
-			fmt.Fprintln(command.ErrOrStderr(), "the backup has no request IDs, so for 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
-		} else if expiry := max(source.RetainedRequests.IncompleteUntil, requests.GetUnretainedExpiry(source.Cluster.State)); expiry > source.Cluster.Uptime {
-			source.RetainedRequests.IncompleteUntil = expiry
-			fmt.Fprintln(command.ErrOrStderr(), "the backup lacks the request IDs from before an upgrade or an earlier restore, "+
-				"so for up to 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
-		}
-		content := store.Content{Cursor: cursor, Cluster: cluster, Records: source.ReadRecords, RetainedRequests: source.RetainedRequests}
-		if err := voternode.RestoreVoter(settings, content); err != nil {
-			return err
-		}
-		<-delayEnded
+		<-r.delayEnded
 		_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s from cursor %d of cluster %s into %s; "+
-			"this voter proposes start cursor %d, and the new cluster takes the voters' median\n%s",
-			formatRecordCount(source.RecordCount), source.Header.GetCursor(), source.Header.GetClusterId(), settings.DataDirectory, cursor, describeNextSteps(source, reviewer))
+			"this voter proposes start cursor %d, and the new cluster takes the voters' median\n%s%s",
+			formatRecordCount(r.opened.RecordCount), r.opened.Header.GetCursor(), r.opened.Header.GetClusterId(), settings.DataDirectory, r.startCursor,
+			r.source.historySummary, describeNextSteps(r.opened, r.reviewer))
 		return err
 	}
 	return command
+}
+
+func (r *restoration) loadContent(command *cobra.Command, settings *config.Voter) (_ store.Content, err error) {
+	r.opened, err = r.source.openBackup(command.Context(), settings)
+	if err != nil {
+		return store.Content{}, err
+	}
+	if r.opened.OrphanedKeyCount > 0 && !r.omitsLeasedKeys {
+		return store.Content{}, fmt.Errorf("%s was taken by the CLI of 0.1.0, so it lacks grants, revocations, settings, and the remaining time of %s with a TTL or a lease: "+
+			"use another backup, or pass --omit-leased-keys", r.source.url, formatRecordCount(r.opened.OrphanedKeyCount))
+	}
+	r.startCursor, err = r.opened.ChooseStartCursor(r.requestedCursor, time.Now())
+	if err != nil {
+		return store.Content{}, err
+	}
+	r.delayEnded = time.After(startCursorDelay)
+	cluster, err := r.opened.NewRestoredCluster(r.reviewer, r.isDrill)
+	if err != nil {
+		return store.Content{}, err
+	}
+	if r.source.objects != nil {
+		cluster.State = cluster.State.ApplyChanges(lineage.Gap{SourceCursor: r.opened.Header.GetCursor()}.EncodeRow())
+	}
+	return store.Content{Cursor: r.startCursor, Cluster: cluster, Records: r.opened.ReadRecords, RetainedRequests: r.selectRequestIDs(command.ErrOrStderr())}, nil
+}
+
+// selectRequestIDs tells warnings of any IDs that the backup lacks.
+func (r *restoration) selectRequestIDs(warnings io.Writer) *requests.Retained {
+	retained, cluster := r.opened.RetainedRequests, r.opened.Cluster
+	switch expiry := max(retained.IncompleteUntil, requests.GetUnretainedExpiry(cluster.State)); {
+	case r.forgetsRequestIDs:
+		return nil
+	case !r.opened.HasRequestIDs:
+		fmt.Fprintln(warnings, "the backup has no request IDs, so for 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
+	case expiry > cluster.Uptime:
+		retained.IncompleteUntil = expiry
+		fmt.Fprintln(warnings, "the backup lacks the request IDs from before an upgrade or an earlier restore, "+
+			"so for up to 24 hours a write with its own ID needs a retry_after_cursor, unless you restore with --forget-request-ids")
+	}
+	return retained
 }
 
 // loadReviewer returns the zero identity without TLS, where there is no access to review.

@@ -28,7 +28,9 @@ func TestOneFastClockDoesNotAdvanceARestoredCluster(t *testing.T) {
 	for index, cursor := range []uint64{fastCursor, 1000, 2000} {
 		source, err := backup.Open(bytes.NewReader(data))
 		require.NoError(t, err)
-		require.NoError(t, voternode.RestoreVoter(cluster.Voters[index], store.Content{Cursor: cursor, Cluster: source.Cluster, Records: source.ReadRecords}))
+		require.NoError(t, voternode.RestoreVoter(cluster.Voters[index], func() (store.Content, error) {
+			return store.Content{Cursor: cursor, Cluster: source.Cluster, Records: source.ReadRecords}, nil
+		}))
 	}
 	require.NoError(t, cluster.Start())
 	require.Less(t, newTestShell(t, cluster).runWrite("put b 1"), uint64(fastCursor))

@@ -16,8 +16,8 @@ import (
 	"github.com/dosmark/tidemark/internal/store/archive"
 )
 
-// archiveDirectoryName is the subdirectory of a voter's data directory that holds its archive.
-const archiveDirectoryName = "history"
+// ArchiveDirectoryName is the subdirectory of a voter's data directory that holds its archive.
+const ArchiveDirectoryName = "history"
 
 // OpenVoter is the part of voternode.OpenVoter that holds no unsaved data.
 func OpenVoter(settings *config.Voter, environment Environment, openRole func(VoterParts) (VoterRole, error)) (*Node, error) {
@@ -51,16 +51,22 @@ func OpenVoter(settings *config.Voter, environment Environment, openRole func(Vo
 	return n, nil
 }
 
-func (n *Node) openArchive(settings config.History) (err error) {
-	directory := filepath.Join(n.settings.DataDirectory, archiveDirectoryName)
+// NewArchiveOptions returns the options of the archive in a voter's dataDirectory, without a store and a logger.
+func NewArchiveOptions(dataDirectory string, settings config.History) archive.Options {
+	directory := filepath.Join(dataDirectory, ArchiveDirectoryName)
 	options := archive.Options{
-		Store: n.store, Directory: directory, Logger: n.logger, MaxAge: settings.Duration.Duration, MaxBytes: settings.Bytes,
-		MinFreeBytes: settings.MinFreeBytes,
-		GetSpace:     func() (vfs.Space, error) { return vfs.GetSpace(directory) },
+		Directory: directory, MaxAge: settings.Duration.Duration, MaxBytes: settings.Bytes, MinFreeBytes: settings.MinFreeBytes,
+		GetSpace: func() (vfs.Space, error) { return vfs.GetSpace(directory) },
 	}
 	if settings.Disabled {
 		options.MaxBytes = -1
 	}
+	return options
+}
+
+func (n *Node) openArchive(settings config.History) (err error) {
+	options := NewArchiveOptions(n.settings.DataDirectory, settings)
+	options.Store, options.Logger = n.store, n.logger
 	n.archive, err = archive.Open(options)
 	n.history.Local = history.NewServer(n.store.Reader, n.archive)
 	return err

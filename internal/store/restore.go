@@ -26,6 +26,14 @@ type Content struct {
 	CompressesValues bool
 	// RetainedRequests may be nil.
 	RetainedRequests *requests.Retained
+	// Origin, if not nil, is where the content belongs in a journal. The store then accepts the batches that follow it.
+	Origin *Origin
+}
+
+// Origin is a position in the journal of a cluster.
+type Origin struct {
+	ClusterID batch.ClusterID
+	Position  batch.Position
 }
 
 func (c Content) encodeValue(value []byte) []byte {
@@ -38,8 +46,8 @@ func (c Content) encodeValue(value []byte) []byte {
 	return value
 }
 
-// Restore creates a store that holds content at index 0. The store has no cluster ID, so the
-// cluster that starts from it gets a new one. After an error or a crash the store is still empty.
+// Restore creates a store that holds content. Without content.Origin it is at index 0 and has no cluster ID, so
+// the cluster that starts from it gets a new one. After an error or a crash the store is still empty.
 func Restore(options Options, content Content) error {
 	s, err := Open(options)
 	if err != nil {
@@ -87,6 +95,12 @@ func (s *Store) restoreContent(content Content) error {
 		if err := s.buffers.flushSegments(s.buffers.sealed); err != nil {
 			return err
 		}
+	}
+	if origin := content.Origin; origin != nil {
+		if snapshot.Position.Digest != origin.Position.Digest {
+			return fmt.Errorf("%w: the content has digest %016x, expected %016x", ErrDigestMismatch, snapshot.Position.Digest, origin.Position.Digest)
+		}
+		snapshot.ClusterID, snapshot.Position = origin.ClusterID, origin.Position
 	}
 	loader.AppendRun(keys.FinishRun())
 	snapshot.Index = loader.BuildIndex()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/access"
@@ -52,7 +53,13 @@ func (b *Backup) NewRestoredCluster(reviewer identity.Client, isDrill bool) (bat
 		return batch.Cluster{}, fmt.Errorf("the reviewer's certificate, that of %v, is revoked in the backup", reviewer)
 	}
 	cluster.FormatVersion = batch.LatestFormatVersion
-	cluster.State = cluster.State.ApplyChanges(access.NewReview(reviewer), peerpb.NewPlaceholderRow(peerpb.RestorePlaceholderName))
+	cluster.State = removeMembers(cluster.State).ApplyChanges(access.NewReview(reviewer), peerpb.NewPlaceholderRow(peerpb.RestorePlaceholderName))
 	cluster.State = lineage.ApplyRestore(b.Header.GetClusterId(), cluster.State, isDrill)
 	return cluster, nil
+}
+
+// removeMembers is for a state that comes from the journal. A restored cluster has other nodes.
+func removeMembers(state *clusterstate.State) *clusterstate.State {
+	rows := slices.DeleteFunc(slices.Collect(state.ListChanges()), func(row clusterstate.Change) bool { return row.Table.HoldsMembers() })
+	return new(clusterstate.State).ApplyChanges(rows...)
 }

@@ -32,6 +32,8 @@ type Summary struct {
 	RecordCount int
 	// HasRequestIDs is false if the backup's format version is too old for them, or no voter supplied them.
 	HasRequestIDs bool
+	// JournalStart is nil unless Source.IsForJournal has asked for it.
+	JournalStart *api.JournalStart
 }
 
 // Source is the node that a backup is read from.
@@ -49,6 +51,8 @@ type Source struct {
 	AcceptsLostProof bool
 	// IgnoresStalenessBound sets the read option of that name.
 	IgnoresStalenessBound bool
+	// IsForJournal takes a backup that the batches of StreamJournal can continue.
+	IsForJournal bool
 	// Timeout bounds the reading of each page.
 	Timeout time.Duration
 	// Progress receives the number of records in the snapshot so far.
@@ -75,7 +79,7 @@ func (s Source) Write(ctx context.Context, output io.Writer) (Summary, error) {
 func (s Source) copyStream(ctx context.Context, frames *frameWriter) (Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &api.BackupRequest{Options: s.newReadOptions(s.ClusterID, !s.OmitsProof)}
+	request := &api.BackupRequest{Options: s.newReadOptions(s.ClusterID, !s.OmitsProof), ForJournal: s.IsForJournal}
 	if s.AcceptsLostProof {
 		request.ProofTimeoutMs = uint32(s.Timeout.Milliseconds() / 2)
 	}
@@ -94,7 +98,7 @@ func (s Source) copyStream(ctx context.Context, frames *frameWriter) (Summary, e
 			return Summary{}, err
 		}
 		if response.End != nil {
-			return Summary{Header: response.Header, RecordCount: int(response.End.RecordCount)}, nil
+			return Summary{Header: response.Header, RecordCount: int(response.End.RecordCount), JournalStart: response.End.JournalStart}, nil
 		}
 		recordCount += len(response.Snapshot)
 		s.Progress(recordCount)

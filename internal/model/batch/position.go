@@ -63,3 +63,11 @@ func ReadPosition(decoder *wire.Decoder) Position {
 	copy(position.Hash[:], decoder.ReadBytes(uint64(len(position.Hash))))
 	return position
 }
+
+// ParsePosition decodes data, which must hold exactly one position.
+func ParsePosition(data []byte) (Position, error) {
+	if len(data) != PositionSize {
+		return Position{}, fmt.Errorf("the position has %d bytes, expected %d", len(data), PositionSize)
+	}
+	return ReadPosition(new(wire.NewDecoder(data, 0))), nil
+}

@@ -73,6 +73,11 @@ func NewRemoval(id int64) clusterstate.Change {
 	return clusterstate.Change{Table: clusterstate.Leases, Key: encodeID(id)}
 }
 
+// IsEnd reports whether change ends a lease or removes its row.
+func IsEnd(change clusterstate.Change) bool {
+	return change.Table == clusterstate.Leases && !decodeRow(0, change.Value).IsActive()
+}
+
 func encodeID(id int64) string { return string(binary.BigEndian.AppendUint64(nil, uint64(id))) }
 
 func decodeRow(id int64, value string) Lease {

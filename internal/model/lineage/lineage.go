@@ -6,16 +6,19 @@ package lineage
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
-// The keys of two rows of clusterstate.Settings.
+// The keys of rows of clusterstate.Settings.
 const (
 	lineageKey = "lineage"
 	sourceKey  = "restored-from"
+	gapKey     = "restore-gap"
 )
 
 // GetID returns the lineage ID of the cluster clusterID, whose cluster state is state.
@@ -30,7 +33,30 @@ func ApplyRestore(sourceID string, state *clusterstate.State, isDrill bool) *clu
 	if !isDrill {
 		lineageRow.Value = GetID(sourceID, state)
 	}
-	return state.ApplyChanges(lineageRow, clusterstate.Change{Table: clusterstate.Settings, Key: sourceKey, Value: sourceID})
+	return state.ApplyChanges(lineageRow, clusterstate.Change{Table: clusterstate.Settings, Key: sourceKey, Value: sourceID}, Gap{}.EncodeRow())
+}
+
+// Gap is the cursors that a restore with history has skipped. The keys are the same at both ends.
+type Gap struct {
+	// SourceCursor is the restored cursor of the source. It is 0 if the cluster has no restored history.
+	SourceCursor uint64
+	// StartCursor is the first cursor of this cluster. The voters elect it, so it is 0 until the first writer records it.
+	StartCursor uint64
+}
+
+// GetGap decodes the result of EncodeRow.
+func GetGap(state *clusterstate.State) Gap {
+	decoder := wire.NewDecoder([]byte(state.GetRow(clusterstate.Settings, gapKey).Value), 0)
+	return Gap{SourceCursor: decoder.ReadUvarint(), StartCursor: decoder.ReadUvarint()}
+}
+
+// EncodeRow returns the change that stores g.
+func (g Gap) EncodeRow() clusterstate.Change {
+	row := clusterstate.Change{Table: clusterstate.Settings, Key: gapKey}
+	if g.SourceCursor != 0 {
+		row.Value = string(binary.AppendUvarint(binary.AppendUvarint(nil, g.SourceCursor), g.StartCursor))
+	}
+	return row
 }
 
 // GetSourceID returns the cluster whose backup was restored, or the zero ID if state is not that of a restored cluster.

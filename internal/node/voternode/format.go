@@ -27,9 +27,9 @@ func FormatVoter(settings *config.Voter) error {
 	return errors.Join(voter.Format(vfs.OS{}, settings), lock.Close())
 }
 
-// RestoreVoter is FormatVoter for a new cluster that starts with content. The first election picks the median
-// content.Cursor among the voters, and the others adopt it. Formatting comes last, so an interrupted restore cannot start a cluster.
-func RestoreVoter(settings *config.Voter, content store.Content) error {
+// RestoreVoter is FormatVoter for a new cluster that starts with the result of loadContent, which may fill the archive. The first election picks the median
+// cursor among the voters, and the others adopt it. Formatting comes last, so an interrupted restore cannot start a cluster.
+func RestoreVoter(settings *config.Voter, loadContent func() (store.Content, error)) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
@@ -39,10 +39,15 @@ func RestoreVoter(settings *config.Voter, content store.Content) error {
 	}
 	defer lock.Close()
 	storeDirectory := filepath.Join(settings.DataDirectory, node.StoreDirectoryName)
-	for _, path := range []string{storeDirectory, filepath.Join(settings.DataDirectory, config.LogDirectoryName)} {
+	archiveDirectory := filepath.Join(settings.DataDirectory, node.ArchiveDirectoryName)
+	for _, path := range []string{storeDirectory, archiveDirectory, filepath.Join(settings.DataDirectory, config.LogDirectoryName)} {
 		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("data directory %s is not empty: move its content away first", settings.DataDirectory)
 		}
+	}
+	content, err := loadContent()
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(archiveDirectory))
 	}
 	// No clock tells how long ago the backup was taken (I15).
 	cluster := &content.Cluster
@@ -51,7 +56,7 @@ func RestoreVoter(settings *config.Voter, content store.Content) error {
 	content.CompressesValues = !settings.DisableCompression
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}
 	if err := store.Restore(options, content); err != nil {
-		return errors.Join(err, os.RemoveAll(storeDirectory))
+		return errors.Join(err, os.RemoveAll(storeDirectory), os.RemoveAll(archiveDirectory))
 	}
 	return voter.Format(vfs.OS{}, settings)
 }

@@ -60,6 +60,9 @@ type answer struct {
 // if every voter lacks the page, or if it precedes the retention of every voter that answers.
 func (f *Fetcher) ReadPage(ctx context.Context, query archive.Query) (archive.Page, error) {
 	head := f.saved.GetHead()
+	if page, isSkipped := query.SkipRestoreGap(head); isSkipped {
+		return page, nil
+	}
 	// A voter that lags behind this node still has the purged changes.
 	purgeCursor := head.GetPurgeCursor()
 	if query.Start.Cursor <= purgeCursor && query.IsDescending && !query.Since.IsZero() { // Only the whole query can show that Since ends it after the purge.

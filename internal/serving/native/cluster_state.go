@@ -8,22 +8,44 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/serving/server"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
 
 // Backup implements api.TidemarkServer.
 func (s *Server) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
-	converted := service.BackupRequest{ReadOptions: convertReadOptions(request.Options), ProofTimeout: time.Duration(request.ProofTimeoutMs) * time.Millisecond}
+	converted := service.BackupRequest{
+		ReadOptions: convertReadOptions(request.Options), ProofTimeout: time.Duration(request.ProofTimeoutMs) * time.Millisecond, IsForJournal: request.ForJournal,
+	}
 	state, err := s.service.ExportBackup(stream.Context(), converted, func(page *service.BackupPage) error { return stream.Send(convertBackupPage(page)) })
 	if err != nil {
 		return server.ConvertReadError(err)
 	}
 	head := state.Head
-	return stream.Send(&api.BackupResponse{Header: convertHeader(state.Header), End: &api.BackupEnd{
+	end := &api.BackupEnd{
 		RecordCount: uint64(head.KeyCount), RecordDigest: head.Digest - head.State.GetDigest(),
 		State: state.Rows, UptimeNs: uint64(head.Uptime), FormatVersion: head.FormatVersion, MaxChangeTimeNs: head.MaxChangeTime,
-	}})
+	}
+	if request.ForJournal {
+		end.JournalStart = &api.JournalStart{Position: batch.AppendPosition(nil, head.Position), TimeNs: state.Time.UnixNano(), PurgeCursor: state.StartPurgeCursor}
+	}
+	return stream.Send(&api.BackupResponse{Header: convertHeader(state.Header), End: end})
+}
+
+// StreamJournal implements api.TidemarkServer.
+func (s *Server) StreamJournal(request *api.StreamJournalRequest, stream api.Tidemark_StreamJournalServer) error {
+	position, err := batch.ParsePosition(request.Position)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return server.ConvertReadError(s.service.StreamJournal(stream.Context(), request.ClusterId, position, func(batches []batch.Batch, purgeCursor uint64) error {
+		response := &api.StreamJournalResponse{PurgeCursor: purgeCursor}
+		for _, saved := range batches {
+			response.Batches = append(response.Batches, saved.GetBytes())
+		}
+		return stream.Send(response)
+	}))
 }
 
 func convertBackupPage(page *service.BackupPage) *api.BackupResponse {

@@ -86,6 +86,9 @@ type replayedPage struct {
 // replayArchive sends the changes through lastCursor from the voters' archives.
 // If none supplies them, the watch fails as trimmed, so that its client reloads from this node.
 func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error {
+	if head := w.service.options.Store.GetHead(); w.cursor < archive.GetRestoreGap(head).LastCursor {
+		return &store.TrimmedError{TrimCursor: getTrimCursor(head)} // The client may have received changes that the restore has lost.
+	}
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	heartbeats := time.NewTicker(HeartbeatInterval)

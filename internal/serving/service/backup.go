@@ -30,6 +30,8 @@ type BackupRequest struct {
 	ProofTimeout time.Duration
 	// MaxChangedKeysSize, if not 0, replaces the default limit on the memory of the keys that the tail has yet to send.
 	MaxChangedKeysSize int
+	// IsForJournal asks for the exact cluster state, to which the batches of StreamJournal can be applied.
+	IsForJournal bool
 }
 
 // StoredRecord is a record whose Value is the Data of a compression.StoredValue that needs no dictionary.
@@ -72,6 +74,7 @@ func (s *Service) ExportBackup(ctx context.Context, request BackupRequest, sendP
 	defer grant.Release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	purgeCursor := s.options.Store.GetHead().GetPurgeCursor()
 	export := backupExport{service: s, request: request, changed: newChangedKeys(s.options.Store, request.MaxChangedKeysSize), sendPage: sendPage}
 	go export.changed.followJournal(ctx)
 	if err := export.sendSnapshot(ctx); err != nil {
@@ -88,6 +91,7 @@ func (s *Service) ExportBackup(ctx context.Context, request BackupRequest, sendP
 	if !export.request.Linearizable {
 		state.Header.StaleReason = cmp.Or(state.Header.StaleReason, unprovenReason)
 	}
+	state.StartPurgeCursor = purgeCursor
 	return state, err
 }
 
@@ -211,6 +215,9 @@ func (e *backupExport) readLocalValues(ctx context.Context, page *BackupPage) (m
 
 // readFinalState chooses the backup's cursor.
 func (e *backupExport) readFinalState(ctx context.Context) (ExportedState, error) {
+	if e.request.IsForJournal {
+		return e.service.exportJournalState(ctx, e.request.ReadOptions)
+	}
 	if e.request.ProofTimeout == 0 {
 		return e.service.ExportClusterState(ctx, e.request.ReadOptions)
 	}

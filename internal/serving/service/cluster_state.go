@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -31,6 +32,10 @@ type ExportedState struct {
 	Head *store.Head
 	// Rows is the part of the cluster state that a backup holds, as the input of clusterstate.ParseChanges.
 	Rows []byte
+	// Time is the wall time of Head's batch. Only BackupRequest.IsForJournal sets it.
+	Time time.Time
+	// StartPurgeCursor is that of the latest purge before the backup began. Its pages can hold the values of any later one.
+	StartPurgeCursor uint64
 }
 
 // ExportClusterState returns the newest state.

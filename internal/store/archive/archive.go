@@ -38,6 +38,9 @@ const (
 	minFilesRetained = 16
 )
 
+// DefaultMaxBytes is the default of Options.MaxBytes.
+const DefaultMaxBytes = 30 << 30
+
 // Options configures an archive. Store, Directory and GetSpace are required.
 type Options struct {
 	Store     *store.Store
@@ -50,6 +53,8 @@ type Options struct {
 	MaxBytes int64
 	// MinFreeBytes, if not 0, replaces the default for the space that is left free.
 	MinFreeBytes int64
+	// LastCursor, if not 0, is the last cursor to archive. A restore can end within a batch.
+	LastCursor uint64
 }
 
 // state is the part of an Archive that it publishes. No element of its slices is ever overwritten.
@@ -114,7 +119,7 @@ type Archive struct {
 // Open opens or creates an archive. Call it before the store trims anything.
 func Open(options Options) (*Archive, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.MaxAge, options.MaxBytes = cmp.Or(options.MaxAge, 7*24*time.Hour), cmp.Or(options.MaxBytes, 30<<30)
+	options.MaxAge, options.MaxBytes = cmp.Or(options.MaxAge, 7*24*time.Hour), cmp.Or(options.MaxBytes, DefaultMaxBytes)
 	directory, names, err := options.Store.OpenSiblingDirectory(options.Directory)
 	if err != nil {
 		return nil, err
@@ -211,12 +216,16 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if errors.Is(err, store.ErrTrimmed) {
 		return false, nil // The next call leaves a gap.
 	}
-	return err == nil && a.cursor < head.Cursor, err
+	return err == nil && a.cursor < a.getEndCursor(head), err
+}
+
+func (a *Archive) getEndCursor(head *store.Head) uint64 {
+	return min(head.Cursor, cmp.Or(a.options.LastCursor, head.Cursor))
 }
 
 // followStore appends the next changes to the newest file, until that is full.
 func (a *Archive) followStore(head *store.Head) error {
-	if a.cursor == head.Cursor {
+	if a.cursor == a.getEndCursor(head) {
 		return nil
 	}
 	index, err := a.options.Store.FindIndex(a.cursor)
@@ -231,11 +240,11 @@ func (a *Archive) followStore(head *store.Head) error {
 		if err := a.beginFile(head); err != nil {
 			return err
 		}
-		if err := a.builder.appendBatch(b); err != nil {
+		if err := a.builder.appendBatch(b, cmp.Or(a.options.LastCursor, b.GetPosition().Cursor)); err != nil {
 			return err
 		}
 		a.cursor = a.builder.LastCursor
-		if a.builder.isFull() {
+		if a.builder.isFull() || a.cursor == a.options.LastCursor {
 			break
 		}
 	}

@@ -53,14 +53,14 @@ type replacedRecord struct {
 	err       error
 }
 
-// appendBatch adds the transactions of b after LastCursor: one, and more until the file is full. After an error it has added none.
-func (f *fileBuilder) appendBatch(b batch.Batch) error {
+// appendBatch adds the transactions of b after LastCursor and through endCursor: one, and more until the file is full. After an error it has added none.
+func (f *fileBuilder) appendBatch(b batch.Batch, endCursor uint64) error {
 	entriesSize, entryCount, unixNanoseconds := len(f.entries), len(f.entryOffsets), EncodeTime(b.GetTime())
 	if err := f.loadDeltas(b); err != nil {
 		return err
 	}
 	changes := b.GetChangeSet().Changes
-	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):], unixNanoseconds)
+	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):batch.CountChangesThrough(changes, endCursor)], unixNanoseconds)
 	if err != nil {
 		f.entries, f.entryOffsets = f.entries[:entriesSize], f.entryOffsets[:entryCount]
 		clear(f.bases) // A value without an entry would never be verified.

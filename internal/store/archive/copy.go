@@ -72,7 +72,7 @@ func (c *contents) listMissingSpans(head *store.Head) spanSet {
 	if c.maxSize <= 0 {
 		return nil
 	}
-	return subtractWholeFiles(Span{c.expiredCursor, max(c.durableCursor, head.TrimCursor)}, c.files)
+	return subtractWholeFiles(Span{c.expiredCursor, max(c.durableCursor, head.TrimCursor)}, c.files).subtractSpan(GetRestoreGap(head))
 }
 
 func subtractWholeFiles(span Span, files []*summary) spanSet {

@@ -65,7 +65,7 @@ func (a *Archive) loadFile(name segment.Name, recoveredHead *store.Head) error {
 	case err != nil:
 		return err
 	// A forced quorum can replace changes that the store has lost. Otherwise they are archived again.
-	case file.clusterID != recoveredHead.ClusterID, file.LastCursor > recoveredHead.Cursor:
+	case file.clusterID != getOriginID(file, recoveredHead), file.LastCursor > recoveredHead.Cursor:
 		a.options.Logger.Warn("removing a history file that does not match the store", "file", name.String(),
 			"after_cursor", file.AfterCursor, "last_cursor", file.LastCursor, "store_cursor", recoveredHead.Cursor)
 		return a.directory.Remove(name)

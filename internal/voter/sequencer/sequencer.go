@@ -88,6 +88,7 @@ func New(saved *store.Reader, clusterID batch.ClusterID, epoch uint64, last batc
 		authorizer: authorizer{membership: saved.GetHead().Membership},
 	}
 	s.convertOldFormat()
+	s.recordStartCursor()
 	return s
 }
 
