@@ -133,7 +133,7 @@ func TestBackupToADirectoryAddsASnapshot(t *testing.T) {
 
 	cluster, err := testcluster.NewCluster(t.TempDir())
 	require.NoError(t, err)
-	defer cluster.Stop()
+	newTestShell(t, cluster)
 	for flags, expectedError := range map[string]string{
 		"--to-cursor 1":                  "precedes the oldest snapshot",
 		"--to-cursor 3":                  "is in a gap",
