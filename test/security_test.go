@@ -194,7 +194,7 @@ func TestRestoreRunbookKeepsGrantsAndRevocations(t *testing.T) {
 	c.replica.stopNode()
 	require.NoError(t, os.RemoveAll(c.replica.settings.DataDirectory))
 
-	c.runScript(exitSuccess, readRunbook(t, "operations.md", "Review access after a restore"))
+	c.runScript(exitSuccess, readRunbook(t, "backup.md", "Review access after a restore"))
 	c.replica = &securedHost{settings: c.replica.settings}
 	c.startHosts(c.replica)
 	later.requireDenied(editorKey, "is revoked")

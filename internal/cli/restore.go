@@ -74,8 +74,7 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 		if err != nil {
 			return err
 		}
-		err = voternode.RestoreVoter(settings, func() (store.Content, error) { return r.loadContent(command, settings) })
-		if err := errors.Join(err, r.source.closeBackup()); err != nil {
+		if err := r.restoreVoter(command, settings); err != nil {
 			return err
 		}
 		<-r.delayEnded
@@ -86,6 +85,16 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 		return err
 	}
 	return command
+}
+
+// restoreVoter leaves no new data directory after an error.
+func (r *restoration) restoreVoter(command *cobra.Command, settings *config.Voter) error {
+	_, statError := os.Lstat(settings.DataDirectory)
+	err := voternode.RestoreVoter(settings, func() (store.Content, error) { return r.loadContent(command, settings) })
+	if err = errors.Join(err, r.source.closeBackup()); err != nil && errors.Is(statError, os.ErrNotExist) {
+		_ = os.Remove(settings.DataDirectory) // It fails if another process has filled the directory.
+	}
+	return err
 }
 
 func (r *restoration) loadContent(command *cobra.Command, settings *config.Voter) (_ store.Content, err error) {
