@@ -9,8 +9,9 @@ const (
 	// maxWorkerCount may exceed the number of processors, since an item may wait for the disk.
 	maxWorkerCount = 16
 	// minWorkerDuration is the work that pays for another goroutine. That needs a wake-up, and moves
-	// its inputs and results between the processors' caches. journal/edits-at-peak.md has the figures.
-	minWorkerDuration = time.Millisecond
+	// its inputs and results between the processors' caches. A call takes about twice as long, which must
+	// stay well below the 2 ms between two batches. journal/edits-at-peak.md has the figures.
+	minWorkerDuration = 500 * time.Microsecond
 )
 
 // RunInParallel calls run for each index below count. It starts on the caller's goroutine alone. After minWorkerDuration

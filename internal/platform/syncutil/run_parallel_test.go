@@ -17,9 +17,9 @@ func TestRunInParallelAddsWorkersOnlyForSlowItems(t *testing.T) {
 		itemDuration, expectedDuration time.Duration
 	}{
 		{count: 0},
-		{count: 40, itemDuration: 25 * time.Microsecond, expectedDuration: time.Millisecond},
-		{count: 70, itemDuration: 25 * time.Microsecond, expectedDuration: 1750 * time.Microsecond},
-		{count: 41, itemDuration: 200 * time.Microsecond, expectedDuration: 2 * time.Millisecond},
+		{count: 20, itemDuration: 25 * time.Microsecond, expectedDuration: 500 * time.Microsecond},
+		{count: 35, itemDuration: 25 * time.Microsecond, expectedDuration: 875 * time.Microsecond},
+		{count: 41, itemDuration: 100 * time.Microsecond, expectedDuration: time.Millisecond},
 		{count: 1 + 2*maxWorkerCount, itemDuration: time.Second, expectedDuration: 3 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
@@ -20,8 +20,6 @@ const (
 	// minEntriesRoom holds an entry with the largest key.
 	minEntriesRoom = 2 * kv.MaxKeySize
 	copyStepSize   = 64 << 10
-	// readConcurrency is the number of replaced values that are read and verified at once.
-	readConcurrency = 8
 )
 
 // fileBuilder writes the newest file. Values go to the disk at once, and the index when the file is finished.
@@ -116,17 +114,11 @@ func (f *fileBuilder) readReplacedRecords(group []batch.SavedChange, openCursor 
 			readIndexes = append(readIndexes, i)
 		}
 	}
-	var readers sync.WaitGroup
-	for indexes := range slices.Chunk(readIndexes, 1+len(readIndexes)/readConcurrency) {
-		readers.Go(func() {
-			for _, i := range indexes {
-				record := &f.replaced[i]
-				record.value, record.err = f.saved.GetStoredValue(group[i].Key, group[i].Cursor-1, record.value.Data)
-			}
-		})
-	}
-	readers.Wait()
-	return nil
+	return syncutil.RunInParallel(len(readIndexes), func(number int) error {
+		change, record := &group[readIndexes[number]], &f.replaced[readIndexes[number]]
+		record.value, record.err = f.saved.GetStoredValue(change.Key, change.Cursor-1, record.value.Data)
+		return nil
+	})
 }
 
 // appendChange completes e, which has the position and the time, and adds it.
