@@ -64,11 +64,12 @@ func (h *treeHost) runStep(step func()) {
 
 func (h *treeHost) GetLocalState() tree.LocalState {
 	n, head := h.node, h.node.options.Store.GetHead()
-	return tree.LocalState{
+	state := tree.LocalState{
 		Now: n.options.Clock.GetElapsed(), AppliedIndex: head.Index, AppliedBytes: n.feed.GetAppliedBytes(), IsComplete: head.IsComplete(),
-		IsLive: n.options.Liveness.GetState().Live, IsBusy: n.feed.IsBusy(),
-		HasInboundLink: n.children.HasChildren(), DiskError: n.options.Store.GetDiskError(),
+		IsLive: n.options.Liveness.GetState().Live, IsBusy: n.feed.IsBusy(), DiskError: n.options.Store.GetDiskError(),
 	}
+	n.children.FillLocalState(&state)
+	return state
 }
 
 func (h *treeHost) PublishView(view tree.View, isUrgent bool) {
@@ -105,7 +106,7 @@ func (n *Replicator) receiveReports(ctx context.Context, connection *grpc.Client
 	if err != nil {
 		return err
 	}
-	for ; ; request = (&peerpb.AttachRequest{}) {
+	for ; ; request = (&peerpb.AttachRequest{HasStagnantBacklog: n.view.Load().HasStagnantBacklog}) {
 		sentAt := n.options.Clock.GetElapsed()
 		_ = stream.Send(request) // Recv returns the cause of a failure.
 		status, err := stream.Recv()

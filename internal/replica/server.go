@@ -54,7 +54,7 @@ func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error 
 	silence := time.NewTimer(tree.ChildTimeout)
 	defer silence.Stop()
 	ended := make(chan error, 1)
-	go func() { ended <- s.node.sendReports(stream, silence) }()
+	go func() { ended <- s.node.sendReports(stream, request, silence) }()
 	select {
 	case err := <-ended:
 		return err
@@ -63,8 +63,8 @@ func (s replicationServer) Attach(stream peerpb.Replication_AttachServer) error 
 	}
 }
 
-// sendReports answers Attach requests until the stream fails, and resets silence at each.
-func (n *Replicator) sendReports(stream peerpb.Replication_AttachServer, silence *time.Timer) error {
+// sendReports answers first and the later Attach requests until the stream fails, and resets silence at each.
+func (n *Replicator) sendReports(stream peerpb.Replication_AttachServer, first *peerpb.AttachRequest, silence *time.Timer) error {
 	for receivedAt := n.options.Clock.GetElapsed(); ; {
 		held := n.options.Clock.GetElapsed() - receivedAt
 		livenessChanged, statusChanged := n.options.Liveness.GetChangeChannel(), n.statusChanged.GetChannel()
@@ -73,9 +73,11 @@ func (n *Replicator) sendReports(stream peerpb.Replication_AttachServer, silence
 		if err := stream.Send(report); err != nil {
 			return err
 		}
-		if _, err := stream.Recv(); err != nil {
+		request, err := stream.Recv()
+		if err != nil {
 			return err
 		}
+		n.children.ObserveBacklog(first, request.HasStagnantBacklog)
 		receivedAt = n.options.Clock.GetElapsed()
 		silence.Reset(tree.ChildTimeout)
 		select {

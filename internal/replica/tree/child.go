@@ -13,6 +13,7 @@ const staleLinkTimeout = 700 * time.Millisecond
 // reconcileChild maintains the links of a replica that is not a relay. An orphan keeps its backup parent.
 func (s *Selector) reconcileChild() {
 	s.closeLinks(func(l *link) bool { return l.role == roleVoter || l.role == roleOtherRelay })
+	s.applyPullSuspension()
 	parent := s.primary
 	if parent == nil {
 		return
@@ -28,6 +29,19 @@ func (s *Selector) reconcileChild() {
 	}
 }
 
+// applyPullSuspension ends or restores the subscription to the backup parent. The link stays, as a source of reports.
+func (s *Selector) applyPullSuspension() {
+	isSuspended := s.arePullsSuspended()
+	for _, backup := range s.listLinks(roleBackup) {
+		if isSuspended {
+			s.setMode(backup, modeNone)
+		} else if backup.isSuspended {
+			s.setMode(backup, ModeAnnounce)
+		}
+		backup.isSuspended = isSuspended
+	}
+}
+
 func (s *Selector) reconcileBackup() {
 	index := slices.IndexFunc(s.links, func(l *link) bool { return l.role == roleBackup })
 	if index >= 0 {
@@ -38,7 +52,9 @@ func (s *Selector) reconcileBackup() {
 		// Moves can leave many replicas with one backup parent. A relay's children have no other, so the rest make room.
 		isNearCapacity := backup.GetBackupChildCount() > maxBackupChildren-MaxChildren && len(s.primary.Path) > 1
 		if !isNearCapacity && s.isIndependent(backup.NodeStatus) && s.local.Now-max(backup.liveAt, s.health.staleAt) <= staleLinkTimeout {
-			s.setMode(backup, ModeAnnounce)
+			if !backup.isSuspended {
+				s.setMode(backup, ModeAnnounce)
+			}
 			return
 		}
 		s.closeLink(backup)

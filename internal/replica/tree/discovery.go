@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// lateParentTimeout is how long a parent may deliver later than the backup parent does.
+	// lateParentTimeout is how long a parent may deliver nothing while the backup parent does.
 	lateParentTimeout = 300 * time.Millisecond
 	// rebalanceInterval separates searches for a shallower parent. Orphans attach
 	// with their whole subtree, so without these the tree would only get deeper.
@@ -86,11 +86,11 @@ func (s *Selector) getMoveReason() moveReason {
 		}
 	case parent == nil || !canFeed(parent.NodeStatus):
 		return reasonNoParent
-	case now-parent.currentAt > lateParentTimeout || !parent.IsLive() && now-parent.liveAt > staleLinkTimeout:
+	case s.isParentSlow():
 		return reasonSlowParent
-	case s.local.IsLive && s.local.IsComplete && !hasRoomFor(parent.NodeStatus, s.self.Address):
+	case (s.local.IsLive || s.congestion.hasStagnantBacklog) && s.local.IsComplete && !hasRoomFor(parent.NodeStatus, s.self.Address):
 		return reasonExcessChild
-	case len(parent.Path) > 1 && now >= s.discovery.nextRebalanceAt && s.isFit():
+	case len(parent.Path) > 1 && now >= s.discovery.nextRebalanceAt && s.mayRebalance():
 		return reasonRebalance
 	}
 	return reasonNone
@@ -127,14 +127,16 @@ func (s *Selector) advanceDiscovery() {
 }
 
 func (s *Selector) getCriteria() parentCriteria {
-	criteria := parentCriteria{self: s.self, appliedIndex: s.local.AppliedIndex, prefersLeaf: !s.isFit()}
+	criteria := parentCriteria{self: s.self, appliedIndex: s.local.AppliedIndex, prefersLeaf: !s.isFit() && s.local.ChildCount == 0}
 	if s.discovery.reason != reasonNoParent {
 		criteria.requiresLive, criteria.minIndex = true, s.applied.recentIndex
 	}
-	switch s.discovery.reason {
-	case reasonSlowParent, reasonExcessChild:
+	switch reason := s.discovery.reason; {
+	case reason == reasonExcessChild && s.primary.ChildLimit > 0:
+		criteria.requiresLive = false // Its siblings are as late as this replica, and catch up once it has left.
+	case reason == reasonSlowParent, reason == reasonExcessChild:
 		criteria.excludedRoot = s.primary.peer.Address
-	case reasonRebalance:
+	case reason == reasonRebalance:
 		criteria.maxDepth = len(s.primary.Path) - 1
 	}
 	return criteria
@@ -267,6 +269,7 @@ func (s *Selector) adoptCandidate() {
 	d, adopted := &s.discovery, s.discovery.candidate
 	s.closeLinks(func(l *link) bool { return l.role != roleBackup || adopted.role == roleVoter })
 	s.links = append(s.links, adopted)
+	s.recordMove(d.reason)
 	d.candidate, d.reason, d.referral, d.usesSeeds, d.publishedError = nil, reasonNone, nil, false, nil
 	d.arbiterIndex, d.nextRebalanceAt = 0, s.getDeadline(rebalanceInterval)
 	if adopted.role == roleVoter {

@@ -130,6 +130,7 @@ func (s *Selector) publishView() {
 	lag, hasLiveSource := s.measureLag()
 	s.updateImpairment(hasLiveSource)
 	view, previous := View{Lag: lag, Impairment: s.health.impairment, relaySinceIndex: s.relay.sinceIndex}, s.health.published
+	view.HasStagnantBacklog, view.childLimit = s.congestion.hasStagnantBacklog, uint32(s.childLimit.count)
 	if s.primary != nil {
 		view.Upstream = s.primary.NodeStatus
 	}

@@ -53,6 +53,8 @@ type LocalState struct {
 	IsBusy bool
 	// HasInboundLink is true if another node is attached to this one, and so can reach its address.
 	HasInboundLink bool
+	// ChildCount counts the nodes whose primary parent this is. StagnantChildCount of them report View.HasStagnantBacklog.
+	ChildCount, StagnantChildCount int
 	// DiskError is nil while the store can write.
 	DiskError error
 }

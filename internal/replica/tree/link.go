@@ -54,6 +54,9 @@ type link struct {
 	liveAt time.Duration
 	// previousHeadIndex is the head in the report before the latest.
 	previousHeadIndex uint64
+	heads             tickHistory
+	// isSuspended is true on a backup link that has no subscription because of congestion.
+	isSuspended bool
 
 	mode Mode
 	// subscription is nil in modeNone.
@@ -65,6 +68,7 @@ type link struct {
 	// receivedAt is when the subscription started, or was first seen at receivedIndex.
 	receivedIndex uint64
 	receivedAt    time.Duration
+	backlog       backlogMeter
 }
 
 type replacedSubscription struct {
@@ -74,6 +78,14 @@ type replacedSubscription struct {
 }
 
 func (l *link) isEstablished() bool { return l != nil && l.NodeStatus != nil && !l.isClosed }
+
+// getPosition returns the index after which the push subscription continues, or 0 without one.
+func (l *link) getPosition() uint64 {
+	if l.mode != ModePush {
+		return 0
+	}
+	return max(l.subscription.GetReceivedIndex(), l.startIndex)
+}
 
 // openLink starts to attach to peer. The caller stores the link.
 func (s *Selector) openLink(peer *peerpb.Peer, role role, request *peerpb.AttachRequest) *link {
@@ -103,6 +115,7 @@ func (s *Selector) observeReport(l *link, report Report) {
 		s.discovery.nextRebalanceAt = min(s.discovery.nextRebalanceAt, s.getDeadline(deepRebalanceDelay))
 	}
 	l.previousHeadIndex, l.Report, l.reportedAt = l.GetHead().GetIndex(), report, s.local.Now
+	l.backlog.length = l.GetHead().GetIndex() - min(l.getPosition(), l.GetHead().GetIndex())
 	if s.observeStatus(l.peer, report.NodeStatus).isCurrent {
 		l.liveAt = s.local.Now
 	}
@@ -190,10 +203,10 @@ func (s *Selector) checkLink(l *link) {
 		// A voter that is far away, or behind, is a matter for the ranking.
 		expectedIndex = min(expectedIndex, l.previousHeadIndex)
 	}
-	if l.mode != ModePush || max(l.subscription.GetReceivedIndex(), l.startIndex) >= expectedIndex {
+	if l.mode != ModePush || l.getPosition() >= expectedIndex {
 		l.currentAt = now
 	}
-	if l.mode == ModePush && l.subscription.GetReceivedIndex() != l.receivedIndex {
+	if l.mode != modeNone && l.subscription.GetReceivedIndex() != l.receivedIndex {
 		l.receivedIndex, l.receivedAt = l.subscription.GetReceivedIndex(), now
 	}
 	if !l.isEstablished() && l.peer.Region != s.self.Region {
@@ -219,8 +232,8 @@ func (s *Selector) setMode(l *link, mode Mode) {
 	if mode == modeNone || s.isInstalling || NeedsSnapshot(s.local.AppliedIndex, l.NodeStatus) {
 		return
 	}
-	l.mode, l.startIndex = mode, s.local.AppliedIndex
-	l.currentAt, l.receivedAt = s.local.Now, s.local.Now
+	l.mode, l.startIndex, l.receivedIndex = mode, s.local.AppliedIndex, 0
+	l.currentAt, l.receivedAt, l.backlog = s.local.Now, s.local.Now, backlogMeter{progressAt: s.local.Now}
 	l.subscription = s.host.SubscribeToPeer(l.peer, mode, func(err error) { s.runStep(func() { s.failLink(l, err, reattachDelay) }) })
 }
 
@@ -235,7 +248,7 @@ func (s *Selector) cancelReplaced() {
 	s.replaced = slices.DeleteFunc(s.replaced, func(old replacedSubscription) bool {
 		overlap := s.local.Now - old.replacedAt
 		isObsolete := s.isInstalling || overlap >= maxOverlap || isSettled && (!old.isFeed || overlap >= minFeedOverlap)
-		if isObsolete || old.isFeed && hasLocalBacklog {
+		if isObsolete || old.isFeed && hasLocalBacklog || !old.isFeed && s.arePullsSuspended() {
 			old.Cancel()
 			return true
 		}

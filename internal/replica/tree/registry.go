@@ -29,6 +29,8 @@ type Registry struct {
 	mutex sync.Mutex
 	// The slices are shared with callers, and so are never modified.
 	children, backupChildren []*peerpb.Peer
+	// stagnantChildren holds those whose latest request had HasStagnantBacklog.
+	stagnantChildren map[*peerpb.Peer]bool
 }
 
 // AddChild registers request.Peer, or returns ErrNoCapacity. It replaces
@@ -82,6 +84,21 @@ func (r *Registry) RemoveChild(request *peerpb.AttachRequest) {
 	defer r.mutex.Unlock()
 	list := r.getList(request)
 	*list = slices.DeleteFunc(slices.Clone(*list), func(other *peerpb.Peer) bool { return other == request.Peer })
+	delete(r.stagnantChildren, request.Peer)
+}
+
+// ObserveBacklog records HasStagnantBacklog of a later request, on the stream that began with first.
+func (r *Registry) ObserveBacklog(first *peerpb.AttachRequest, isStagnant bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isStagnant || !slices.Contains(r.children, first.Peer) {
+		delete(r.stagnantChildren, first.Peer)
+		return
+	}
+	if r.stagnantChildren == nil {
+		r.stagnantChildren = map[*peerpb.Peer]bool{}
+	}
+	r.stagnantChildren[first.Peer] = true
 }
 
 func (r *Registry) getList(request *peerpb.AttachRequest) *[]*peerpb.Peer {
@@ -102,6 +119,14 @@ func (r *Registry) GetChildren() (children []*peerpb.Peer, backupChildCount int)
 func (r *Registry) HasChildren() bool {
 	children, backupChildCount := r.GetChildren()
 	return len(children)+backupChildCount > 0
+}
+
+// FillLocalState sets the fields of state that derive from the registry.
+func (r *Registry) FillLocalState(state *LocalState) {
+	state.HasInboundLink = r.HasChildren()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.ChildCount, state.StagnantChildCount = len(r.children), len(r.stagnantChildren)
 }
 
 // FillStatus sets the fields of a status that derive from the registry.

@@ -19,7 +19,7 @@ type parentCriteria struct {
 	// requiresLive and minIndex are set by a replica whose current upstream is no worse than a stale or late one.
 	requiresLive bool
 	minIndex     uint64
-	// prefersLeaf is set by a replica that cannot feed others, and so should not take a position near the root.
+	// prefersLeaf is set by a replica that cannot feed others and has no children, and so should not take a position near the root.
 	prefersLeaf bool
 	// excludedRoot, if set, is the address of a node whose subtree is of no use.
 	excludedRoot string
@@ -90,6 +90,9 @@ func hasRoomFor(status *peerpb.NodeStatus, address string) bool {
 	limit := MaxChildren
 	if IsRelay(status) {
 		limit = MaxRelayChildren
+	}
+	if status.ChildLimit > 0 {
+		limit = min(limit, int(status.ChildLimit))
 	}
 	return len(status.Children) < limit || peerpb.ContainsAddress(status.Children[:limit], address)
 }

@@ -49,9 +49,11 @@ type Selector struct {
 	isInstalling bool
 	isLeaving    bool
 
-	discovery discoveryState
-	relay     relayState
-	health    healthState
+	discovery  discoveryState
+	relay      relayState
+	health     healthState
+	congestion congestionState
+	childLimit childLimit
 }
 
 // tickHistory delays an index by one to two ticks. A node that lacks recentIndex is late, not merely a few hops away.
@@ -76,6 +78,8 @@ func (s *Selector) Tick() {
 	s.runStep(func() {
 		s.applied.addSample(s.local.AppliedIndex)
 		s.sampleHealth()
+		s.sampleCongestion()
+		s.updateChildLimit()
 		s.journalRate.observeBytes(s.local.AppliedBytes, s.local.Now)
 		s.refreshVoters()
 		s.expireContacts()

@@ -18,8 +18,11 @@ type View struct {
 	SourceCount int
 	Lag         liveness.Lag
 	// Impairment is peerpb.NodeStatus.Impairment.
-	Impairment      string
-	relaySinceIndex uint64
+	Impairment string
+	// HasStagnantBacklog is peerpb.AttachRequest.HasStagnantBacklog.
+	HasStagnantBacklog bool
+	relaySinceIndex    uint64
+	childLimit         uint32
 }
 
 // GetPath returns the nodes from the root down to the primary parent.
@@ -34,6 +37,7 @@ func (v *View) FillStatus(status *peerpb.NodeStatus, now time.Duration) {
 	status.LagNanos, status.ProofAgeNanos = int64(v.Lag.BehindVoters), int64(now-v.Lag.ProvenAt)
 	status.Relays, status.RelaySinceIndex, status.Impairment = v.ListRelays(status.Peer.Region), v.relaySinceIndex, v.Impairment
 	status.FailoverIndex, status.FailoverReason = v.Lag.Failover.Index, v.Lag.Failover.Reason
+	status.ChildLimit = v.childLimit
 	if canFeed(status) {
 		// Without a path, no node in this one's subtree is selected as a parent.
 		status.Path = v.GetPath()

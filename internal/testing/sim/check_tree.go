@@ -31,7 +31,7 @@ func (s *treeSimulation) checkConvergence(n *treeNode) {
 	if state.Live && int(n.headIndex)+1 < len(s.batches) && s.now-s.batches[n.headIndex+1].writtenAt > staleNoticeLimit {
 		s.requireTrue(false, n, "is live more than %v behind", staleNoticeLimit)
 	}
-	if state.Live || n.hasFault || n.peer.Region == s.isolatedRegion {
+	if state.Live || n.hasFault || s.isCongested || n.peer.Region == s.isolatedRegion {
 		n.excusedAt = s.now
 		return
 	}

@@ -52,11 +52,14 @@ type treeSimulation struct {
 	membership       []*peerpb.Peer
 	seeds            []string
 	// batches is addressed by batch index.
-	batches []treeBatch
+	batches       []treeBatch
+	batchInterval time.Duration
 	// isolatedRegion, unless it is empty, reaches no other region.
 	isolatedRegion string
 	// hasSingleFaults is true while I11 applies.
 	hasSingleFaults bool
+	// isCongested excuses a stale replica.
+	isCongested bool
 }
 
 type treeBatch struct {
@@ -64,24 +67,30 @@ type treeBatch struct {
 	writtenAt time.Duration
 }
 
-// RunTree simulates a fleet of replicaCount replicas: its start, faults one at a time, and then many faults at once.
-func RunTree(seed uint64, replicaCount int) (result TreeResult, err error) {
+// newTreeSimulation returns a simulation with voters and no replicas.
+func newTreeSimulation(seed uint64, batchInterval time.Duration) *treeSimulation {
 	s := &treeSimulation{
 		random: rand.New(rand.NewPCG(seed, 0)), topology: topology.GetDefault().KeepFirstVoters(5),
-		nodes: map[string]*treeNode{}, batches: make([]treeBatch, 1),
+		nodes: map[string]*treeNode{}, batches: make([]treeBatch, 1), batchInterval: batchInterval,
 	}
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = describeFailure(seed, s.now, cause)
-		}
-		result, result.SimulatedTime = s.result, s.now
-	}()
 	for _, region := range s.topology.Voters {
 		voter := s.addNode(region)
 		voter.children.IsVoter = true
 		s.voters, s.membership, s.seeds = append(s.voters, voter), append(s.membership, voter.peer), append(s.seeds, voter.peer.Address)
 	}
 	s.writeBatch(batch.Genesis)
+	return s
+}
+
+// RunTree simulates a fleet of replicaCount replicas: its start, faults one at a time, and then many faults at once.
+func RunTree(seed uint64, replicaCount int) (result TreeResult, err error) {
+	s := newTreeSimulation(seed, treeBatchInterval)
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = describeFailure(seed, s.now, cause)
+		}
+		result, result.SimulatedTime = s.result, s.now
+	}()
 	for index := range replicaCount {
 		s.scheduleWithin(10*time.Second, func() { s.addReplica(s.topology.Regions[index%len(s.topology.Regions)]) })
 	}
@@ -148,7 +157,7 @@ func (s *treeSimulation) writeBatch(previous batch.Position) {
 	for _, voter := range s.voters {
 		voter.scheduleStep(s.getFloor(voter.peer.Region, s.now), func() { voter.applyBatches(written.GetIndex()) })
 	}
-	s.events.pushEvent(s.now+treeBatchInterval, func() { s.writeBatch(written.GetPosition()) })
+	s.events.pushEvent(s.now+s.batchInterval, func() { s.writeBatch(written.GetPosition()) })
 }
 
 // drawReplica returns a healthy replica of region, or nil. Each level of the tree is equally likely.

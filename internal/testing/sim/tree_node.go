@@ -33,6 +33,15 @@ type treeNode struct {
 	// streams holds the inbound Attach and Subscribe streams.
 	streams []*treeStream
 
+	// machine is nil unless the node's bandwidth is limited.
+	machine *treeMachine
+	// pushedIndex is the newest batch that a push subscription with limited bandwidth has delivered.
+	pushedIndex    uint64
+	sentBatchCount float64
+	// lastParentAddress outlasts the loss of that parent.
+	lastParentAddress string
+	parentChangeCount int
+
 	isDead, isLeaving bool
 	// isUnreachable refuses inbound connections only.
 	isUnreachable bool
@@ -59,9 +68,12 @@ type treeStream struct {
 	sentAt, receivedAt time.Duration
 	// isReportDue is true after an urgent change since the last report. The next request is then answered at once.
 	isReportDue bool
+	// hasStagnantBacklog is the field of the latest request.
+	hasStagnantBacklog bool
 
 	mode          tree.Mode
 	receivedIndex uint64
+	streamTransfer
 }
 
 func (n *treeNode) GetElapsed() time.Duration { return n.sim.now }
@@ -156,12 +168,16 @@ func (n *treeNode) applyBatches(index uint64) {
 }
 
 func (s *treeStream) sendBatches() {
+	if s.isLimited() {
+		return
+	}
 	index, delay := s.server.headIndex, s.client.applyDelay
 	if s.mode == tree.ModeAnnounce {
 		delay += subscription.MaxPullDelay + 2*s.server.sim.getDelay(s.server, s.client)
 	}
 	s.server.sendMessage(s.client, delay, func() {
-		if !s.isCanceled {
+		// An announcement starts no pull of a batch that has arrived.
+		if !s.isCanceled && (s.mode == tree.ModePush || index > s.client.headIndex) {
 			s.receivedIndex = index
 			s.client.applyBatches(index)
 		}
@@ -202,6 +218,7 @@ func (s *treeStream) sendReport() {
 			s.sentAt = sim.now
 			s.client.sendMessage(s.server, 0, s.holdRequest)
 			s.onReport(report)
+			s.hasStagnantBacklog = s.client.view.HasStagnantBacklog
 		}
 	})
 }
@@ -209,6 +226,7 @@ func (s *treeStream) sendReport() {
 func (s *treeStream) holdRequest() {
 	receivedAt := s.server.sim.now
 	s.isWaiting, s.receivedAt = true, receivedAt
+	s.server.children.ObserveBacklog(s.request, s.hasStagnantBacklog)
 	if s.isReportDue {
 		s.sendReport()
 		return
@@ -221,15 +239,25 @@ func (s *treeStream) holdRequest() {
 }
 
 func (n *treeNode) GetLocalState() tree.LocalState {
-	return tree.LocalState{
-		Now: n.sim.now, AppliedIndex: n.headIndex, IsComplete: true, IsLive: n.liveness.GetState().Live,
-		IsBusy: n.applyDelay > 0, HasInboundLink: n.children.HasChildren(), DiskError: n.diskError,
+	var appliedBytes uint64
+	if n.machine != nil {
+		appliedBytes = n.headIndex * peakBatchSize
 	}
+	state := tree.LocalState{
+		Now: n.sim.now, AppliedBytes: appliedBytes, AppliedIndex: n.headIndex, IsComplete: true, IsLive: n.liveness.GetState().Live,
+		IsBusy: n.applyDelay > 0, DiskError: n.diskError,
+	}
+	n.children.FillLocalState(&state)
+	return state
 }
 
 func (n *treeNode) PublishView(view tree.View, isUrgent bool) {
 	previousReason := n.liveness.GetState().Reason
 	n.view = view
+	if parent := view.Upstream.GetPeer(); parent != nil && parent.Address != n.lastParentAddress {
+		n.lastParentAddress = parent.Address
+		n.parentChangeCount++
+	}
 	if n.liveness.ObserveLag(view.Lag); !isUrgent && n.liveness.GetState().Reason == previousReason {
 		return
 	}
@@ -282,7 +310,7 @@ func (n *treeNode) AttachToPeer(peer *peerpb.Peer, request *peerpb.AttachRequest
 
 func (n *treeNode) SubscribeToPeer(peer *peerpb.Peer, mode tree.Mode, onFailure func(error)) tree.Subscription {
 	server := n.sim.nodes[peer.Address]
-	stream := &treeStream{client: n, server: server, onFailure: onFailure, mode: mode}
+	stream := &treeStream{client: n, server: server, onFailure: onFailure, mode: mode, streamTransfer: streamTransfer{sentIndex: float64(n.headIndex)}}
 	n.connectToPeer(server, func() {
 		if !stream.isCanceled {
 			server.streams = append(server.streams, stream)

@@ -10,7 +10,7 @@ import (
 
 var (
 	treeReplicaCount = flag.Int("tree-replicas", 0, "simulate only a fleet of this size")
-	treeSeedCount    = flag.Uint64("tree-seeds", 1, "number of seeds for -tree-replicas")
+	treeSeedCount    = flag.Uint64("tree-seeds", 1, "number of seeds for -tree-replicas, and for limited bandwidth")
 )
 
 func TestTree(t *testing.T) {

@@ -206,6 +206,8 @@ type NodeStatus struct {
 	// The first batch after the latest failure of a writer that the node knows of, or 0, and the stale reason for that failure.
 	FailoverIndex  uint64 `protobuf:"varint,45,opt,name=failover_index,json=failoverIndex,proto3" json:"failover_index,omitempty"`
 	FailoverReason string `protobuf:"bytes,46,opt,name=failover_reason,json=failoverReason,proto3" json:"failover_reason,omitempty"`
+	// The number of children for which a replica has the bandwidth, or 0 if it has met no such limit.
+	ChildLimit uint32 `protobuf:"varint,60,opt,name=child_limit,json=childLimit,proto3" json:"child_limit,omitempty"`
 	// That of the voters, of the node's ancestors and of the node.
 	Diagnosis     *Diagnosis `protobuf:"bytes,90,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -508,6 +510,13 @@ func (x *NodeStatus) GetFailoverReason() string {
 	return ""
 }
 
+func (x *NodeStatus) GetChildLimit() uint32 {
+	if x != nil {
+		return x.ChildLimit
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetDiagnosis() *Diagnosis {
 	if x != nil {
 		return x.Diagnosis
@@ -706,9 +715,11 @@ type AttachRequest struct {
 	// The addresses of relays that the caller cannot use. They do not count toward relay_limit.
 	UnusableRelays []string `protobuf:"bytes,3,rep,name=unusable_relays,json=unusableRelays,proto3" json:"unusable_relays,omitempty"`
 	// The node is not the caller's primary parent.
-	IsBackup      bool `protobuf:"varint,4,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBackup bool `protobuf:"varint,4,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
+	// The caller's stream from its primary parent is late and does not catch up. Later requests of a stream set only this field.
+	HasStagnantBacklog bool `protobuf:"varint,5,opt,name=has_stagnant_backlog,json=hasStagnantBacklog,proto3" json:"has_stagnant_backlog,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AttachRequest) Reset() {
@@ -765,6 +776,13 @@ func (x *AttachRequest) GetUnusableRelays() []string {
 func (x *AttachRequest) GetIsBackup() bool {
 	if x != nil {
 		return x.IsBackup
+	}
+	return false
+}
+
+func (x *AttachRequest) GetHasStagnantBacklog() bool {
+	if x != nil {
+		return x.HasStagnantBacklog
 	}
 	return false
 }
@@ -1482,7 +1500,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xf8\f\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x99\r\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1533,7 +1551,9 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"batch_ages\x18, \x03(\v2\x1a.tidemark.peer.v1.BatchAgeR\tbatchAges\x12%\n" +
 	"\x0efailover_index\x18- \x01(\x04R\rfailoverIndex\x12'\n" +
-	"\x0ffailover_reason\x18. \x01(\tR\x0efailoverReason\x129\n" +
+	"\x0ffailover_reason\x18. \x01(\tR\x0efailoverReason\x12\x1f\n" +
+	"\vchild_limit\x18< \x01(\rR\n" +
+	"childLimit\x129\n" +
 	"\tdiagnosis\x18Z \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosisB\x15\n" +
 	"\x13_backup_child_count\"=\n" +
 	"\bBatchAge\x12\x14\n" +
@@ -1547,13 +1567,14 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa2\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xd4\x01\n" +
 	"\rAttachRequest\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x1f\n" +
 	"\vrelay_limit\x18\x02 \x01(\rR\n" +
 	"relayLimit\x12'\n" +
 	"\x0funusable_relays\x18\x03 \x03(\tR\x0eunusableRelays\x12\x1b\n" +
-	"\tis_backup\x18\x04 \x01(\bR\bisBackup\"\x83\x01\n" +
+	"\tis_backup\x18\x04 \x01(\bR\bisBackup\x120\n" +
+	"\x14has_stagnant_backlog\x18\x05 \x01(\bR\x12hasStagnantBacklog\"\x83\x01\n" +
 	"\x10SubscribeRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12!\n" +

@@ -198,6 +198,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.ChildLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildLimit))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.FailoverReason) > 0 {
 		i -= len(m.FailoverReason)
 		copy(dAtA[i:], m.FailoverReason)
@@ -671,6 +678,16 @@ func (m *AttachRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStagnantBacklog {
+		i--
+		if m.HasStagnantBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsBackup {
 		i--
@@ -1524,6 +1541,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ChildLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChildLimit))
+	}
 	if m.MemberId != 0 {
 		n += 10
 	}
@@ -1626,6 +1646,9 @@ func (m *AttachRequest) SizeVT() (n int) {
 		}
 	}
 	if m.IsBackup {
+		n += 2
+	}
+	if m.HasStagnantBacklog {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3011,6 +3034,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailoverReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildLimit", wireType)
+			}
+			m.ChildLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberId", wireType)
@@ -3628,6 +3670,26 @@ func (m *AttachRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackup = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStagnantBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStagnantBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
