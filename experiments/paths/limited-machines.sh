@@ -44,7 +44,7 @@ count_moves() { cat logs/*-c-"$role"-*.log 2>/dev/null | grep -c 'following an u
 bytes_before=($(list_sent_bytes)) moves_before=$(count_moves)
 urls=$(awk '$2 == "c" && $3 == "replica" { print "https://" $1 ":" 7399 + 2 * NR "/metrics" }' layout)
 for ((end = EPOCHSECONDS + measured_seconds; EPOCHSECONDS < end; )); do
-	ip netns exec host1 curl --silent --parallel --compressed --max-time 3 --cacert tls/ca.pem --cert tls/administrator-bench.pem --key tls/administrator-bench-key.pem $urls |
+	ip netns exec host1 curl --silent --no-progress-meter --parallel --compressed --max-time 3 --cacert tls/ca.pem --cert tls/administrator-bench.pem --key tls/administrator-bench-key.pem $urls |
 		grep -aoP '^tidemark_replication_lag_seconds \K.*' || true
 	sleep 2
 done | sort -g >lags
