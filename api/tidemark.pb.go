@@ -3188,7 +3188,11 @@ type TransactRequest struct {
 	Options    *WriteOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	// Raises the limits to 10,000 operations and 5.5 MiB. Each operation must be a
 	// put or a delete of one key. The changes are made in key order.
-	Push          bool `protobuf:"varint,4,opt,name=push,proto3" json:"push,omitempty"`
+	Push bool `protobuf:"varint,4,opt,name=push,proto3" json:"push,omitempty"`
+	// The W3C Trace Context of this write. They replace the call's metadata of
+	// these names, which on StreamWrites is shared by the writes of many callers.
+	Traceparent   string `protobuf:"bytes,5,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Tracestate    string `protobuf:"bytes,6,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3249,6 +3253,20 @@ func (x *TransactRequest) GetPush() bool {
 		return x.Push
 	}
 	return false
+}
+
+func (x *TransactRequest) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
+}
+
+func (x *TransactRequest) GetTracestate() string {
+	if x != nil {
+		return x.Tracestate
+	}
+	return ""
 }
 
 // PrefixState holds if no key under prefix was put or deleted after cursor,
@@ -3654,9 +3672,8 @@ type NodeStatus struct {
 	MirrorLeaseCount uint32 `protobuf:"varint,51,opt,name=mirror_lease_count,json=mirrorLeaseCount,proto3" json:"mirror_lease_count,omitempty"`
 	// What has been slow in the last 5 s: on the voters, on this node, and on the nodes that feed it.
 	Bottlenecks []*Bottleneck `protobuf:"bytes,60,rep,name=bottlenecks,proto3" json:"bottlenecks,omitempty"`
-	// The mean milliseconds that writes have spent in each stage in that time: "order", "seal", "sync" and
-	// "quorum" on the writer, "apply" on this node, and the rest, "forward", if this node has taken writes.
-	WriteStagesMs map[string]float64 `protobuf:"bytes,61,rep,name=write_stages_ms,json=writeStagesMs,proto3" json:"write_stages_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Where writes have spent their time in those 5 s. Empty if the writer has not reported that.
+	WriteStages   []*WriteStage `protobuf:"bytes,61,rep,name=write_stages,json=writeStages,proto3" json:"write_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3880,11 +3897,64 @@ func (x *NodeStatus) GetBottlenecks() []*Bottleneck {
 	return nil
 }
 
-func (x *NodeStatus) GetWriteStagesMs() map[string]float64 {
+func (x *NodeStatus) GetWriteStages() []*WriteStage {
 	if x != nil {
-		return x.WriteStagesMs
+		return x.WriteStages
 	}
 	return nil
+}
+
+type WriteStage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "order", "seal", "sync" and "quorum" on the writer, "apply" on this node, and the rest, "forward", if this node has taken writes.
+	Name          string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MeanMs        float64 `protobuf:"fixed64,2,opt,name=mean_ms,json=meanMs,proto3" json:"mean_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStage) Reset() {
+	*x = WriteStage{}
+	mi := &file_api_tidemark_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStage) ProtoMessage() {}
+
+func (x *WriteStage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemark_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStage.ProtoReflect.Descriptor instead.
+func (*WriteStage) Descriptor() ([]byte, []int) {
+	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *WriteStage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WriteStage) GetMeanMs() float64 {
+	if x != nil {
+		return x.MeanMs
+	}
+	return 0
 }
 
 // Bottleneck is a component that is slow. It delays writes unless a quorum can do without it.
@@ -3904,7 +3974,7 @@ type Bottleneck struct {
 
 func (x *Bottleneck) Reset() {
 	*x = Bottleneck{}
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3986,7 @@ func (x *Bottleneck) String() string {
 func (*Bottleneck) ProtoMessage() {}
 
 func (x *Bottleneck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[47]
+	mi := &file_api_tidemark_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3999,7 @@ func (x *Bottleneck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bottleneck.ProtoReflect.Descriptor instead.
 func (*Bottleneck) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{47}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Bottleneck) GetKind() string {
@@ -3977,7 +4047,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4059,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[48]
+	mi := &file_api_tidemark_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4072,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{48}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -4058,7 +4128,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4140,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[49]
+	mi := &file_api_tidemark_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4153,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{49}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchResponse) GetHeader() *Header {
@@ -4134,7 +4204,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4216,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[50]
+	mi := &file_api_tidemark_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4229,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{50}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Event) GetKey() []byte {
@@ -4219,7 +4289,7 @@ type GetBatch struct {
 
 func (x *GetBatch) Reset() {
 	*x = GetBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4301,7 @@ func (x *GetBatch) String() string {
 func (*GetBatch) ProtoMessage() {}
 
 func (x *GetBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[51]
+	mi := &file_api_tidemark_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4314,7 @@ func (x *GetBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatch.ProtoReflect.Descriptor instead.
 func (*GetBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{51}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetBatch) GetKeys() []byte {
@@ -4292,7 +4362,7 @@ type GetResultBatch struct {
 
 func (x *GetResultBatch) Reset() {
 	*x = GetResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4374,7 @@ func (x *GetResultBatch) String() string {
 func (*GetResultBatch) ProtoMessage() {}
 
 func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[52]
+	mi := &file_api_tidemark_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4387,7 @@ func (x *GetResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultBatch.ProtoReflect.Descriptor instead.
 func (*GetResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{52}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetResultBatch) GetHeader() *Header {
@@ -4375,7 +4445,7 @@ type LeasedResult struct {
 
 func (x *LeasedResult) Reset() {
 	*x = LeasedResult{}
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4387,7 +4457,7 @@ func (x *LeasedResult) String() string {
 func (*LeasedResult) ProtoMessage() {}
 
 func (x *LeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[53]
+	mi := &file_api_tidemark_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4400,7 +4470,7 @@ func (x *LeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedResult.ProtoReflect.Descriptor instead.
 func (*LeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{53}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LeasedResult) GetIndex() uint32 {
@@ -4429,7 +4499,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4511,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[54]
+	mi := &file_api_tidemark_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4524,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{54}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WriteBatch) GetWrites() []*TransactRequest {
@@ -4482,7 +4552,7 @@ type WriteResultBatch struct {
 
 func (x *WriteResultBatch) Reset() {
 	*x = WriteResultBatch{}
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4564,7 @@ func (x *WriteResultBatch) String() string {
 func (*WriteResultBatch) ProtoMessage() {}
 
 func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[55]
+	mi := &file_api_tidemark_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4577,7 @@ func (x *WriteResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResultBatch.ProtoReflect.Descriptor instead.
 func (*WriteResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{55}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WriteResultBatch) GetHeader() *Header {
@@ -4577,7 +4647,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4659,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[56]
+	mi := &file_api_tidemark_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4672,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{56}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SubscribeRequest) GetStart() *SubscribeStart {
@@ -4669,7 +4739,7 @@ type AgentReport struct {
 
 func (x *AgentReport) Reset() {
 	*x = AgentReport{}
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4751,7 @@ func (x *AgentReport) String() string {
 func (*AgentReport) ProtoMessage() {}
 
 func (x *AgentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[57]
+	mi := &file_api_tidemark_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4764,7 @@ func (x *AgentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentReport.ProtoReflect.Descriptor instead.
 func (*AgentReport) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{57}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AgentReport) GetRegistration() *AgentRegistration {
@@ -4757,7 +4827,7 @@ type AgentRegistration struct {
 
 func (x *AgentRegistration) Reset() {
 	*x = AgentRegistration{}
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4839,7 @@ func (x *AgentRegistration) String() string {
 func (*AgentRegistration) ProtoMessage() {}
 
 func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[58]
+	mi := &file_api_tidemark_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +4852,7 @@ func (x *AgentRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistration.ProtoReflect.Descriptor instead.
 func (*AgentRegistration) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{58}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AgentRegistration) GetName() string {
@@ -4841,7 +4911,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +4923,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[59]
+	mi := &file_api_tidemark_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +4936,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{59}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AgentStatus) GetSequence() uint64 {
@@ -4939,7 +5009,7 @@ type SubscribeStart struct {
 
 func (x *SubscribeStart) Reset() {
 	*x = SubscribeStart{}
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4951,7 +5021,7 @@ func (x *SubscribeStart) String() string {
 func (*SubscribeStart) ProtoMessage() {}
 
 func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[60]
+	mi := &file_api_tidemark_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4964,7 +5034,7 @@ func (x *SubscribeStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeStart.ProtoReflect.Descriptor instead.
 func (*SubscribeStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{60}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SubscribeStart) GetPrefixes() [][]byte {
@@ -5028,7 +5098,7 @@ type MirrorPosition struct {
 
 func (x *MirrorPosition) Reset() {
 	*x = MirrorPosition{}
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5110,7 @@ func (x *MirrorPosition) String() string {
 func (*MirrorPosition) ProtoMessage() {}
 
 func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[61]
+	mi := &file_api_tidemark_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5123,7 @@ func (x *MirrorPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPosition.ProtoReflect.Descriptor instead.
 func (*MirrorPosition) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{61}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MirrorPosition) GetIndex() uint64 {
@@ -5082,7 +5152,7 @@ type MirrorDigest struct {
 
 func (x *MirrorDigest) Reset() {
 	*x = MirrorDigest{}
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5164,7 @@ func (x *MirrorDigest) String() string {
 func (*MirrorDigest) ProtoMessage() {}
 
 func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[62]
+	mi := &file_api_tidemark_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5177,7 @@ func (x *MirrorDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorDigest.ProtoReflect.Descriptor instead.
 func (*MirrorDigest) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{62}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MirrorDigest) GetRecordCount() uint64 {
@@ -5171,7 +5241,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5253,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[63]
+	mi := &file_api_tidemark_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5266,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{63}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SubscribeResponse) GetSnapshot() *SnapshotStart {
@@ -5303,7 +5373,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5385,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[64]
+	mi := &file_api_tidemark_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5398,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{64}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SnapshotStart) GetClusterId() string {
@@ -5382,7 +5452,7 @@ type MirrorRecord struct {
 
 func (x *MirrorRecord) Reset() {
 	*x = MirrorRecord{}
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5394,7 +5464,7 @@ func (x *MirrorRecord) String() string {
 func (*MirrorRecord) ProtoMessage() {}
 
 func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[65]
+	mi := &file_api_tidemark_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5407,7 +5477,7 @@ func (x *MirrorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRecord.ProtoReflect.Descriptor instead.
 func (*MirrorRecord) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{65}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MirrorRecord) GetKey() []byte {
@@ -5505,7 +5575,7 @@ type StalenessBounds struct {
 
 func (x *StalenessBounds) Reset() {
 	*x = StalenessBounds{}
-	mi := &file_api_tidemark_proto_msgTypes[66]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5517,7 +5587,7 @@ func (x *StalenessBounds) String() string {
 func (*StalenessBounds) ProtoMessage() {}
 
 func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[66]
+	mi := &file_api_tidemark_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5530,7 +5600,7 @@ func (x *StalenessBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBounds.ProtoReflect.Descriptor instead.
 func (*StalenessBounds) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{66}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StalenessBounds) GetBounds() []*StalenessBound {
@@ -5551,7 +5621,7 @@ type StalenessBound struct {
 
 func (x *StalenessBound) Reset() {
 	*x = StalenessBound{}
-	mi := &file_api_tidemark_proto_msgTypes[67]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5633,7 @@ func (x *StalenessBound) String() string {
 func (*StalenessBound) ProtoMessage() {}
 
 func (x *StalenessBound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[67]
+	mi := &file_api_tidemark_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5646,7 @@ func (x *StalenessBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StalenessBound.ProtoReflect.Descriptor instead.
 func (*StalenessBound) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{67}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StalenessBound) GetPrefix() []byte {
@@ -5619,7 +5689,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_tidemark_proto_msgTypes[68]
+	mi := &file_api_tidemark_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5631,7 +5701,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemark_proto_msgTypes[68]
+	mi := &file_api_tidemark_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5644,7 +5714,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_tidemark_proto_rawDescGZIP(), []int{68}
+	return file_api_tidemark_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Renewal) GetHeartbeatTime() uint64 {
@@ -5928,7 +5998,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\v_if_version\"b\n" +
 	"\x13DeletePrefixRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x123\n" +
-	"\aoptions\x18\x02 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptions\"\xca\x01\n" +
+	"\aoptions\x18\x02 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptions\"\x8c\x02\n" +
 	"\x0fTransactRequest\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.tidemark.v1.ConditionR\n" +
@@ -5937,7 +6007,11 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"operations\x18\x02 \x03(\v2\x16.tidemark.v1.OperationR\n" +
 	"operations\x123\n" +
 	"\aoptions\x18\x03 \x01(\v2\x19.tidemark.v1.WriteOptionsR\aoptions\x12\x12\n" +
-	"\x04push\x18\x04 \x01(\bR\x04push\"Z\n" +
+	"\x04push\x18\x04 \x01(\bR\x04push\x12 \n" +
+	"\vtraceparent\x18\x05 \x01(\tR\vtraceparent\x12\x1e\n" +
+	"\n" +
+	"tracestate\x18\x06 \x01(\tR\n" +
+	"tracestate\"Z\n" +
 	"\vPrefixState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +
@@ -5963,7 +6037,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
 	"\x06values\x18\a \x03(\tR\x06values\x12,\n" +
 	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\"\x12\n" +
-	"\x10GetStatusRequest\"\xe2\a\n" +
+	"\x10GetStatusRequest\"\x88\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5996,11 +6070,12 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\x12!\n" +
 	"\fmirror_count\x182 \x01(\rR\vmirrorCount\x12,\n" +
 	"\x12mirror_lease_count\x183 \x01(\rR\x10mirrorLeaseCount\x129\n" +
-	"\vbottlenecks\x18< \x03(\v2\x17.tidemark.v1.BottleneckR\vbottlenecks\x12R\n" +
-	"\x0fwrite_stages_ms\x18= \x03(\v2*.tidemark.v1.NodeStatus.WriteStagesMsEntryR\rwriteStagesMs\x1a@\n" +
-	"\x12WriteStagesMsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"j\n" +
+	"\vbottlenecks\x18< \x03(\v2\x17.tidemark.v1.BottleneckR\vbottlenecks\x12:\n" +
+	"\fwrite_stages\x18= \x03(\v2\x17.tidemark.v1.WriteStageR\vwriteStages\"9\n" +
+	"\n" +
+	"WriteStage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\amean_ms\x18\x02 \x01(\x01R\x06meanMs\"j\n" +
 	"\n" +
 	"Bottleneck\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -6286,29 +6361,29 @@ var file_api_tidemark_proto_goTypes = []any{
 	(*WriteResponse)(nil),             // 48: tidemark.v1.WriteResponse
 	(*GetStatusRequest)(nil),          // 49: tidemark.v1.GetStatusRequest
 	(*NodeStatus)(nil),                // 50: tidemark.v1.NodeStatus
-	(*Bottleneck)(nil),                // 51: tidemark.v1.Bottleneck
-	(*WatchRequest)(nil),              // 52: tidemark.v1.WatchRequest
-	(*WatchResponse)(nil),             // 53: tidemark.v1.WatchResponse
-	(*Event)(nil),                     // 54: tidemark.v1.Event
-	(*GetBatch)(nil),                  // 55: tidemark.v1.GetBatch
-	(*GetResultBatch)(nil),            // 56: tidemark.v1.GetResultBatch
-	(*LeasedResult)(nil),              // 57: tidemark.v1.LeasedResult
-	(*WriteBatch)(nil),                // 58: tidemark.v1.WriteBatch
-	(*WriteResultBatch)(nil),          // 59: tidemark.v1.WriteResultBatch
-	(*SubscribeRequest)(nil),          // 60: tidemark.v1.SubscribeRequest
-	(*AgentReport)(nil),               // 61: tidemark.v1.AgentReport
-	(*AgentRegistration)(nil),         // 62: tidemark.v1.AgentRegistration
-	(*AgentStatus)(nil),               // 63: tidemark.v1.AgentStatus
-	(*SubscribeStart)(nil),            // 64: tidemark.v1.SubscribeStart
-	(*MirrorPosition)(nil),            // 65: tidemark.v1.MirrorPosition
-	(*MirrorDigest)(nil),              // 66: tidemark.v1.MirrorDigest
-	(*SubscribeResponse)(nil),         // 67: tidemark.v1.SubscribeResponse
-	(*SnapshotStart)(nil),             // 68: tidemark.v1.SnapshotStart
-	(*MirrorRecord)(nil),              // 69: tidemark.v1.MirrorRecord
-	(*StalenessBounds)(nil),           // 70: tidemark.v1.StalenessBounds
-	(*StalenessBound)(nil),            // 71: tidemark.v1.StalenessBound
-	(*Renewal)(nil),                   // 72: tidemark.v1.Renewal
-	nil,                               // 73: tidemark.v1.NodeStatus.WriteStagesMsEntry
+	(*WriteStage)(nil),                // 51: tidemark.v1.WriteStage
+	(*Bottleneck)(nil),                // 52: tidemark.v1.Bottleneck
+	(*WatchRequest)(nil),              // 53: tidemark.v1.WatchRequest
+	(*WatchResponse)(nil),             // 54: tidemark.v1.WatchResponse
+	(*Event)(nil),                     // 55: tidemark.v1.Event
+	(*GetBatch)(nil),                  // 56: tidemark.v1.GetBatch
+	(*GetResultBatch)(nil),            // 57: tidemark.v1.GetResultBatch
+	(*LeasedResult)(nil),              // 58: tidemark.v1.LeasedResult
+	(*WriteBatch)(nil),                // 59: tidemark.v1.WriteBatch
+	(*WriteResultBatch)(nil),          // 60: tidemark.v1.WriteResultBatch
+	(*SubscribeRequest)(nil),          // 61: tidemark.v1.SubscribeRequest
+	(*AgentReport)(nil),               // 62: tidemark.v1.AgentReport
+	(*AgentRegistration)(nil),         // 63: tidemark.v1.AgentRegistration
+	(*AgentStatus)(nil),               // 64: tidemark.v1.AgentStatus
+	(*SubscribeStart)(nil),            // 65: tidemark.v1.SubscribeStart
+	(*MirrorPosition)(nil),            // 66: tidemark.v1.MirrorPosition
+	(*MirrorDigest)(nil),              // 67: tidemark.v1.MirrorDigest
+	(*SubscribeResponse)(nil),         // 68: tidemark.v1.SubscribeResponse
+	(*SnapshotStart)(nil),             // 69: tidemark.v1.SnapshotStart
+	(*MirrorRecord)(nil),              // 70: tidemark.v1.MirrorRecord
+	(*StalenessBounds)(nil),           // 71: tidemark.v1.StalenessBounds
+	(*StalenessBound)(nil),            // 72: tidemark.v1.StalenessBound
+	(*Renewal)(nil),                   // 73: tidemark.v1.Renewal
 	(*timestamppb.Timestamp)(nil),     // 74: google.protobuf.Timestamp
 }
 var file_api_tidemark_proto_depIdxs = []int32{
@@ -6325,7 +6400,7 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	74, // 10: tidemark.v1.ListHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidemark.v1.ListHistoryRequest.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 12: tidemark.v1.ListHistoryResponse.header:type_name -> tidemark.v1.Header
-	54, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
+	55, // 13: tidemark.v1.ListHistoryResponse.events:type_name -> tidemark.v1.Event
 	4,  // 14: tidemark.v1.PlanRevertResponse.header:type_name -> tidemark.v1.Header
 	44, // 15: tidemark.v1.PlanRevertResponse.transaction:type_name -> tidemark.v1.TransactRequest
 	6,  // 16: tidemark.v1.ListRevertChangesRequest.options:type_name -> tidemark.v1.ReadOptions
@@ -6359,33 +6434,33 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	1,  // 44: tidemark.v1.WriteResponse.outcome:type_name -> tidemark.v1.Outcome
 	2,  // 45: tidemark.v1.WriteResponse.code:type_name -> tidemark.v1.WriteCode
 	26, // 46: tidemark.v1.WriteResponse.fleet:type_name -> tidemark.v1.FleetConfirmation
-	51, // 47: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
-	73, // 48: tidemark.v1.NodeStatus.write_stages_ms:type_name -> tidemark.v1.NodeStatus.WriteStagesMsEntry
+	52, // 47: tidemark.v1.NodeStatus.bottlenecks:type_name -> tidemark.v1.Bottleneck
+	51, // 48: tidemark.v1.NodeStatus.write_stages:type_name -> tidemark.v1.WriteStage
 	4,  // 49: tidemark.v1.WatchResponse.header:type_name -> tidemark.v1.Header
-	54, // 50: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
+	55, // 50: tidemark.v1.WatchResponse.events:type_name -> tidemark.v1.Event
 	74, // 51: tidemark.v1.Event.time:type_name -> google.protobuf.Timestamp
 	6,  // 52: tidemark.v1.GetBatch.options:type_name -> tidemark.v1.ReadOptions
 	4,  // 53: tidemark.v1.GetResultBatch.header:type_name -> tidemark.v1.Header
-	57, // 54: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
+	58, // 54: tidemark.v1.GetResultBatch.leased:type_name -> tidemark.v1.LeasedResult
 	44, // 55: tidemark.v1.WriteBatch.writes:type_name -> tidemark.v1.TransactRequest
 	4,  // 56: tidemark.v1.WriteResultBatch.header:type_name -> tidemark.v1.Header
 	48, // 57: tidemark.v1.WriteResultBatch.results:type_name -> tidemark.v1.WriteResponse
-	64, // 58: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
-	65, // 59: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
-	66, // 60: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
-	61, // 61: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
-	62, // 62: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
-	65, // 63: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
+	65, // 58: tidemark.v1.SubscribeRequest.start:type_name -> tidemark.v1.SubscribeStart
+	66, // 59: tidemark.v1.SubscribeRequest.applied:type_name -> tidemark.v1.MirrorPosition
+	67, // 60: tidemark.v1.SubscribeRequest.digest:type_name -> tidemark.v1.MirrorDigest
+	62, // 61: tidemark.v1.SubscribeRequest.agent:type_name -> tidemark.v1.AgentReport
+	63, // 62: tidemark.v1.AgentReport.registration:type_name -> tidemark.v1.AgentRegistration
+	66, // 63: tidemark.v1.AgentReport.activated:type_name -> tidemark.v1.MirrorPosition
 	3,  // 64: tidemark.v1.AgentStatus.state:type_name -> tidemark.v1.AgentState
-	65, // 65: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
-	68, // 66: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
-	69, // 67: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
-	66, // 68: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
-	70, // 69: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
-	65, // 70: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
-	72, // 71: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
-	63, // 72: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
-	71, // 73: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
+	66, // 65: tidemark.v1.SubscribeStart.position:type_name -> tidemark.v1.MirrorPosition
+	69, // 66: tidemark.v1.SubscribeResponse.snapshot:type_name -> tidemark.v1.SnapshotStart
+	70, // 67: tidemark.v1.SubscribeResponse.records:type_name -> tidemark.v1.MirrorRecord
+	67, // 68: tidemark.v1.SubscribeResponse.digest:type_name -> tidemark.v1.MirrorDigest
+	71, // 69: tidemark.v1.SubscribeResponse.bounds:type_name -> tidemark.v1.StalenessBounds
+	66, // 70: tidemark.v1.SubscribeResponse.commit:type_name -> tidemark.v1.MirrorPosition
+	73, // 71: tidemark.v1.SubscribeResponse.renewal:type_name -> tidemark.v1.Renewal
+	64, // 72: tidemark.v1.SubscribeResponse.agent_status:type_name -> tidemark.v1.AgentStatus
+	72, // 73: tidemark.v1.StalenessBounds.bounds:type_name -> tidemark.v1.StalenessBound
 	7,  // 74: tidemark.v1.Tidemark.Get:input_type -> tidemark.v1.GetRequest
 	9,  // 75: tidemark.v1.Tidemark.MultiGet:input_type -> tidemark.v1.MultiGetRequest
 	11, // 76: tidemark.v1.Tidemark.List:input_type -> tidemark.v1.ListRequest
@@ -6404,10 +6479,10 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	36, // 89: tidemark.v1.Tidemark.GetClusterState:input_type -> tidemark.v1.GetClusterStateRequest
 	38, // 90: tidemark.v1.Tidemark.ExportRequestIDs:input_type -> tidemark.v1.ExportRequestIDsRequest
 	49, // 91: tidemark.v1.Tidemark.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	52, // 92: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
-	60, // 93: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
-	55, // 94: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
-	58, // 95: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
+	53, // 92: tidemark.v1.Tidemark.Watch:input_type -> tidemark.v1.WatchRequest
+	61, // 93: tidemark.v1.Tidemark.Subscribe:input_type -> tidemark.v1.SubscribeRequest
+	56, // 94: tidemark.v1.Tidemark.StreamGets:input_type -> tidemark.v1.GetBatch
+	59, // 95: tidemark.v1.Tidemark.StreamWrites:input_type -> tidemark.v1.WriteBatch
 	8,  // 96: tidemark.v1.Tidemark.Get:output_type -> tidemark.v1.GetResponse
 	10, // 97: tidemark.v1.Tidemark.MultiGet:output_type -> tidemark.v1.MultiGetResponse
 	12, // 98: tidemark.v1.Tidemark.List:output_type -> tidemark.v1.ListResponse
@@ -6426,10 +6501,10 @@ var file_api_tidemark_proto_depIdxs = []int32{
 	37, // 111: tidemark.v1.Tidemark.GetClusterState:output_type -> tidemark.v1.GetClusterStateResponse
 	39, // 112: tidemark.v1.Tidemark.ExportRequestIDs:output_type -> tidemark.v1.ExportRequestIDsResponse
 	50, // 113: tidemark.v1.Tidemark.GetStatus:output_type -> tidemark.v1.NodeStatus
-	53, // 114: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
-	67, // 115: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
-	56, // 116: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
-	59, // 117: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
+	54, // 114: tidemark.v1.Tidemark.Watch:output_type -> tidemark.v1.WatchResponse
+	68, // 115: tidemark.v1.Tidemark.Subscribe:output_type -> tidemark.v1.SubscribeResponse
+	57, // 116: tidemark.v1.Tidemark.StreamGets:output_type -> tidemark.v1.GetResultBatch
+	60, // 117: tidemark.v1.Tidemark.StreamWrites:output_type -> tidemark.v1.WriteResultBatch
 	96, // [96:118] is the sub-list for method output_type
 	74, // [74:96] is the sub-list for method input_type
 	74, // [74:74] is the sub-list for extension type_name
@@ -6448,12 +6523,12 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[43].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[49].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_tidemark_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dosmark/tidemark/api"
@@ -89,6 +91,11 @@ func (q *writeQueue) submitWrite(ctx context.Context, request *api.TransactReque
 	write := &pendingWrite{request: request, callback: callback, neverSent: request.Options.RequestId == ""}
 	if write.neverSent {
 		request.Options.RequestId = q.requestIDPrefix + strconv.FormatUint(q.requestIDCount.Add(1), 36)
+	}
+	if trace.SpanContextFromContext(ctx).IsValid() {
+		headers := propagation.MapCarrier{}
+		propagation.TraceContext{}.Inject(ctx, headers)
+		request.Traceparent, request.Tracestate = headers["traceparent"], headers["tracestate"]
 	}
 	if err := checkLimits(request); err != nil {
 		callback(Result{}, write.newError(&api.WriteResponse{Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_INVALID, Reason: err.Error()}))

@@ -2,6 +2,10 @@ package test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"regexp"
 	"syscall"
 	"testing"
@@ -30,6 +34,18 @@ func TestStatusNamesASlowDiskASlowPathAndAStarvedCPU(t *testing.T) {
 			status, _ = runCommand(t, exitSuccess, "status", "--endpoint", s.getNode(replica).Address)
 		}
 	}
+	waitForSuccess(t, func() error {
+		response, err := http.Get("http://" + s.getNode(replica).HTTPAddress + "/v1/status")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		status, err := io.ReadAll(response.Body)
+		if !regexp.MustCompile(`"kind":"disk","node":"` + slowVoter + `".*"mean_ms":[\d.]+,"name":"quorum"`).Match(status) {
+			return errors.Join(err, fmt.Errorf("the status over HTTP is %s", status))
+		}
+		return nil
+	})
 }
 
 func TestLogsNameTheSlowDisksOfAMajority(t *testing.T) {

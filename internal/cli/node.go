@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dosmark/tidemark/internal/cli/traceexport"
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/dev/faults"
 	"github.com/dosmark/tidemark/internal/node"
@@ -66,6 +67,11 @@ func (f *processFlags) runNode(command *cobra.Command, self faults.Peer, isVoter
 		if err != nil {
 			return err
 		}
+		var flushSpans func()
+		if environment.TracerProvider, flushSpans, err = traceexport.Start(self.Name, self.Region, logger); err != nil {
+			return err
+		}
+		defer flushSpans()
 		return run(environment)
 	})
 }

@@ -64,9 +64,10 @@ func listStatusFields(status *api.NodeStatus) []field {
 
 // listDiagnosisFields gives each bottleneck a line of its own, unless asJSON.
 func listDiagnosisFields(status *api.NodeStatus, asJSON bool) []field {
-	durations := map[stage.Stage]time.Duration{}
-	for name, milliseconds := range status.WriteStagesMs {
-		durations[stage.Stage(name)] = time.Duration(milliseconds * float64(time.Millisecond))
+	durations, stages := map[stage.Stage]time.Duration{}, []map[string]any{}
+	for _, s := range status.WriteStages {
+		durations[stage.Stage(s.Name)] = time.Duration(s.MeanMs * float64(time.Millisecond))
+		stages = append(stages, map[string]any{"name": s.Name, "mean_ms": s.MeanMs})
 	}
 	fields, bottlenecks := []field{{"write_stages", stage.FormatDurations(durations)}}, []map[string]string{}
 	for _, b := range status.Bottlenecks {
@@ -74,7 +75,7 @@ func listDiagnosisFields(status *api.NodeStatus, asJSON bool) []field {
 		bottlenecks = append(bottlenecks, map[string]string{"kind": b.Kind, "node": b.Node, "peer": b.Peer, "description": b.Description})
 	}
 	if asJSON {
-		return []field{{"write_stages_ms", status.WriteStagesMs}, {"bottlenecks", bottlenecks}}
+		return []field{{"write_stages", stages}, {"bottlenecks", bottlenecks}}
 	}
 	return fields
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/transport"
@@ -28,6 +30,8 @@ type Environment struct {
 	AdminHandlers map[string]http.Handler
 	// ProfileHandler, if set, serves /debug/pprof/. Importing net/http/pprof here would add it to the default mux of a program with an embedded replica.
 	ProfileHandler http.Handler
+	// TracerProvider, if set, receives the spans of writes.
+	TracerProvider trace.TracerProvider
 	// Successor is that of the RejoiningError after which a replica is opened again, or nil.
 	Successor *peerpb.NodeStatus
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/node/diagnosis"
 	"github.com/dosmark/tidemark/internal/node/monitoring"
+	"github.com/dosmark/tidemark/internal/node/tracing"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/version"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
@@ -153,6 +154,7 @@ func (n *Node) assembleParts(replication replica.Options, entry roster.Entry) {
 	n.admission = admission.NewController(admission.Limits{}, n.logger)
 	n.service = service.New(service.Options{
 		NodeName:     n.identity.Name,
+		Tracer:       tracing.NewWriteTracer(n.environment.TracerProvider, n.monitor.DescribeBottlenecks),
 		Admission:    n.admission,
 		Store:        n.store.Reader,
 		Forwarder:    n.monitor.MeasureWrites(n.forwarder),

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -38,6 +39,8 @@ type batchSample struct {
 	// index is 0 while no batch is timed.
 	epoch, index uint64
 	isDelivered  bool
+	// sentID is the latest batch that was sent. The report of an earlier copy would make a retransmission look fast.
+	sentID batch.ID
 	// overdueTime is when the delivery is recorded, even if it has not ended.
 	sendTime, overdueTime time.Duration
 	// isFollowing is true if the voter's latest report shows that it takes batches as they arrive.
@@ -55,6 +58,10 @@ func (t acknowledgementTimer) observeEnvelope(envelope *consensus.Envelope, now 
 		sample = &batchSample{}
 		t[envelope.To] = sample
 	}
+	if !sample.sentID.IsBefore(message.Batch.GetPosition().GetID()) {
+		return
+	}
+	sample.sentID = message.Batch.GetPosition().GetID()
 	if sample.isFollowing && (sample.index == 0 || sample.epoch != message.Epoch) {
 		sample.epoch, sample.index, sample.isDelivered = message.Epoch, message.Batch.GetIndex(), false
 		sample.sendTime, sample.overdueTime = now, now+overdueDeliveryInterval

@@ -28,8 +28,9 @@ type Submission struct {
 	Err error
 
 	arrivalTime time.Duration
-	// completed is Voter's.
+	// These two are Voter's. trace may be nil.
 	completed chan struct{}
+	trace     *messageTrace
 }
 
 // flowController decides when the writer orders each request, so that a backlog waits in front of

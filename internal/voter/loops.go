@@ -42,7 +42,8 @@ func (v *Voter) runDisk(ctx context.Context) {
 			err := v.disk.Execute(task)
 			v.options.Stages.RecordSince(stage.Sync, startTime)
 			v.runCycle(func(core *Core) {
-				v.stageTimer.observeSync(task)
+				v.stageTimer.observeSync()
+				v.traces.observeSync()
 				core.CompleteDiskTask(err)
 			})
 		}

@@ -174,10 +174,12 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 		if err != nil {
 			return v.convertDecodeError(err)
 		}
-		if err := v.orderRequest(prepared, isBulk); err != nil {
+		if err := v.orderRequest(prepared, isBulk, v.newMessageTrace(request, arrivalTime)); err != nil {
 			return err
 		}
-		v.options.Stages.RecordSince(stage.Order, arrivalTime)
+		if request.ProgressRegion == "" {
+			v.options.Stages.RecordSince(stage.Order, arrivalTime)
+		}
 	}
 }
 
@@ -206,8 +208,8 @@ func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.Forwa
 
 // orderRequest waits until the core has ordered request. The stream is not read
 // meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
-func (v *Voter) orderRequest(request sequencer.Request, isBulk bool) error {
-	submission := &Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk, completed: make(chan struct{})}
+func (v *Voter) orderRequest(request sequencer.Request, isBulk bool, trace *messageTrace) error {
+	submission := &Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk, completed: make(chan struct{}), trace: trace}
 	if !v.runCycle(func(core *Core) { core.Forward(submission) }) {
 		return ErrNotRunning
 	}

@@ -4,43 +4,47 @@ import (
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/stage"
-	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
-// stageTimer derives the stages that span several cycles from the core's output. The Voter's lock guards it.
+// stageTimer derives the stages that span several cycles from a writer's output. It times only batches
+// with writes, because heartbeats pass a narrow link much faster than those. The Voter's lock guards it.
 type stageTimer struct {
 	// firstWriteTime is when the open batch got its first write, or zero.
 	firstWriteTime time.Time
-	// One batch at a time is timed until it is saved. sampleIndex is 0 while none is.
-	sampleIndex uint64
-	sampleTime  time.Time
+	// syncingIndex is the last batch of the outstanding disk task, or 0 if that has no writes.
+	syncingIndex uint64
+	// unsaved holds the tasks that have ended, oldest first.
+	unsaved []syncedTask
 }
 
-func (t *stageTimer) observeOutput(output *Output, recorder stage.Recorder) {
+type syncedTask struct {
+	lastIndex uint64
+	endTime   time.Time
+}
+
+func (t *stageTimer) observeOutput(output *Output, isWriter bool, recorder stage.Recorder) {
+	if !isWriter {
+		*t = stageTimer{}
+		return
+	}
 	for _, submission := range output.Completed {
-		if submission.Err == nil && t.firstWriteTime.IsZero() {
+		if submission.Err == nil && submission.ProgressRegion == "" && t.firstWriteTime.IsZero() {
 			t.firstWriteTime = time.Now()
 		}
 	}
-	if saved := output.ApplyTask; t.sampleIndex != 0 && len(saved) > 0 && saved[len(saved)-1].GetIndex() >= t.sampleIndex {
-		recorder.RecordSince(stage.Quorum, t.sampleTime)
-		t.sampleIndex = 0
+	for saved := output.ApplyTask; len(saved) > 0 && len(t.unsaved) > 0 && t.unsaved[0].lastIndex <= saved[len(saved)-1].GetIndex(); {
+		recorder.RecordSince(stage.Quorum, t.unsaved[0].endTime)
+		t.unsaved = t.unsaved[1:]
 	}
-	task := output.DiskTask
-	if task == nil || len(task.Batches) == 0 {
-		return
-	}
-	if !task.IsShipped && !t.firstWriteTime.IsZero() {
+	if task := output.DiskTask; task != nil && len(task.Batches) > 0 && !t.firstWriteTime.IsZero() {
 		recorder.RecordSince(stage.Seal, t.firstWriteTime)
+		t.firstWriteTime, t.syncingIndex = time.Time{}, task.Batches[len(task.Batches)-1].GetIndex()
 	}
-	t.firstWriteTime = time.Time{}
 }
 
-// observeSync takes a disk task that has ended.
-func (t *stageTimer) observeSync(task *consensus.DiskTask) {
-	if task.IsShipped && len(task.Batches) > 0 { // The voter follows another writer.
-		t.sampleIndex = 0
-	} else if t.sampleIndex == 0 && len(task.Batches) > 0 {
-		t.sampleIndex, t.sampleTime = task.Batches[0].GetIndex(), time.Now()
+// observeSync is called at the end of each disk task.
+func (t *stageTimer) observeSync() {
+	if t.syncingIndex != 0 {
+		t.unsaved, t.syncingIndex = append(t.unsaved, syncedTask{t.syncingIndex, time.Now()}), 0
 	}
 }

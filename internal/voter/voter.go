@@ -47,7 +47,8 @@ type Options struct {
 	CatchUp func(ctx context.Context, addresses []string) error
 	Logger  *slog.Logger
 	Stages  stage.Recorder
-	// Monitor may be nil.
+	// Spans and Monitor may be nil.
+	Spans   stage.SpanRecorder
 	Monitor Monitor
 	// Permissions is nil without TLS.
 	Permissions *auth.Permissions
@@ -84,6 +85,7 @@ type Voter struct {
 	forwardStreams       map[*forwardStream]struct{}
 	stageTimer           stageTimer
 	acknowledgementTimer acknowledgementTimer
+	traces               messageTraces
 	// staleReason is what the liveness tracker was last told.
 	staleReason string
 
@@ -271,7 +273,8 @@ func (v *Voter) dispatchOutput(output Output) {
 	if err := v.storeResumeRecord(output.ResumeRecord); err != nil {
 		output = Output{Output: consensus.Output{Halt: err}}
 	}
-	v.stageTimer.observeOutput(&output, v.options.Stages)
+	v.stageTimer.observeOutput(&output, v.isWriter.Load(), v.options.Stages)
+	v.traces.observeOutput(&output, v.isWriter.Load(), v.options.Spans)
 	if output.DiskTask != nil {
 		v.startDiskTask(output.DiskTask)
 	}

@@ -102,3 +102,10 @@ func TestClientLinksNeitherCompressionNorErasureCoding(t *testing.T) {
 func TestProgramHoldsNoTestSupport(t *testing.T) {
 	assertNoDependency(t, "cmd/tidemark", "testing", "model/batch/batchtest")
 }
+
+func TestLibrariesLinkNoTraceExporter(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", modulePrefix+"client", modulePrefix+"embed").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "go.opentelemetry.io/otel/trace\n")
+	require.NotRegexp(t, `go.opentelemetry.io/otel/(sdk|exporters)`, string(output))
+}

@@ -45,6 +45,9 @@ func FormatDurations(durations map[Stage]time.Duration) string {
 // Recorder receives durations, from any goroutine, and must not block. A nil Recorder discards them.
 type Recorder func(Stage, time.Duration)
 
+// SpanRecorder receives one stage of the write with a W3C traceparent.
+type SpanRecorder func(traceParent string, stage Stage, startTime, endTime time.Time)
+
 // RecordSince records that stage has lasted from startTime until now.
 func (r Recorder) RecordSince(stage Stage, startTime time.Time) {
 	if r != nil {

@@ -65,9 +65,9 @@ type Diagnoser struct {
 	peers map[string]*peerDiagnosis
 
 	// These belong to Run.
-	forwardBaseline baseline
-	flowWaits       [flowlimit.ReasonCount]meter
-	previous        NodeState
+	writeBaseline, writerBaseline baseline
+	flowWaits                     [flowlimit.ReasonCount]meter
+	previous                      NodeState
 	// epochAge counts the intervals since Epoch changed.
 	epochAge int
 }
@@ -75,8 +75,6 @@ type Diagnoser struct {
 type pathMeter struct {
 	meter
 	baseline
-	// shortest is the least duration of the current interval, or 0.
-	shortest time.Duration
 }
 
 type peerDiagnosis struct {
@@ -124,7 +122,6 @@ func (d *Diagnoser) RecordDelivery(voterName string, duration time.Duration) {
 		d.paths[voterName] = path
 	}
 	path.recordDuration(duration)
-	path.shortest = getPositiveMin(path.shortest, duration)
 }
 
 // ObserveDiagnosis takes another voter's Report.Own.
@@ -171,10 +168,7 @@ func (d *Diagnoser) updateReport(state NodeState) {
 		}
 	}
 	means := splitDuration(m.writes.getMean(), combined.MeanStageMicros, m.stages[stage.Apply].getMean())
-	if !m.isWriterNew {
-		m.forward.mean = means[stage.Forward]
-	}
-	m.forward.baseline = d.forwardBaseline.advanceBaseline(m.forward.mean)
+	m.forward = d.estimateForward(m, combined)
 	own.Bottlenecks = m.listBottlenecks(combined.Bottlenecks)
 	combined.Bottlenecks = slices.Concat(combined.Bottlenecks, own.Bottlenecks)
 	slices.SortStableFunc(combined.Bottlenecks, func(a, b *peerpb.Bottleneck) int {
@@ -185,9 +179,28 @@ func (d *Diagnoser) updateReport(state NodeState) {
 	d.slowWrites.endInterval(report, m)
 }
 
+// estimateForward returns a lower bound of stage.Forward. The writer's means include other nodes' writes, which may be faster.
+// The baseline is the difference of two baselines, because the least of many differences would be their greatest error.
+func (d *Diagnoser) estimateForward(m *measurements, writer *peerpb.Diagnosis) pathDuration {
+	if m.isWriterNew || m.writes.count == 0 || len(writer.MaxStageMicros) == 0 {
+		return pathDuration{}
+	}
+	return pathDuration{
+		mean:     max(m.writes.getMean()-sumMicros(writer.MaxStageMicros)-m.stages[stage.Apply].max, 0),
+		baseline: d.writeBaseline.advanceBaseline(m.writes.getMean()) - d.writerBaseline.advanceBaseline(sumMicros(writer.MeanStageMicros)),
+	}
+}
+
+func sumMicros(values []int64) (sum time.Duration) {
+	for _, value := range values {
+		sum += time.Duration(value) * time.Microsecond
+	}
+	return sum
+}
+
 func (d *Diagnoser) collectMeasurements(state NodeState) *measurements {
 	if d.epochAge++; state.Epoch != d.previous.Epoch {
-		d.epochAge, d.forwardBaseline = 0, baseline{}
+		d.epochAge, d.writeBaseline, d.writerBaseline = 0, baseline{}, baseline{}
 	}
 	m := &measurements{
 		NodeState: state, nodeName: d.nodeName, isWriterNew: d.epochAge < windowLength,
@@ -207,8 +220,8 @@ func (d *Diagnoser) collectMeasurements(state NodeState) *measurements {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for name, path := range d.paths {
-		m.deliveries[name] = pathDuration{mean: path.advanceWindow().getMean(), baseline: path.advanceBaseline(path.shortest)}
-		path.shortest = 0
+		mean := path.advanceWindow().getMean()
+		m.deliveries[name] = pathDuration{mean: mean, baseline: path.advanceBaseline(mean)}
 	}
 	maps.DeleteFunc(d.peers, func(_ string, peer *peerDiagnosis) bool { return peer.age >= windowLength })
 	for _, peer := range d.peers {

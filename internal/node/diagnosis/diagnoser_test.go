@@ -120,6 +120,25 @@ func TestBottleneckEndsWithItsCauseOrItsReports(t *testing.T) {
 	}
 }
 
+// The writer's stages and a node's writes rise and fall in different intervals, and need not concern the same writes.
+func TestSlowQuorumIsNeverReportedAsThePathToTheWriter(t *testing.T) {
+	c := newTestCluster()
+	for _, durations := range [][2]time.Duration{{190 * ms, 200 * ms}, {82 * ms, 200 * ms}} {
+		c.quorum, c.write = durations[0], durations[1]
+		c.runIntervals(2 * windowLength)
+		require.Empty(t, c.replica.GetReport().Bottlenecks)
+	}
+	c.write = time.Second
+	for range windowLength {
+		c.writer.RecordStage(stage.Quorum, 880*ms)
+		for range 20 {
+			c.writer.RecordStage(stage.Quorum, 82*ms)
+		}
+		c.runIntervals(1)
+		require.Empty(t, c.replica.GetReport().Bottlenecks)
+	}
+}
+
 func TestLastingChangeOfARouteBecomesTheBaseline(t *testing.T) {
 	c := newTestCluster()
 	c.delivery = 180 * ms

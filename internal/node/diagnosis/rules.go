@@ -84,7 +84,7 @@ func (m *measurements) listBottlenecks(others []*peerpb.Bottleneck) []*peerpb.Bo
 	}
 	isStarved := hasBottleneck(m.nodeName, kindCPU)
 	if !m.IsWriter {
-		isSlow := m.forward.mean > m.writes.getMean()/2 && (m.forward.mean > forwardLimit || m.forward.exceedsBaseline())
+		isSlow := m.forward.mean > forwardLimit || m.forward.exceedsBaseline()
 		if isSlow && !isStarved && !hasBottleneck(m.Writer, kindCPU, kindFlow) || m.isLossy(m.Writer, m.forward) {
 			found = append(found, m.describePath(m.Writer, "a write waits %v to reach the writer and for its result", m.forward))
 		}

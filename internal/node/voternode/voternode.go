@@ -9,6 +9,7 @@ import (
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/node"
+	"github.com/dosmark/tidemark/internal/node/tracing"
 	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter"
@@ -42,6 +43,7 @@ func openRole(parts node.VoterParts) (node.VoterRole, error) {
 		CatchUp:     parts.Replicator.CatchUp,
 		Logger:      parts.Logger,
 		Stages:      parts.Monitor.RecordStage,
+		Spans:       tracing.NewSpanRecorder(parts.Environment.TracerProvider),
 		Monitor:     parts.Monitor,
 		Limits:      limits,
 		ResumeFile:  openResumeFile(parts),

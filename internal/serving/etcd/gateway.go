@@ -42,7 +42,7 @@ func ListGatewayRoutes() map[string]protoreflect.MethodDescriptor {
 // NewGateway returns etcd's JSON gateway. The context of each request must identify its caller.
 func NewGateway(backend *service.Service, limiter *server.Limiter) (http.Handler, error) {
 	// The default matcher drops Grpc-Metadata- headers. No metadata grants anything: the caller's identity is in the context.
-	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, server.GatewayMarshaler), runtime.WithIncomingHeaderMatcher(runtime.LegacyHeaderMatcher))
+	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, server.GatewayMarshaler), server.WithTraceHeaders(runtime.LegacyHeaderMatcher))
 	gateway, routes := server.Gateway{}, ListGatewayRoutes()
 	Register(gateway, backend)
 	for path, method := range routes {

@@ -39,6 +39,9 @@ type Request struct {
 	// SchemaCheck is the result of validating Transaction. The zero value ends with ErrSchemaChanged if any schema applies.
 	SchemaCheck schema.Check
 
+	// TraceParent, if not empty, is the W3C traceparent under which the writer records its spans.
+	TraceParent string
+
 	Client identity.Client
 	// Rights, if not nil, lets EncodeValues use the values that Client may read as bases.
 	Rights ReadRights

@@ -199,6 +199,7 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 
 	var writes []*peerpb.ForwardedWrite
 	var clients []identity.Client
+	var traceParents []string
 	for size := 0; s.getSendableCount(class, now) > 0 && size < maxMessageSize; {
 		if pending := s.findRequest(s.sendQueues[class].PopItem()); pending != nil {
 			pending.isQueued, pending.isSent, pending.sendTime = false, true, now
@@ -207,6 +208,9 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 			}
 			s.windows[class].recordSend(pending, now)
 			writes, clients = append(writes, pending.write), append(clients, pending.Client)
+			if pending.TraceParent != "" && len(traceParents) < peerpb.MaxTraceParentCount {
+				traceParents = append(traceParents, pending.TraceParent)
+			}
 			size += max(pending.size, minElementSize*(1+txn.CountElements(pending.Transaction)))
 		}
 	}
@@ -216,6 +220,7 @@ func (s *Session) takeClassMessage(class writeClass, now time.Duration) *peerpb.
 	s.sendTimes[class] = now
 	message := s.newMessage(writes)
 	message.SetClients(clients)
+	message.TraceParents = traceParents
 	return message
 }
 

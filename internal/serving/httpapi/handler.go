@@ -40,6 +40,7 @@ func NewHandler(backend Backend, limiter *server.Limiter) (http.Handler, error) 
 		runtime.WithForwardResponseOption(writeResponse),
 		runtime.WithForwardResponseRewriter(omitWritten),
 		runtime.WithDisablePathLengthFallback(),
+		server.WithTraceHeaders(runtime.DefaultHeaderMatcher),
 	)
 	if err := gateway.RegisterTidemarkHandlerServer(context.Background(), mux, backend); err != nil {
 		return nil, err

@@ -3,6 +3,8 @@ package native
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -57,13 +59,12 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		FleetTimeoutMs:     uint64(status.FleetTimeout.Milliseconds()),
 		RollbackProtection: s.service.DescribeRollbackProtection(),
 		FormatVersion:      s.service.GetFormatVersion(),
-		WriteStagesMs:      map[string]float64{},
 	}
 	for _, b := range status.Bottlenecks {
 		response.Bottlenecks = append(response.Bottlenecks, &api.Bottleneck{Kind: b.Kind, Node: b.Node, Peer: b.Peer, Description: b.Description})
 	}
-	for name, duration := range status.StageDurations {
-		response.WriteStagesMs[string(name)] = float64(duration.Microseconds()) / 1000
+	for _, name := range slices.Sorted(maps.Keys(status.StageDurations)) {
+		response.WriteStages = append(response.WriteStages, &api.WriteStage{Name: string(name), MeanMs: float64(status.StageDurations[name].Microseconds()) / 1000})
 	}
 	if status.IsVoter {
 		response.Role = "voter"

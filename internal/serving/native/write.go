@@ -106,8 +106,9 @@ func convertWrite(request *api.TransactRequest) (service.WriteRequest, error) {
 		waitFleet = new(convertFleetOptions(options))
 	}
 	return service.WriteRequest{
-		ClusterID: request.Options.GetClusterId(),
-		WaitFleet: waitFleet,
+		ClusterID:   request.Options.GetClusterId(),
+		WaitFleet:   waitFleet,
+		CallerTrace: service.TraceContext{Parent: request.Traceparent, State: request.Tracestate},
 		Request: forward.Request{
 			Transaction:       transaction,
 			UnsortedPush:      unsortedPush,

@@ -55,6 +55,8 @@ type Options struct {
 	Clock     clock.Clock
 	Admission *admission.Controller
 	TTLClock  *ttlclock.Estimator
+	// Tracer may be nil.
+	Tracer WriteTracer
 	// FetchValues copies missing values from peers into Store. Its error wraps
 	// store.ErrValueMissing if every peer has answered that it lacks one.
 	FetchValues func(context.Context, []store.ValueRef) error

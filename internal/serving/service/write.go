@@ -40,11 +40,20 @@ type WriteRequest struct {
 	RequiresDistinctKeys bool
 	// WaitFleet, if not nil, makes the fleet report the write, for ConfirmWrite.
 	WaitFleet *FleetOptions
+	// CallerTrace is set by a request that carries its own trace, as one on a shared stream must.
+	CallerTrace TraceContext
 }
 
 // SubmitWrite starts a write, and calls onResult exactly once, possibly before
 // it returns. onResult must not block. ctx only identifies the caller.
 func (s *Service) SubmitWrite(ctx context.Context, request WriteRequest, onResult func(forward.Result)) {
+	if endSpan := s.startSpan(ctx, &request); endSpan != nil {
+		passResult := onResult
+		onResult = func(result forward.Result) {
+			endSpan(result)
+			passResult(result)
+		}
+	}
 	grant, err := s.admitWrite(ctx, &request, minPendingWriteSize)
 	if err != nil {
 		onResult(newUnsentResult(&request, err))
@@ -55,7 +64,10 @@ func (s *Service) SubmitWrite(ctx context.Context, request WriteRequest, onResul
 
 // Write returns the result of a write. The outcome is unknown if ctx ends first (I4).
 // It reports the end of a lease only after the lease's last key is deleted.
-func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Result {
+func (s *Service) Write(ctx context.Context, request WriteRequest) (result forward.Result) {
+	if endSpan := s.startSpan(ctx, &request); endSpan != nil {
+		defer func() { endSpan(result) }()
+	}
 	grant, err := s.admitWrite(ctx, &request, minWaitingWriteSize)
 	if err != nil {
 		return newUnsentResult(&request, err)
@@ -64,7 +76,7 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) forward.Resul
 	defer admission.GetCall(ctx).ResumeHandler()
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	result := s.writeValidated(ctx, request.Request)
+	result = s.writeValidated(ctx, request.Request)
 	if err := s.waitForRevocation(ctx, listEndedLeases(&request.Request, result)); err != nil {
 		return forward.Result{Outcome: forward.Unknown, Err: fmt.Errorf("wait until the keys of a lease are deleted: %w", err)}
 	}

@@ -100,7 +100,9 @@ type ForwardRequest struct {
 	// The writer's address may have passed to another cluster. An empty ID identifies release 0.1.0.
 	ClusterId []byte `protobuf:"bytes,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If set, this is the only field: a whole ForwardRequest as a compressed message.
-	Packed        []byte `protobuf:"bytes,15,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed []byte `protobuf:"bytes,15,opt,name=packed,proto3" json:"packed,omitempty"`
+	// The W3C traceparent of each write that is sampled for tracing, at most MaxTraceParentCount.
+	TraceParents  []string `protobuf:"bytes,20,rep,name=trace_parents,json=traceParents,proto3" json:"trace_parents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *ForwardRequest) GetClusterId() []byte {
 func (x *ForwardRequest) GetPacked() []byte {
 	if x != nil {
 		return x.Packed
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetTraceParents() []string {
+	if x != nil {
+		return x.TraceParents
 	}
 	return nil
 }
@@ -971,7 +980,7 @@ var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\x92\x03\n" +
+	"'internal/transport/peerpb/forward.proto\x12\x10tidemark.peer.v1\x1a\x1cinternal/model/txn/txn.proto\x1a(internal/transport/peerpb/security.proto\"\xb7\x03\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12#\n" +
@@ -983,7 +992,8 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\x0fprogress_region\x18\r \x01(\tR\x0eprogressRegion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\fR\tclusterId\x12\x16\n" +
-	"\x06packed\x18\x0f \x01(\fR\x06packed\"\x91\x01\n" +
+	"\x06packed\x18\x0f \x01(\fR\x06packed\x12#\n" +
+	"\rtrace_parents\x18\x14 \x03(\tR\ftraceParents\"\x91\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12 \n" +

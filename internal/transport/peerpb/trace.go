@@ -1,0 +1,4 @@
+package peerpb
+
+// MaxTraceParentCount bounds ForwardRequest.TraceParents. The further writes of a message get no spans on the writer.
+const MaxTraceParentCount = 256
