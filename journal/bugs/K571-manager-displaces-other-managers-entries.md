@@ -6,6 +6,13 @@
 
 **Cause.** All managers share the 2 MiB of one category.
 
-**Status.** Open. Administrators' entries, revocations and settings are not affected, and the voter that takes a command also logs it. A fix needs a share for each manager.
+**Fix.** Each author has a queue in its category. While a category exceeds 2 MiB, the largest queue loses its oldest entry, so an author keeps everything within an equal share.
+The trim precedes the addition: otherwise one large entry could evict itself at once, or displace smaller queues. The same rule covers administrators.
 
-**Test.** `audit.TestManagerDisplacesNoEntryOfAnotherManager` is expected to fail.
+**Rejected.** A fixed share for each manager has no bound on the total, because a template can appoint any number. Refusing edits while a queue is full would also block withdrawals.
+
+**Cost.** Each change reads the row of every queue in its category: 3 µs with 10 authors, 0.26 ms with 1,000 and 4.2 ms with 10,000 (`BenchmarkListChanges`).
+
+**Limit.** An author still displaces its own oldest entries, as in any bounded log. The voter that takes a command also logs it.
+
+**Test.** `audit.TestManagerDisplacesNoEntryOfAnotherManager` and `audit.TestEachManagerKeepsItsNewestEntriesWithinAnEqualShare`.

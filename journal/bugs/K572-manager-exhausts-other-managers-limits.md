@@ -7,6 +7,12 @@ By reading, the limits of 32 MiB and 500,000 grants are shared in the same way, 
 
 **Cause.** `getLimit` reserves an eighth of each limit for administrators, and counts all managers together against the rest.
 
-**Status.** Open. An administrator can still grant, and can withdraw the prefixes. A fix needs a quota for each managed prefix.
+**Fix.** A manager may use as much of a limit as then remains free, the rule that the table of agents has. Within one grant, its usage is the size of the rules that it may edit.
+Across all grants, a row for each managed prefix counts the cost of the rules that managers have added there, less that of the rules that anyone has removed.
+A rule costs as much as a row of its own, and at least 67 bytes, so one counter covers the limits on bytes and on rows.
 
-**Test.** `access.TestManagerLeavesRoomForAnotherManager` is expected to fail.
+**Rejected.** A fixed quota for each prefix is either small or exhausted by a few managers. Computing the usage from all grants would stop the writer for a scan of up to 500,000 rows, and a cache would still do so after each election.
+
+**Limit.** Each manager that fills its quota halves what remains. A manager of a prefix within another's counts toward both, and the outer one can withdraw its grants.
+
+**Test.** `access.TestManagerLeavesRoomForAnotherManager`, `access.TestManagerOfManySmallGrantsLeavesRowsFree` and `access.TestUsageNeverExceedsTheRulesWithinItsPrefix`.

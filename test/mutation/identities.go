@@ -57,11 +57,26 @@ var identityMutations = []mutation{
 	{
 		"identities: let a manager exhaust the limits on grants",
 		[]edit{{"model/access/edit.go", "return limit - limit/8", "return limit"}},
-		"model/access.TestManagerLeavesRoomForAnAdministrator",
+		"model/access.TestManyManagersLeaveRoomForAnAdministrator",
+	},
+	{
+		"identities: let a manager fill one grant",
+		[]edit{{"model/access/quota.go", "if usedSize > freeSize {", "if false {"}},
+		"model/access.TestManagerLeavesRoomForAnotherManager",
+	},
+	{
+		"identities: let a manager fill the table of grants",
+		[]edit{{"model/access/quota.go", "usage > freeSize", "false"}},
+		"model/access.TestManagerLeavesRoomForAnotherManager",
+	},
+	{
+		"identities: let an audit entry displace those of another author",
+		[]edit{{"model/audit/audit.go", `entries[0].Role + " " + entries[0].Name`, "entries[0].Role"}},
+		"model/audit.TestManagerDisplacesNoEntryOfAnotherManager",
 	},
 	{
 		"identities: let an audit entry displace those of another category",
-		[]edit{{"model/audit/audit.go", "[]byte{byte(c)}, ^endOffset", "[]byte{0}, ^endOffset"}, {"model/audit/audit.go", "Category(key[0]) != c ||", ""}},
+		[]edit{{"model/audit/audit.go", "rows := state.GetRows(clusterstate.Audit)\n\tqueues,", "c = 0\n\trows := state.GetRows(clusterstate.Audit)\n\tqueues,"}},
 		"model/audit.TestEntriesDisplaceOnlyTheOldestOfTheirCategory",
 	},
 	{

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,7 +25,7 @@ const (
 
 // getLimit returns the part of limit that caller may use. A manager leaves an eighth, so that an administrator can always add a grant.
 func getLimit(limit int, caller *Rights) int {
-	if caller == nil || caller.writesAll {
+	if !caller.isManager() {
 		return limit
 	}
 	return limit - limit/8
@@ -149,9 +150,10 @@ func (e Edit) ListChanges(state *clusterstate.State, caller *Rights) (changes []
 		}
 		changes = append(changes, row)
 	}
-	changes = appendSummary(state, changes)
+	usage := newUsageUpdate(state, changes, caller)
+	changes = append(appendSummary(state, changes), usage.listChanges()...)
 	if next := state.ApplyChanges(changes...); getSummary(next).size > previous.size {
-		err = checkLimits(next, caller)
+		err = cmp.Or(checkLimits(next, caller), usage.checkQuotas(next, caller))
 	}
 	return changes, err
 }
@@ -184,7 +186,11 @@ func (e Edit) combineRules(current string, row clusterstate.Change, caller *Righ
 	case len(current)+len(row.Value) > getLimit(maxAddedRowSize, caller):
 		return "", fmt.Errorf("the prefixes of the grant would have %d bytes; the limit is %d", len(current)+len(row.Value), getLimit(maxAddedRowSize, caller))
 	}
-	return encodeRules(decodeRules(current + row.Value)), nil
+	combined := encodeRules(decodeRules(current + row.Value))
+	if caller.isManager() && len(combined) > len(current) {
+		return combined, checkGrantQuota(ruleList(combined), caller)
+	}
+	return combined, nil
 }
 
 // withdrawRules fails for a rule that current lacks, so that a misspelled withdrawal does not seem to end any access.

@@ -1,16 +1,17 @@
 // Package audit keeps the latest changes of grants, revocations and settings in clusterstate.Audit.
 //
-// The key of a row is a Category and the complement of the big-endian offset at which the entry ends
-// in the concatenation of all entries of that category. So the newest comes first, and no row holds a total.
+// The entries of one author in one Category form a queue. The key of an entry is the Category, the author and the big-endian offset
+// at which the entry starts in the concatenation of that queue. One more row for each queue holds the offsets of its start and its end.
 package audit
 
 import (
 	"cmp"
 	"encoding/binary"
-	"iter"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -21,9 +22,11 @@ const (
 	retainedSize = 2 << 20
 	// maxChangeSize exceeds the quoted text of any edit that a manager may make.
 	maxChangeSize = 512 << 10
+	// queueFlag is set in the first byte of the key of a queue's row.
+	queueFlag = 0x80
 )
 
-// Category is a set of entries that displace only each other. Its values are part of the format.
+// Category is a set of entries that displace only each other, and then the oldest of the author who has the most bytes. Its values are part of the format.
 type Category byte
 
 // The categories.
@@ -42,37 +45,81 @@ type Entry struct {
 	Change string    `json:"change"`
 }
 
-func (c Category) encodeKey(endOffset uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte{byte(c)}, ^endOffset))
+// queue holds the entries of one author that start at startOffset or later, and before endOffset.
+type queue struct {
+	category               Category
+	author                 string
+	startOffset, endOffset uint64
 }
 
-// listRowsFrom iterates over the rows of c that end at or before endOffset, newest first.
-func (c Category) listRowsFrom(state *clusterstate.State, endOffset uint64) iter.Seq2[string, string] {
-	return func(yield func(key, value string) bool) {
-		for key, value := range state.GetRows(clusterstate.Audit).ListFrom(c.encodeKey(endOffset)) {
-			if Category(key[0]) != c || !yield(key, value) {
-				return
-			}
+func (q *queue) getSize() uint64 { return q.endOffset - q.startOffset }
+
+func (q *queue) encodeEntryKey(offset uint64) string {
+	return string(binary.BigEndian.AppendUint64(wire.AppendSized([]byte{byte(q.category)}, q.author), offset))
+}
+
+func (q *queue) encodeRow() clusterstate.Change {
+	row := clusterstate.Change{Table: clusterstate.Audit, Key: string([]byte{byte(q.category) | queueFlag}) + q.author}
+	if q.getSize() > 0 {
+		row.Value = string(binary.AppendUvarint(binary.AppendUvarint(nil, q.startOffset), q.endOffset))
+	}
+	return row
+}
+
+func (c Category) listQueues(rows *clusterstate.Rows) (queues []*queue) {
+	prefix := string([]byte{byte(c) | queueFlag})
+	for key, value := range rows.ListFrom(prefix) {
+		author, isInCategory := strings.CutPrefix(key, prefix)
+		if !isInCategory {
+			break
 		}
+		decoder := wire.NewDecoder([]byte(value), 0)
+		queues = append(queues, &queue{c, author, decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
+	return queues
 }
 
-// ListChanges returns the changes that add entries to c in state, and remove its entries past retainedSize.
-func (c Category) ListChanges(state *clusterstate.State, entries []Entry) (changes []clusterstate.Change) {
-	var endOffset uint64
-	for key := range c.listRowsFrom(state, ^uint64(0)) {
-		endOffset = ^binary.BigEndian.Uint64([]byte(key[1:]))
-		break
+// ListChanges returns the changes that trim c in state to retainedSize, and then add entries, which must have one author.
+// So new entries displace nothing until they count toward the size of their author's queue.
+func (c Category) ListChanges(state *clusterstate.State, entries []Entry) []clusterstate.Change {
+	rows := state.GetRows(clusterstate.Audit)
+	queues, own := c.listQueues(rows), &queue{category: c, author: entries[0].Role + " " + entries[0].Name}
+	if index := slices.IndexFunc(queues, func(q *queue) bool { return q.author == own.author }); index >= 0 {
+		own = queues[index]
 	}
+	changes, trimmedQueues := trimQueues(rows, queues)
 	for _, entry := range entries {
 		value := entry.encodeValue()
-		endOffset += uint64(len(value))
-		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: c.encodeKey(endOffset), Value: value})
+		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: own.encodeEntryKey(own.endOffset), Value: value})
+		own.endOffset += uint64(len(value))
 	}
-	for key := range c.listRowsFrom(state, endOffset-min(endOffset, retainedSize)) {
-		changes = append(changes, clusterstate.Change{Table: clusterstate.Audit, Key: key})
+	for _, q := range queues {
+		if trimmedQueues[q] && q != own {
+			changes = append(changes, q.encodeRow())
+		}
 	}
-	return changes
+	return append(changes, own.encodeRow())
+}
+
+// trimQueues removes the oldest entry of the largest queue until all of them fit in retainedSize.
+func trimQueues(rows *clusterstate.Rows, queues []*queue) (removals []clusterstate.Change, trimmedQueues map[*queue]bool) {
+	var totalSize uint64
+	bySize := btree.NewBTreeG(func(a, b *queue) bool {
+		return cmp.Or(cmp.Compare(a.getSize(), b.getSize()), cmp.Compare(a.author, b.author)) < 0
+	})
+	for _, q := range queues {
+		totalSize += q.getSize()
+		bySize.Set(q)
+	}
+	for trimmedQueues = map[*queue]bool{}; totalSize > retainedSize; {
+		largest, _ := bySize.PopMax()
+		key := largest.encodeEntryKey(largest.startOffset)
+		entrySize := min(cmp.Or(uint64(len(rows.GetValue(key))), largest.getSize()), largest.getSize()) // A damaged queue must not stop the writer.
+		removals, trimmedQueues[largest] = append(removals, clusterstate.Change{Table: clusterstate.Audit, Key: key}), true
+		largest.startOffset, totalSize = largest.startOffset+entrySize, totalSize-entrySize
+		bySize.Set(largest)
+	}
+	return removals, trimmedQueues
 }
 
 func (e Entry) encodeValue() string {
@@ -88,10 +135,12 @@ func ListValues(state *clusterstate.State) (values [][]byte) {
 	rows := state.GetRows(clusterstate.Audit)
 	var sorted []clusterstate.Change
 	for key, value := range rows.ListFrom("") {
-		sorted = append(sorted, clusterstate.Change{Key: key, Value: value, Version: rows.GetVersion(key)})
+		if key[0]&queueFlag == 0 {
+			sorted = append(sorted, clusterstate.Change{Key: key, Value: value, Version: rows.GetVersion(key)})
+		}
 	}
 	slices.SortFunc(sorted, func(a, b clusterstate.Change) int {
-		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(b.Key, a.Key))
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Key, b.Key))
 	})
 	for _, row := range sorted {
 		values = append(values, []byte(row.Value))
