@@ -20,13 +20,17 @@ mkdir data
 mount -t tmpfs tmpfs data
 mkdir -p /run/netns
 mount -t tmpfs tmpfs /run/netns
-ip link add name switch up type bridge
+# This namespace is a router. With a bridge, the pairs of hosts would overflow the kernel's neighbor table.
+ip link set lo up
+ip address add 10.1.0.254/32 dev lo
+echo 1 >/proc/sys/net/ipv4/ip_forward
 hosts=$(cut -d' ' -f1 layout | uniq)
 for host in $hosts; do
 	name=host${host##*.}
 	ip netns add "$name"
-	ip link add name "$name" master switch up type veth peer name eth0 netns "$name"
-	ip -n "$name" -batch - <<<"link set lo up"$'\n'"link set eth0 up"$'\n'"address add $host/24 dev eth0"
+	ip link add name "$name" up type veth peer name eth0 netns "$name"
+	printf '%s\n' 'link set lo up' 'link set eth0 up' "address add $host/32 dev eth0" 'route add default via 10.1.0.254 dev eth0 onlink' | ip -n "$name" -batch -
+	ip route add "$host/32" dev "$name"
 	[[ $host != 10.1.0.1 ]] || continue
 	limit=(root tbf rate "${mbit}mbit" burst 128kb latency 20ms)
 	tc qdisc add dev "$name" "${limit[@]}"
@@ -34,7 +38,7 @@ for host in $hosts; do
 done
 start=$((EPOCHSECONDS + 2))
 for host in $hosts; do
-	ip netns exec "host${host##*.}" "$runner" run . "$host" "data/$host" logs $start "tidemark $run --topology=$directory/topology.json" &
+	setsid --wait ip netns exec "host${host##*.}" "$runner" run . "$host" "data/$host" logs $start "tidemark $run --topology=$directory/topology.json" &
 done
 read -r _ setup_seconds measured_seconds _ <<<"$run"
 sleep $((setup_seconds + 2))
