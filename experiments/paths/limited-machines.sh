@@ -56,3 +56,12 @@ bytes_after=($(list_sent_bytes)) moves_after=$(count_moves)
 wait
 echo "parent changes: $((moves_after - moves_before)); sent by the relays, MB/s: $(for index in 0 1; do awk "BEGIN { printf \"%.1f \", (${bytes_after[index]} - ${bytes_before[index]}) / 1e6 / $measured_seconds }"; done)"
 awk '{ lags[NR] = $1 } END { printf "lag in %d samples, s: median %.2f, p90 %.2f, max %.2f\n", NR, lags[int(NR / 2)], lags[int(NR * 0.9)], lags[NR] }' lags
+[[ $role == joiner ]] || exit 0
+# print_times MESSAGE prints the seconds from a joiner's start to MESSAGE: alone, and the octiles of the crowd. 99 means never.
+print_times() {
+	for log in logs/*-c-joiner-*.log; do
+		awk -v message="$1" '/^time=/ { split(substr($1, 17, 12), part, ":"); time = part[1] * 3600 + part[2] * 60 + part[3]; if (!start) start = time; if (!seen && index($0, message)) seen = time }
+			END { printf "%d %.1f\n", (FILENAME !~ /joiner-1.log/), seen ? seen - start : 99 }' "$log"
+	done | sort -k1,1n -k2,2g | awk -v message="$1" '{ times[NR] = $2 } END { printf "%s, s: alone %s; crowd", message, times[1]; for (i = 0; i <= 8; i++) printf " %s", times[2 + int(i * (NR - 2) / 8)]; print "" }'
+}
+for message in 'following an upstream' 'installed the index' 'copying values' 'copied values'; do print_times "$message"; done
