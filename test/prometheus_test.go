@@ -36,13 +36,16 @@ var (
 // prometheusServer is the address of a real Prometheus.
 type prometheusServer string
 
-// startPrometheus scrapes the nodes as docs/monitoring.md says, and loads the alert rules.
+// startPrometheus scrapes the nodes and a continuous backup as docs/monitoring.md says, and loads the alert rules.
 func (s *scenario) startPrometheus() prometheusServer {
 	var targets []string
 	for _, node := range s.cluster.GetNodes() {
 		targets = append(targets, node.HTTPAddress)
 	}
 	files, _ := s.cluster.GetCertificateFiles()
+	backupAddress := testnode.ReserveAddress(s.t)
+	testnode.StartProgram(s.t, executable, "backup", s.t.TempDir(), "--follow", "--http-listen", backupAddress, "--endpoint", s.cluster.GetNodes()[0].Address,
+		"--tls-ca", files.CAFile, "--tls-cert", files.CertificateFile, "--tls-key", files.KeyFile)
 	rulesPath, err := filepath.Abs(alertRulesPath)
 	require.NoError(s.t, err)
 	settingsPath := writeFile(s.t, fmt.Sprintf(`
@@ -53,7 +56,9 @@ scrape_configs:
     scheme: https
     tls_config: {ca_file: %q, cert_file: %q, key_file: %q}
     static_configs: [{targets: [%s]}]
-`, rulesPath, files.CAFile, files.CertificateFile, files.KeyFile, strings.Join(targets, ", ")))
+  - job_name: tidemark-backup
+    static_configs: [{targets: [%s]}]
+`, rulesPath, files.CAFile, files.CertificateFile, files.KeyFile, strings.Join(targets, ", "), backupAddress))
 	address := testnode.ReserveAddress(s.t)
 	testnode.StartProgram(s.t, "prometheus", "--config.file="+settingsPath, "--web.listen-address="+address)
 	return prometheusServer(address)

@@ -1,5 +1,5 @@
 # Sample rules for one cluster whose nodes are scraped as job "tidemark".
-# Each runbook is a section of docs/operations.md.
+# Each runbook is a section of docs/operations.md, or for Restore of docs/backup.md.
 groups:
   - name: tidemark
     rules:
@@ -117,6 +117,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The archive of {{ $labels.instance }} is behind. Writes slow down if most archives are.
+      - alert: TidemarkBackupBehind
+        expr: tidemark_backup_lag_seconds > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The newest state that can be restored is {{ $value | humanizeDuration }} old. The backup's log gives the reason.
+      - alert: TidemarkBackupMissing
+        expr: absent(tidemark_backup_lag_seconds)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No `tidemark backup --follow` is scraped. Remove this rule if you back up in another way.
       - alert: TidemarkCorruptValues
         expr: increase(tidemark_store_corrupt_values_total[1h]) > 0
         labels: {severity: ticket}

@@ -30,7 +30,7 @@ func TestAcknowledgementTimerSeparatesThePathFromTheDisk(t *testing.T) {
 	first, sent := journal.BuildBatch(), journal.BuildBatch()
 	index := sent.GetIndex()
 	type timedReport struct {
-		arrivalMs    time.Duration
+		arrivalMs    int
 		matched, ack uint64
 	}
 	for name, test := range map[string]struct {
@@ -52,7 +52,7 @@ func TestAcknowledgementTimerSeparatesThePathFromTheDisk(t *testing.T) {
 		sendBatch(sent)
 		for _, timed := range test.reports {
 			report.Matched, report.Ack = timed.matched, timed.ack
-			timer.observeReport(&report, timed.arrivalMs*time.Millisecond, monitor)
+			timer.observeReport(&report, time.Duration(timed.arrivalMs)*time.Millisecond, monitor)
 		}
 		require.Equal(t, test.expected, monitor.records, name)
 	}
