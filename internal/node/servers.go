@@ -131,6 +131,9 @@ type servers struct {
 func (n *Node) newServers() (*servers, error) {
 	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
 	limiter.Permissions, limiter.CheckDirectCall = n.permissions, n.checkMethod
+	if n.credentials != nil {
+		n.credentials.AdmitHandshake = n.admission.AdmitHandshake
+	}
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))

@@ -50,7 +50,9 @@ type Controller struct {
 
 	// These are used through a Call.
 	responseMemory, scans, batchReads, bulkSlots *Pool
-	pools                                        []*Pool
+	// handshakes is used through AdmitHandshake.
+	handshakes *Pool
+	pools      []*Pool
 }
 
 // NewController returns a controller for this process.
@@ -80,6 +82,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	c.batchReads = addScaledPool("reads of get streams", 0, 64)
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
 	c.StartingCalls, c.bulkSlots = c.addPool("starting calls", 0), c.addPool("steps of bulk work", 0)
+	c.handshakes = c.addPool("TLS handshakes", 0)
 	if memoryLimit != 0 {
 		shared := &budget{limit: memoryLimit / 16 * 9} // One client can then use half of the memory.
 		c.GRPCConnections.shareBudget(shared, connectionSize)
@@ -108,6 +111,7 @@ func (c *Controller) Run(ctx context.Context) {
 func (c *Controller) applyCPUCount() {
 	cpuCount := int64(maxprocs.GetLimit())
 	c.StartingCalls.SetCapacity(startingCallsPerCPU * cpuCount)
+	c.handshakes.SetCapacity(handshakesPerCPU * cpuCount)
 	c.bulkSlots.SetCapacity(max(cpuCount/2, 1)) // The runtime polls the network promptly only while a CPU is idle.
 }
 

@@ -129,11 +129,14 @@ func (c *Connections) NewHTTPListener(inner net.Listener) net.Listener {
 	return tls.NewListener(inner, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		own := c.getOwnCertificate()
 		tlsConfig, err := getConfig(hello)
+		if err != nil {
+			return nil, err
+		}
 		tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 			c.addSocket(hello.Conn, own, &state, x509.ExtKeyUsageClientAuth)
 			return nil
 		}
-		return tlsConfig, err
+		return tlsConfig, nil
 	}})
 }
 

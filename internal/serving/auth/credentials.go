@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto"
 	"crypto/rsa"
 	"crypto/tls"
@@ -8,6 +9,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,9 @@ import (
 // Credentials are a certificate and the CA that signs the cluster's certificates.
 // A nil *Credentials means plaintext, and its TLS configurations are nil.
 type Credentials struct {
+	// AdmitHandshake, if set before a listener starts, precedes the cryptography of each of its handshakes. An error ends the handshake.
+	AdmitHandshake func(ctx context.Context, clientAddress net.Addr) error
+
 	files   config.TLS
 	current atomic.Pointer[keyMaterial]
 	// former maps each name that Reload has replaced by another to its last *keyMaterial.
@@ -222,7 +227,12 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 	if clientAuth == tls.RequireAndVerifyClientCert {
 		protocols = []string{rpc.DirectProtocol, "h2", "http/1.1"} // This is the gRPC address.
 	}
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if c.AdmitHandshake != nil {
+			if err := c.AdmitHandshake(hello.Context(), hello.Conn.RemoteAddr()); err != nil {
+				return nil, err
+			}
+		}
 		material := c.current.Load()
 		return &tls.Config{
 			MinVersion:   tls.VersionTLS13,
