@@ -64,6 +64,8 @@ type Options struct {
 	GetPolicy func() access.Policy
 	// Notify says that Advance is due although the store has not changed. It must not block.
 	Notify func()
+	// StartTask, if set, runs task on a new goroutine. Otherwise the call that has woken many mirrors notifies them all before it returns.
+	StartTask func(task func())
 	// MaxBacklogSize bounds the bytes of the changes that wait for slow mirrors (I10). 0 selects the default.
 	MaxBacklogSize int
 }
@@ -124,6 +126,15 @@ func (h *Hub) unlock() {
 	woken := h.woken
 	h.woken = nil
 	h.mutex.Unlock()
+	if len(woken) <= notifyGroupSize || h.options.StartTask == nil {
+		notifySubscriptions(woken)
+		return
+	}
+	// Later steps, and the reports for confirmations, must not wait until thousands of mirrors have been sent one change.
+	h.options.StartTask(func() { notifySubscriptions(woken) })
+}
+
+func notifySubscriptions(woken []*Subscription) {
 	for index, s := range woken {
 		if index > 0 && index%notifyGroupSize == 0 {
 			runtime.Gosched()

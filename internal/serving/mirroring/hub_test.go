@@ -30,6 +30,29 @@ func TestWriteWakesOnlyItsMirrorsAndIsEncodedOnce(t *testing.T) {
 	require.Zero(t, n.hub.GetStats().BacklogSize)
 }
 
+func TestLaterStepDoesNotWaitForTheNotificationsOfAFanOut(t *testing.T) {
+	n := startTestNode(t)
+	var holders []*testMirror
+	for range 2 * notifyGroupSize {
+		holders = append(holders, n.startMirror("shared/"))
+	}
+	other := n.startMirror("other/")
+	var tasks []func()
+	n.hub.options.StartTask = func(task func()) { tasks = append(tasks, task) }
+	n.putValues("shared/key", "first")
+	n.putValues("shared/key", "second", "other/key", "value")
+	require.True(t, other.isNotified)
+	require.False(t, holders[0].isNotified)
+
+	require.Len(t, tasks, 1, "the second change joins the first one's response")
+	tasks[0]()
+	for _, holder := range holders {
+		require.True(t, holder.isNotified)
+		holder.receiveAll()
+		require.Equal(t, "second", string(holder.records["shared/key"].Value))
+	}
+}
+
 func TestTopicIndexFindsEveryPrefixOfAKey(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawText := func() (text string) {

@@ -26,7 +26,7 @@ const (
 type Caller struct {
 	// CheckGrants returns an error unless the policy in force lets the caller read every prefix. The hub's mutex guards its calls.
 	CheckGrants func() error
-	// Notify says that TakeResponse may have a result.
+	// Notify says that TakeResponse may have a result. It can be called after Close.
 	Notify func()
 	// Release, if set, says that the subscription takes no more memory. That follows Close, and the end of the lease.
 	Release func()

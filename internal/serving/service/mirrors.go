@@ -38,6 +38,7 @@ func (s *Service) newMirrorHub() *mirroring.Hub {
 		Store:    s.options.Store, Clock: s.options.Clock, TTLClock: s.options.TTLClock,
 		GetServingState: s.GetServingState, GetSafeTime: s.serving.GetSafeTime,
 		Notify: s.mirrorsChanged.Notify, MaxBacklogSize: admission.ScaleLimit(mirroring.DefaultMaxBacklogSize),
+		StartTask: func(task func()) { go task() },
 	}
 	if s.options.Permissions != nil {
 		options.GetPolicy = s.options.Permissions.GetPolicy
