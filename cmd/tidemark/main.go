@@ -10,6 +10,9 @@ import (
 )
 
 func init() {
+	if len(os.Args) > 1 && os.Args[1] == "agent" {
+		timerslack.ExecWithSlack()
+	}
 	if len(os.Args) > 1 && (os.Args[1] == "voter" || os.Args[1] == "replica") {
 		timeslice.ShortenSlice() // The exec passes it to every thread.
 		timerslack.ExecWithSlack()

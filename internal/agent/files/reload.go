@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/dosmark/tidemark/internal/platform/timerslack"
 )
 
 const (
@@ -59,7 +61,10 @@ func runReloadCommand(ctx context.Context, options Options, cursor uint64) error
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
 	command.Cancel = func() error { return syscall.Kill(-groupID, syscall.SIGKILL) }
-	err = command.Run()
+	err = timerslack.StartWithDefault(command)
+	if err == nil {
+		err = command.Wait()
+	}
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return nil
 	}

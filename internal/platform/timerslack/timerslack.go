@@ -8,6 +8,7 @@ package timerslack
 
 import (
 	"os"
+	"os/exec"
 	"runtime"
 	"time"
 
@@ -37,4 +38,15 @@ func ExecWithSlack() {
 	if executable, err := os.Executable(); err == nil && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) == nil {
 		_ = unix.Exec(executable, os.Args, os.Environ()) // After a failure the node only uses more CPU.
 	}
+}
+
+// StartWithDefault starts command without the slack of ExecWithSlack, which it and its descendants would otherwise inherit.
+func StartWithDefault(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if current, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err == nil && time.Duration(current) == slack {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(kernelDefault), 0, 0, 0) // After a failure the command's timers are only later.
+		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) }()
+	}
+	return command.Start()
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,4 +46,18 @@ func TestOnlyTheDefaultSlackIsRaisedAndOnlyWithSpareProcessors(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintln("argument", test.expected, nil), string(output))
 	}
+}
+
+func TestStartedCommandHasTheDefaultSlack(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	require.NoError(t, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0))
+	var output strings.Builder
+	child := exec.CommandContext(t.Context(), os.Args[0], "argument")
+	child.Env, child.Stdout = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1"), &output
+	require.NoError(t, StartWithDefault(child))
+	require.NoError(t, child.Wait())
+	require.Equal(t, fmt.Sprintln("argument", kernelDefault, nil), output.String())
+	current, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, slack, time.Duration(current))
 }
