@@ -29,6 +29,8 @@ const (
 	certificateLifetime = 24 * time.Hour
 	// stepTimeout bounds the start of all mirrors, and their catch-up after the load.
 	stepTimeout = 2 * time.Minute
+	// minHeadroomBytes is about what 2,500 mirrors allocate in half a minute at peak.
+	minHeadroomBytes = 2 << 30
 )
 
 // Subscriber describes one mirror.
@@ -146,8 +148,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// A real mirror's collection takes a millisecond, and one of this process pauses thousands of mirrors. This one postpones the next.
-	runtime.GC()
+	postponeCollections()
 	startCollectionCount := getCollectionCount()
 	if err := encoder.Encode(readiness); err != nil {
 		return err
@@ -168,6 +169,14 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		}
 	}
 	return encoder.Encode(result)
+}
+
+// postponeCollections exists because a real mirror's collection takes a millisecond, and one of this process delays thousands of mirrors for a second.
+func postponeCollections() {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	debug.SetGCPercent(int(max(100, 100*minHeadroomBytes/statistics.HeapAlloc)))
 }
 
 func getCollectionCount() int {
