@@ -2,7 +2,7 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 INSTALL := GOBIN=$(CURDIR)/.tools/bin go install
 
 # These packages run whole clusters against time bounds, so each needs its cores to itself.
-QUIET_PACKAGES := ./internal/replica ./test ./test/audit ./internal/testing/bench/...
+QUIET_PACKAGES := ./internal/replica ./test ./test/audit ./test/chart ./internal/testing/bench/...
 PARALLEL_PACKAGES = $(filter-out $(shell go list $(QUIET_PACKAGES)),$(shell go list ./...))
 # These run on one goroutine, so the race detector has nothing to find in them.
 SEQUENTIAL_PACKAGES := %/testing/sim %/voter/consensus %/voter/wal %/store/index %/datagram/session

@@ -8,6 +8,8 @@ RUN CGO_ENABLED=0 go build -trimpath -o /tidemark ./cmd/tidemark && mkdir /data
 
 FROM scratch
 COPY --from=build /tidemark /usr/local/bin/tidemark
+# The backup verifies an S3 store with these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /data /var/lib/tidemark
 USER 65532:65532
 VOLUME /var/lib/tidemark

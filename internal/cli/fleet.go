@@ -34,7 +34,7 @@ func newFleetCommand() *cobra.Command {
 		Short: "List every node, silent ones first, and the agents that lag, or wait until all enforce a change",
 		Args:  cobra.NoArgs,
 	}
-	command.AddCommand(newFleetWaitCommand(), newFleetRemoveCommand(), newFleetRejoinCommand())
+	command.AddCommand(newFleetWaitCommand(), newFleetRemoveCommand(), newFleetRemovePodsCommand(), newFleetRejoinCommand())
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runWithFleet(command.Context(), func(_ *transport.Pool, fleet []replica.FleetNode) error {

@@ -19,7 +19,9 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		Admission:        n.admission,
 		Endpoint:         n.endpoint,
 	}
+	readiness := monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete)
 	if n.voter != nil {
+		readiness = monitoring.RequireAllVoters(readiness, n.voter.ListMissingVoters)
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
 		sources.ListAgents = n.roster.ListAgents
 		sources.GetMissingVoters, sources.GetFlow = n.voter.ListMissingVoters, n.voter.GetFlowStatus
@@ -28,7 +30,7 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 		sources.GetSecurity = n.getSecurityMetrics
 	}
 	mux.HandleFunc("GET /livez", monitoring.ServeLiveness)
-	mux.Handle("GET /readyz", monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete))
+	mux.Handle("GET /readyz", readiness)
 	mux.Handle("GET /metrics", n.requireRole(n.monitor.NewMetricsHandler(sources, n.service.MaySeeSizes), auth.Roles))
 	mux.Handle("GET /{$}", n.requireRole(statuspage.NewHandler(n.identity.Name, n.replica.WalkFleet), []auth.Role{auth.RoleAdministrator}))
 }

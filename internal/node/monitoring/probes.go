@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -24,6 +25,18 @@ func NewReadinessHandler(getStatus func() service.Status, mustBeComplete bool) h
 			return
 		}
 		fmt.Fprintln(writer, "ok")
+	}
+}
+
+// RequireAllVoters makes a voter's readiness handler fail for the query parameter "all-voters" while any voter is missing.
+// An orchestrator that sees only one region then restarts no second voter.
+func RequireAllVoters(readiness http.HandlerFunc, listMissingVoters func() []string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if names := listMissingVoters(); len(names) > 0 && request.URL.Query().Has("all-voters") {
+			http.Error(writer, "missing voters: "+strings.Join(names, ", "), http.StatusServiceUnavailable)
+			return
+		}
+		readiness(writer, request)
 	}
 }
 
