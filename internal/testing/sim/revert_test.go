@@ -36,3 +36,9 @@ func TestRevertSeedReplaysExactly(t *testing.T) {
 		require.Equal(t, first, second)
 	}
 }
+
+// In this seed a writer is restored three times to a snapshot that holds the scan of a range delete (K672).
+func TestRevertRestoresARunningScan(t *testing.T) {
+	_, err := Run(780_319_090|RevertSeedBit, nil)
+	require.NoError(t, err)
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
@@ -27,6 +28,8 @@ type voterState struct {
 	// isRecovering is true during a catch-up or a restart, which exclude each other.
 	isRecovering bool
 	needsCatchUp bool
+	// scanTasks are those that have not completed. A snapshot of the machine would miss a task that only a closure holds.
+	scanTasks []*sequencer.ScanTask
 
 	// The remaining fields serve the checks.
 	report         *consensus.Report
@@ -150,10 +153,14 @@ func (p *process) flushCore() {
 	if len(output.ApplyTask) > 0 {
 		p.scheduleApplyTask(output.ApplyTask)
 	}
+	v.scanTasks = append(v.scanTasks, output.ScanTasks...)
 	for _, task := range output.ScanTasks {
 		p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration), func() {
 			task.Run()
-			p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration), task.Complete)
+			p.scheduleStep(s.drawDuration(0, s.scenario.syncDuration), func() {
+				v.scanTasks = slices.DeleteFunc(v.scanTasks, func(other *sequencer.ScanTask) bool { return other == task })
+				task.Complete()
+			})
 		})
 	}
 	for _, envelope := range output.Messages {
