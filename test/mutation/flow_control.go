@@ -43,6 +43,16 @@ var flowControlMutations = []mutation{
 		"serving/forward.TestWriteBeyondTheBudgetIsEncodedWhenItIsSent",
 	},
 	{
+		"flow: leave the live window empty while the bulk connection opens",
+		[]edit{{"serving/forward/streams.go", "case bulk.resultTime == 0 &&", "case false &&"}},
+		"testing/sim.TestStepToThePeakIsNotRefusedWhileConnectionsOpen",
+	},
+	{
+		"flow: take the wait for a connection for an overload",
+		[]edit{{sheddingFile, "if s.windows[pending.class].resultTime != 0 {", "if true {"}},
+		"testing/sim.TestStepToThePeakIsNotRefusedWhileConnectionsOpen",
+	},
+	{
 		"flow: let live writes starve bulk writes",
 		[]edit{{flowControlFile, "f.passingSize += submission.Size", ""}},
 		"voter.TestLiveWritesPassABulkWriteOnlyByItsSize",

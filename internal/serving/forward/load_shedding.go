@@ -55,15 +55,19 @@ func (p *pendingRequest) isSheddable() bool {
 // serve clients equally, so those belong to the heaviest clients. It follows each Tick.
 func (s *Session) ShedLoad(now time.Duration) {
 	var waitingCount int
-	var longestWait time.Duration
+	// longestMeasuredWait leaves out a class without a result, whose backlog shows only that its connection is still opening (K760).
+	var longestWait, longestMeasuredWait time.Duration
 	s.visitRequests(func(pending *pendingRequest) {
 		if pending.isSheddable() {
 			waitingCount, longestWait = waitingCount+1, max(longestWait, now-pending.startTime)
+			if s.windows[pending.class].resultTime != 0 {
+				longestMeasuredWait = max(longestMeasuredWait, now-pending.startTime)
+			}
 		}
 	})
 	// In a failover, or without a connection, writes wait for SendTimeout instead.
 	live, bulk := &s.windows[liveClass], &s.windows[bulkClass]
-	hasBacklog := !s.path.isStalled(now) && longestWait >= maxOverloadWait/4
+	hasBacklog := !s.path.isStalled(now) && longestMeasuredWait >= maxOverloadWait/4
 	isOverloaded := s.overload.observeBacklog(hasBacklog, live.pendingSize+bulk.pendingSize, now) && waitingCount >= minOverloadCount
 	if longestWait < maxOverloadWait {
 		return

@@ -35,10 +35,13 @@ const (
 // selectWriteClass makes a write bulk if its client has more pending than the path carries without a backlog.
 // clientPendingSize includes the write.
 func (s *Session) selectWriteClass(pending *pendingRequest, clientPendingSize int, now time.Duration) writeClass {
-	bulk := &s.windows[bulkClass]
+	live, bulk := &s.windows[liveClass], &s.windows[bulkClass]
 	switch {
-	case pending.size > maxSmallWriteSize && clientPendingSize > maxMessageSize,
-		float64(clientPendingSize) > s.windows[liveClass].size+min(bulk.pipeSize, float64(bulk.inFlightSize)),
+	case pending.size > maxSmallWriteSize && clientPendingSize > maxMessageSize:
+		return bulkClass
+	case bulk.resultTime == 0 && float64(live.pendingSize+pending.size) <= live.size:
+		return liveClass // The bulk connection needs three round trips to open. Meanwhile the live window must not stay empty (K760).
+	case float64(clientPendingSize) > live.size+min(bulk.pipeSize, float64(bulk.inFlightSize)),
 		bulk.isFull(now) && s.sendQueues[bulkClass].HasClient(pending.getSizeAccount()):
 		return bulkClass
 	default:

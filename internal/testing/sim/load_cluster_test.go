@@ -84,6 +84,8 @@ type loadGateway struct {
 	link loadLink
 	// streams holds, for live and for bulk writes, the requests that have reached the writer's machine. The core has the first.
 	streams [2][]*voter.Submission
+	// The connections for live and for bulk writes open at these times, the second not before the first.
+	liveOpenTime, bulkOpenTime time.Duration
 }
 
 // loadClient records the writes of one client.
@@ -262,10 +264,10 @@ func (c *loadCluster) runSession(g *loadGateway) {
 	for _, completion := range g.session.TakeCompletions() {
 		completion.Callback(completion.Result)
 	}
-	for {
+	for c.now >= g.liveOpenTime {
 		message := g.session.TakeLiveMessage(c.now)
 		isBulk := message == nil
-		if isBulk {
+		if isBulk && c.now >= g.bulkOpenTime {
 			message = g.session.TakeMessage(c.now)
 		}
 		if message == nil {

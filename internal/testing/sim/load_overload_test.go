@@ -197,6 +197,38 @@ func TestPeakOfLargeRecordsIsNotSlowed(t *testing.T) {
 	}
 }
 
+// K760. A connection opens in three round trips, and that for bulk writes only once the live window is full.
+func TestStepToThePeakIsNotRefusedWhileConnectionsOpen(t *testing.T) {
+	const peakRate, liveWindowFillTime = 300e6, 170 * time.Millisecond
+	for name, liveRoundTripCount := range map[string]time.Duration{"bulk connection": 0, "both connections": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoadCluster(t, 2*peakRate)
+			for _, g := range c.gateways {
+				roundTrip := 2 * g.link.delay
+				g.liveOpenTime, g.bulkOpenTime = c.now+liveRoundTripCount*roundTrip, c.now+liveWindowFillTime+3*roundTrip
+			}
+			clients := c.startRegionClients(4*recordSize, peakRate)
+			c.runFor(2 * time.Second)
+			delayedCount, writeCount := 0, 0
+			for _, client := range clients {
+				for _, write := range client.writes {
+					if writeCount++; write.latency > 100*time.Millisecond {
+						delayedCount++
+					}
+				}
+			}
+			t.Logf("%d of %d writes were delayed", delayedCount, writeCount)
+			if liveRoundTripCount == 0 {
+				require.Less(t, delayedCount, writeCount/7)
+			}
+			c.runFor(time.Second)
+			summary := c.measureClients(clients, time.Second)
+			require.Zero(t, summary.refusedCount)
+			require.Less(t, summary.p99, maxHealthyP99)
+		})
+	}
+}
+
 func TestImportBesideHiccupsUsesMostOfThePath(t *testing.T) {
 	c := startLoadCluster(t, gigabitRate)
 	c.startHiccups()
