@@ -27,7 +27,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: keep changes that the store has lost",
-		[]edit{{archiveLoadFile, "file.clusterID != recoveredHead.ClusterID, file.LastCursor > recoveredHead.Cursor", "false"}},
+		[]edit{{archiveLoadFile, "file.clusterID != getOriginID(file, recoveredHead), file.LastCursor > recoveredHead.Cursor", "false"}},
 		"store/archive.TestChangesThatTheStoreHasLostAreNotKept",
 	},
 	{

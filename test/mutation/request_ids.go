@@ -73,7 +73,7 @@ var requestIDMutations = []mutation{
 	},
 	{
 		"request IDs: restore a backup without those of format version 1 as complete",
-		[]edit{{"cli/restore.go", "source.RetainedRequests.IncompleteUntil = expiry", ""}},
+		[]edit{{"cli/restore.go", "retained.IncompleteUntil = expiry", ""}},
 		"cli.TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice",
 	},
 	{
