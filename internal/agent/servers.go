@@ -27,6 +27,8 @@ const (
 	httpMaxHeaderSize = 64 << 10
 	// socketMode admits the agent's user and its group.
 	socketMode = 0o660
+	// streamWorkerCount replaces a node's 64 for each CPU, whose stacks would be half of a small agent's memory on a large host.
+	streamWorkerCount = 64
 )
 
 // servers serves the agent's listeners, under the admission control of a node.
@@ -38,7 +40,7 @@ type servers struct {
 
 func (a *Agent) newServers(controller *admission.Controller) (*servers, error) {
 	limiter := server.NewLimiter(controller, 0, a.logger)
-	grpcServer, registrar := limiter.NewServer(insecure.NewCredentials())
+	grpcServer, registrar := limiter.NewServer(insecure.NewCredentials(), grpc.NumStreamWorkers(streamWorkerCount))
 	api.RegisterTidemarkServer(registrar, a.localAPI)
 	server.RegisterHealth(grpcServer, registrar, a.checkReady)
 	gateway, err := httpapi.NewHandler(a.localAPI, limiter)
