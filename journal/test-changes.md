@@ -115,3 +115,17 @@ A model that wrote neither reviewed and accepted both.
 
 - The [handover test](flaky-tests.md#a-handover-under-the-race-detector) uses smaller log segments. Its load, timeouts and assertions are the same, and the stall that it no longer has by accident has a test in virtual time.
 - The simulator's exemption follows the seed's delays ([K346](bugs/K346-simulator-leaves-no-time-for-its-write.md)). Writes must still succeed within the limit of 60 s, and again after the timer. It now applies to timers that end up to 600 ms earlier.
+
+## Thirteen mutations that were not caught
+The first full run after format version 4, on 8b812ca, caught 692 of 705.
+
+| Mutations | Why they survived | Change |
+|---|---|---|
+| Three on replacing the grants | Their tests had moved to format version 4, and the rules are those of version 3 | The released assertions run again in version 3. They found [K673](bugs/K673-permissions-unchanged-in-format-version-3.md) |
+| Acknowledgements of any epoch; a watermark without a matching log; a vote without syncing batches; a handover that the quorum cannot afford | A second rule now prevents the same fault: the comparison of hashes, the second comparison of logs, or the check of the successor | Each removes both rules |
+| Refusing a shipped write | A refusal now waits for the next epoch, so the simulator sees no wrong outcome | It names the test of consensus that checks the aborted batches |
+| A fenced node confirms an administrator's revocation | The test's replica now leaves the roster when it stops, so it was never fenced | The test cuts the replica off |
+| A voter's key copies a fenced replica | The mutated code panicked, and the runner needs a failed test | It removes the whole condition |
+| Keeping the TTL of an overwritten key | The migration no longer has a condition on each key, so its special case was dead code | The case is deleted, and the mutation keeps the TTL explicitly |
+| Removing a member that can serve stale | The simulator has no such members any more | It names the roster's test |
+| Encoding every write on arrival | The test did not assert the deferral | It does |

@@ -23,6 +23,7 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 	"github.com/dosmark/tidemark/internal/testing/testtls"
+	"github.com/dosmark/tidemark/internal/transport"
 )
 
 func writeVoterConfig(t *testing.T, settings *config.Voter) string {
@@ -98,8 +99,12 @@ func waitUntilServing(t *testing.T, nodes ...*node.Node) {
 
 // runReplica does not wait for the replica. stop shuts it down gracefully.
 func runReplica(t *testing.T, cluster *testcluster.Cluster, settings config.Replica) (_ *node.Node, stop func()) {
+	return runReplicaWithDialer(t, cluster, settings, nil)
+}
+
+func runReplicaWithDialer(t *testing.T, cluster *testcluster.Cluster, settings config.Replica, dialer transport.Dialer) (_ *node.Node, stop func()) {
 	settings.Region, settings.Join = "edge", cluster.Endpoints
-	replica, err := node.OpenReplica(&settings, node.Environment{Logger: cluster.Logger})
+	replica, err := node.OpenReplica(&settings, node.Environment{Logger: cluster.Logger, Dialer: dialer})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)

@@ -99,16 +99,21 @@ func (s testShell) repeatWhileRefused(commandLine string) {
 func TestDelayedRequestUndoesNoWithdrawal(t *testing.T) {
 	shell, cluster := startSecuredShell(t)
 	waitUntilServing(t, cluster.Nodes...)
+	checkDelayedGrants(t, shell, cluster.Endpoints[0], func(err error) { require.NoError(t, err) })
+}
+
+// checkDelayedGrants delivers a copy of a change of the grants after its withdrawal, and passes the reply to checkReply.
+func checkDelayedGrants(t *testing.T, shell testShell, voterAddress string, checkReply func(error)) {
 	path := filepath.Join(t.TempDir(), "permissions.toml")
 	withBaseVersion := shell.runCommand("admin permissions show", "", exitSuccess)
 	withoutBaseVersion := strings.ReplaceAll(withBaseVersion, "base_version =", "# base_version =")
 	for _, grants := range []string{withBaseVersion, withoutBaseVersion} {
 		require.NoError(t, os.WriteFile(path, []byte(grants+"[[grants]]\nclient = 'contractor'\nread = ['']\n"), 0o600))
-		replayRequest := recordLastRequest(t, cluster.Endpoints[0], "admin permissions apply --wait-fleet=false "+path)
+		replayRequest := recordLastRequest(t, voterAddress, "admin permissions apply --wait-fleet=false "+path)
 		shell.applyGrants(withoutBaseVersion, exitSuccess)
 		err := replayRequest()
 		require.Equal(t, withBaseVersion, shell.runCommand("admin permissions show", "", exitSuccess))
-		require.NoError(t, err)
+		checkReply(err)
 	}
 }
 

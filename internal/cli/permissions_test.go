@@ -81,6 +81,10 @@ func TestApplyRefusesAnEditOfOutdatedGrants(t *testing.T) {
 
 func TestOnlyOneOfConcurrentEditsIsApplied(t *testing.T) {
 	shell, _ := startSecuredShell(t)
+	checkConcurrentEdits(t, shell)
+}
+
+func checkConcurrentEdits(t *testing.T, shell testShell) {
 	base := shell.runCommand("admin permissions show", "", exitSuccess)
 	var commandLines []string
 	for i := range 16 {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +17,25 @@ import (
 	"github.com/dosmark/tidemark/internal/testing/testtls"
 )
 
+// linkDialer closes all its connections once cut is closed.
+type linkDialer struct{ cut <-chan struct{} }
+
+func (d linkDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	select {
+	case <-d.cut:
+		return nil, net.ErrClosed
+	default:
+	}
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err == nil {
+		go func() {
+			<-d.cut
+			_ = connection.Close()
+		}()
+	}
+	return connection, err
+}
+
 func TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator(t *testing.T) {
 	shell, cluster := startSecuredShell(t)
 	tryCommand := func(shell testShell, commandLine string) (status int, _ string) {
@@ -24,10 +45,11 @@ func TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator(t *testing.T) {
 	shell.runCommand("admin set max-staleness 2s", "", exitSuccess)
 	former := issueCopy(t, auth.RoleAdministrator, "former")
 	settings := config.Replica{Common: config.Common{Name: "absent", DataDirectory: t.TempDir(), TLS: issueCopy(t, auth.RoleReplica, "absent")}}
-	replica, stop := runReplica(t, cluster, settings)
+	link, cutLink := context.WithCancel(t.Context())
+	replica, stop := runReplicaWithDialer(t, cluster, settings, linkDialer{link.Done()})
 	waitUntilServing(t, replica)
 	testnode.WaitUntil(t, "the replica has every value", func() bool { return replica.GetService().GetStatus().IsComplete })
-	stop()
+	cutLink()
 
 	// The replica is listed as fenced for some seconds, and then leaves the roster.
 	testnode.WaitUntil(t, "the revocation is confirmed", func() bool {
@@ -35,6 +57,7 @@ func TestFencedNodeDoesNotConfirmTheRevocationOfAnAdministrator(t *testing.T) {
 		require.False(t, status == exitSuccess && strings.Contains(output, "fenced"), output)
 		return status == exitSuccess
 	})
+	stop()
 
 	replica, _ = runReplica(t, cluster, settings)
 	waitUntilServing(t, replica)

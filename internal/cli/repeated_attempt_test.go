@@ -59,10 +59,14 @@ func (s testShell) dropFirstResponse(commandLine, laterCommandLine string, expec
 }
 
 func TestRepeatAfterLostResponseUndoesNoWithdrawal(t *testing.T) {
-	shell := startVoterShell(t)
+	checkRepeatedGrants(t, startVoterShell(t), exitSuccess)
+}
+
+// checkRepeatedGrants expects supersededStatus of a change whose response is lost, and that is withdrawn before its repetition.
+func checkRepeatedGrants(t *testing.T, shell testShell, supersededStatus int) {
 	original := shell.runCommand("admin permissions show", "", exitSuccess)
 	grant := buildApplyCommand(t, original+contractorGrant)
-	shell.dropFirstResponse(grant, buildApplyCommand(t, strings.ReplaceAll(original, "base_version =", "# base_version =")), exitSuccess)
+	shell.dropFirstResponse(grant, buildApplyCommand(t, strings.ReplaceAll(original, "base_version =", "# base_version =")), supersededStatus)
 	require.Equal(t, original, shell.runCommand("admin permissions show", "", exitSuccess))
 	shell.dropFirstResponse(grant, "admin permissions show", exitSuccess)
 }

@@ -1,29 +1,18 @@
 package cli
 
 import (
-	"archive/zip"
 	"io"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
 func TestRestoreAfterAnUpgradeAppliesNoRequestIDTwice(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("../../test/compatibility/testdata/0.1.0.zip")
-	require.NoError(t, err)
-	defer archive.Close()
-	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, archive))
-	cluster, err := testcluster.NewCluster(directory)
-	require.NoError(t, err)
-	require.NoError(t, cluster.Start())
-	original := newTestShell(t, cluster)
+	original := newTestShell(t, startFixtureCluster(t, "0.1.0.zip"))
 	// The archive has a write with the first ID, so the original cluster refuses this other one.
 	const earlierWrite, laterWrite = "put policy allow --request-id remembered", "put policy deny --request-id later"
 	testnode.WaitUntil(t, "every voter answers, and the cluster is upgraded", func() bool {

@@ -47,7 +47,7 @@ var accessMutations = []mutation{
 	{
 		"access: accept a replacement that was delayed before its first voter",
 		[]edit{{"voter/admin/permissions.go", "request.ExpectedNonce != nil &&", "false &&"}},
-		"cli.TestDelayedRequestUndoesNoWithdrawal",
+		"cli.TestDelayedRequestUndoesNoWithdrawalInFormatVersion3",
 	},
 	{
 		"access: accept a setting that was delayed before its first voter",
@@ -57,7 +57,7 @@ var accessMutations = []mutation{
 	{
 		"access: repeat a saved replacement of the grants with a new nonce",
 		[]edit{{"cli/permissions.go", "r.hasUnknownOutcome && hasChanged", "false && hasChanged"}},
-		"cli.TestRepeatAfterLostResponseUndoesNoWithdrawal",
+		"cli.TestRepeatAfterLostResponseUndoesNoWithdrawalInFormatVersion3",
 	},
 	{
 		"access: repeat a saved setting with a new version",
@@ -77,7 +77,7 @@ var accessMutations = []mutation{
 	{
 		"access: check the base version only before the writer orders the change",
 		[]edit{{"voter/admin/permissions.go", "peerpb.EncodeStateRows(expected)", "peerpb.EncodeStateRows(expected)[:0]"}},
-		"cli.TestOnlyOneOfConcurrentEditsIsApplied",
+		"cli.TestOnlyOneOfConcurrentEditsIsAppliedInFormatVersion3",
 	},
 	{
 		"access: accept a revocation that was checked before a replacement",
@@ -281,7 +281,7 @@ var accessMutations = []mutation{
 	},
 	{
 		"access: let a voter's key copy a fenced replica",
-		[]edit{{"node/security_fence.go", "n.identity.IsVoter && ", ""}},
+		[]edit{{"node/security_fence.go", "n.identity.IsVoter && caller.Role == identity.RoleVoter && n.voter.IsKnownUnrevoked(caller)", "caller.Role == identity.RoleVoter"}},
 		"node.TestFencedReplicaIsNotCopiedWithAVoterKey",
 	},
 	{

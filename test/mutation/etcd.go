@@ -93,7 +93,7 @@ var etcdMutations = []mutation{
 	},
 	{
 		"etcd: keep the TTL of an overwritten key",
-		[]edit{{"cli/migration/compare.go", "client.NewPermanentPut(", "client.NewPut("}},
+		[]edit{{"cli/migration/compare.go", "client.NewPut(", "client.NewPutKeepingTTL("}},
 		migrationTTLTest,
 	},
 	{

@@ -194,7 +194,7 @@ var fleetMutations = []mutation{
 	{
 		"fleet: remove a member whose disk can serve stale",
 		[]edit{{removalFile, "row.ServesStale && row.MaxStalenessNanos == 0 && !removal.IsDataErased", "false"}},
-		fleetSimulation,
+		"replica/roster.TestRemovalSelectsOnlyWhatItMay",
 	},
 	{
 		"fleet: remove the entry of a stopped copy",

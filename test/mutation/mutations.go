@@ -35,7 +35,7 @@ var mutations = []mutation{
 	},
 	{
 		"count acknowledgements of any epoch",
-		[]edit{{"voter/consensus/watermark.go", "report != nil && report.Epoch == last.Epoch", "report != nil"}},
+		[]edit{{"voter/consensus/watermark.go", "report != nil && report.Epoch == last.Epoch", "report != nil"}, {"voter/consensus/watermark.go", "p == s.self || report.LacksHashes", "true"}},
 		"voter/consensus.TestAcksOfLaterEpochDoNotPublishOwnBatch",
 	},
 	{
@@ -49,7 +49,7 @@ var mutations = []mutation{
 	},
 	{
 		"adopt the writer's watermark without a matching log",
-		[]edit{{"voter/consensus/watermark.go", "Watermark.Index, matched)", "Watermark.Index, s.log.getLastIndex())"}},
+		[]edit{{"voter/consensus/watermark.go", "Watermark.Index, matched)", "Watermark.Index, s.log.getLastIndex())"}, {"voter/consensus/watermark.go", " && writer.report.LacksHashes", ""}},
 		"voter/consensus.TestWatermarkNeverCoversDivergentTail",
 	},
 	{
@@ -74,7 +74,7 @@ var mutations = []mutation{
 	},
 	{
 		"leave syncing batches out of the vote",
-		[]edit{{"voter/consensus/reporter.go", "report.Health =", "report.Last, _ = m.log.getPosition(m.disk.synced)\nreport.Health ="}},
+		[]edit{{"voter/consensus/reporter.go", "report.Health =", "report.Last, _ = m.log.getPosition(m.disk.synced)\nreport.Health ="}, {"voter/consensus/candidate.go", "c.peers.wouldVote(&p.report, c.log.getLast(), c.coldStart != nil)\n}", "true\n}"}},
 		"voter/consensus.TestBatchThatIsStillSyncingCountsInElections",
 	},
 	{
@@ -297,7 +297,7 @@ var mutations = []mutation{
 	{
 		"refuse writes that were already shipped",
 		[]edit{{"voter/consensus/writer.go", "max(w.disk.synced, w.startIndex-1)", "max(w.disk.confirmed, w.log.watermark.Index, w.startIndex-1)"}},
-		"testing/sim.TestSeeds",
+		"voter/consensus.TestQuorumDecidesBatchWhoseConfirmSyncFailed",
 	},
 	{
 		"order a resent write again",

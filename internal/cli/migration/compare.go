@@ -28,14 +28,10 @@ func (p Pair) IsEqual() bool {
 }
 
 func (p Pair) getChange() client.Operation {
-	switch {
-	case !p.IsInSource():
+	if !p.IsInSource() {
 		return client.NewDelete(p.Key)
-	case p.Destination.HasLease:
-		return client.NewPermanentPut(p.Key, p.Source.Value)
-	default:
-		return client.NewPut(p.Key, p.Source.Value)
 	}
+	return client.NewPut(p.Key, p.Source.Value) // No condition names the key, so this also removes its TTL.
 }
 
 // ListPairs yields each key of snapshot or of Destination, in key order.

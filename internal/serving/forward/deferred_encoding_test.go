@@ -39,6 +39,7 @@ func TestWriteBeyondTheBudgetIsEncodedWhenItIsSent(t *testing.T) {
 		forwarder.updateSession(func(session *Session) { require.Empty(t, session.findRequest(sequence).write.EncodedValues) })
 	}
 	requirePlainValues()
+	forwarder.updateSession(func(session *Session) { require.True(t, session.findRequest(sequence).isEncodingDeferred) })
 
 	message := <-cluster.startWriter()
 	requirePlainValues()

@@ -76,7 +76,7 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 		return s.editGrants(ctx, request)
 	}
 	grants, err := access.ParseGrants(string(request.Grants))
-	update := peerpb.NewStateUpdate(grants.ListRows()...)
+	update := peerpb.NewStateUpdate(grants.ListReplacementRows()...)
 	if err := errors.Join(err, update.Validate()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "grants: %v", err)
 	}
