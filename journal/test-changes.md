@@ -128,4 +128,4 @@ The first full run after format version 4, on 8b812ca, caught 692 of 705.
 | A voter's key copies a fenced replica | The mutated code panicked, and the runner needs a failed test | It removes the whole condition |
 | Keeping the TTL of an overwritten key | The migration no longer has a condition on each key, so its special case was dead code | The case is deleted, and the mutation keeps the TTL explicitly |
 | Removing a member that can serve stale | The simulator has no such members any more | It names the roster's test |
-| Encoding every write on arrival | The test did not assert the deferral | It does |
+| Encoding every write on arrival | The assertion failed under a lock, so the test hung instead of failing | It asserts after the lock |

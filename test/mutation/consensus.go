@@ -152,7 +152,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"liveness: hand over although the quorum needs the stalled disk",
-		[]edit{{handoverFile, " && w.peers.hasAdmittedQuorum(w.hasFasterDisk) && slices.ContainsFunc(w.peers.getVotingSlots(), w.canRelieveStall)", ""}},
+		[]edit{{handoverFile, " && w.peers.hasAdmittedQuorum(w.hasFasterDisk)", ""}, {handoverFile, "(!p.report.NeedsWriter || w.hasFasterDisk(w.self))", "true"}},
 		"voter/consensus.TestStalledWriterThatEveryQuorumNeedsDoesNotHandOver",
 	},
 	{
