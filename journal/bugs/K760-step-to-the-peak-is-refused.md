@@ -12,7 +12,9 @@
 
 The simulation missed it, because its connections were always open.
 
-**Fix.** Until a bulk write has a result, a small write is live whenever the live window has room. A class without a result shows no overload.
-So a real overload from an idle node is refused about one round trip later. The few writes that became bulk still wait for their connection.
+**Fix.** Until a bulk write has a result, a small write is live whenever the live window has room. A class without a result shows no overload, unless the live writes meet a standing queue.
+The few writes that became bulk still wait for their connection.
 
-**Test.** `sim.TestStepToThePeakIsNotRefusedWhileConnectionsOpen`, with a mutation for each rule. It had 339 and 344 refusals before.
+The first fix lacked that exception. In a real overload the first bulk result takes seconds, so a backlog grew and was refused after 7.6 s. One of three runs of `overload --bandwidth 100` showed it.
+
+**Tests.** `sim.TestStepToThePeakIsNotRefusedWhileConnectionsOpen`, which had 339 and 344 refusals before, and `sim.TestOverloadFromIdleIsRefusedBeforeTheFirstBulkResult`. Each rule has a mutation.

@@ -49,8 +49,13 @@ var flowControlMutations = []mutation{
 	},
 	{
 		"flow: take the wait for a connection for an overload",
-		[]edit{{sheddingFile, "if s.windows[pending.class].resultTime != 0 {", "if true {"}},
+		[]edit{{sheddingFile, "if s.windows[pending.class].resultTime != 0 ||", "if true ||"}},
 		"testing/sim.TestStepToThePeakIsNotRefusedWhileConnectionsOpen",
+	},
+	{
+		"flow: refuse nothing until the first bulk result",
+		[]edit{{sheddingFile, " || live.hasStandingQueue", ""}},
+		"testing/sim.TestOverloadFromIdleIsRefusedBeforeTheFirstBulkResult",
 	},
 	{
 		"flow: let live writes starve bulk writes",

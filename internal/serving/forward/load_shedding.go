@@ -54,19 +54,19 @@ func (p *pendingRequest) isSheddable() bool {
 // ShedLoad refuses the writes that have waited too long for a window. The send queues
 // serve clients equally, so those belong to the heaviest clients. It follows each Tick.
 func (s *Session) ShedLoad(now time.Duration) {
+	live, bulk := &s.windows[liveClass], &s.windows[bulkClass]
 	var waitingCount int
-	// longestMeasuredWait leaves out a class without a result, whose backlog shows only that its connection is still opening (K760).
+	// While the path has no queue, longestMeasuredWait leaves out a class without a result, whose connection may still be opening (K760).
 	var longestWait, longestMeasuredWait time.Duration
 	s.visitRequests(func(pending *pendingRequest) {
 		if pending.isSheddable() {
 			waitingCount, longestWait = waitingCount+1, max(longestWait, now-pending.startTime)
-			if s.windows[pending.class].resultTime != 0 {
+			if s.windows[pending.class].resultTime != 0 || live.hasStandingQueue {
 				longestMeasuredWait = max(longestMeasuredWait, now-pending.startTime)
 			}
 		}
 	})
 	// In a failover, or without a connection, writes wait for SendTimeout instead.
-	live, bulk := &s.windows[liveClass], &s.windows[bulkClass]
 	hasBacklog := !s.path.isStalled(now) && longestMeasuredWait >= maxOverloadWait/4
 	isOverloaded := s.overload.observeBacklog(hasBacklog, live.pendingSize+bulk.pendingSize, now) && waitingCount >= minOverloadCount
 	if longestWait < maxOverloadWait {

@@ -229,6 +229,16 @@ func TestStepToThePeakIsNotRefusedWhileConnectionsOpen(t *testing.T) {
 	}
 }
 
+// The first bulk result takes seconds here, and the backlog must not grow for that long.
+func TestOverloadFromIdleIsRefusedBeforeTheFirstBulkResult(t *testing.T) {
+	c := startLoadCluster(t, gigabitRate)
+	c.setQuorumRate(overloadCapacity / 2)
+	clients := c.startRegionClients(recordSize, 3*overloadCapacity)
+	summary := c.measureClients(clients, 12*time.Second)
+	require.Positive(t, summary.refusedCount)
+	require.Less(t, summary.slowestRefusal, time.Second)
+}
+
 func TestImportBesideHiccupsUsesMostOfThePath(t *testing.T) {
 	c := startLoadCluster(t, gigabitRate)
 	c.startHiccups()
