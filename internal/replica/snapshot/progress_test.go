@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/dosmark/tidemark/internal/dev/faultfs"
@@ -249,5 +250,37 @@ func TestMissingValuesAreReadableIfTheDiskFillsAfterTheInstall(t *testing.T) {
 		disk.SetFull(false)
 		require.NoError(t, f.newCopier(0).FetchValues(t.Context(), unstored))
 		require.True(t, f.joiner.GetHead().IsComplete())
+	})
+}
+
+func TestCopyWaitsForAnExportForABoundedTimeAndAFetchDoesNot(t *testing.T) {
+	runWithJoiner(t, 2, 100, func(t *testing.T, f *transferFixture) {
+		go func() {
+			_ = f.pool.UseConnection(f.source.peer.Address, func(connection *grpc.ClientConn) error {
+				_, err := peerpb.NewReplicationClient(connection).OpenSnapshot(t.Context(), &peerpb.OpenSnapshotRequest{})
+				<-t.Context().Done() // The export is never read.
+				return err
+			})
+		}()
+		synctest.Wait()
+		openedAt := time.Now()
+		require.NoError(t, f.newCopier(0).FetchValues(t.Context(), f.joiner.ListMissingValues().GetRefs(0, 1)))
+		require.Zero(t, time.Since(openedAt))
+
+		go f.newCopier(0).Run(t.Context())
+		time.Sleep(maxExportPriorityTime - time.Millisecond)
+		require.False(t, f.joiner.GetHead().IsComplete())
+		time.Sleep(2 * time.Millisecond)
+		require.True(t, f.joiner.GetHead().IsComplete())
+	})
+}
+
+func TestCopyDoesNotWaitForThePinOfAnExportThatWasRead(t *testing.T) {
+	runWithJoiner(t, 1, 100, func(t *testing.T, f *transferFixture) {
+		require.NoError(t, f.installIndex(func() {
+			go f.newCopier(0).Run(t.Context())
+			time.Sleep(maxExportPriorityTime / 2)
+			require.True(t, f.joiner.GetHead().IsComplete())
+		}))
 	})
 }

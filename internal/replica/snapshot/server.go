@@ -6,11 +6,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -24,6 +26,8 @@ const (
 	maxCopyStreamCount = 2 * copyWorkerCount
 	// stallTimeout ends a transfer whose other end makes no progress, which frees its permit and its pin (I10).
 	stallTimeout = 5 * time.Second
+	// maxExportPriorityTime is how long an export may delay the copies of values, so that a slow joiner does not stop them (I11).
+	maxExportPriorityTime = 2 * time.Second
 )
 
 // Server implements the snapshot and value methods of peerpb.ReplicationServer.
@@ -32,6 +36,10 @@ type Server struct {
 	getMissingRanges func() []*peerpb.VersionRange
 	exportPermits    permits
 	copyPermits      permits
+
+	// priorityCount is the number of exports for which the copies of values wait. priorityEnded follows each decrease.
+	priorityCount atomic.Int32
+	priorityEnded syncutil.Signal
 
 	exports sync.Map // From snapshot ID to *openExport.
 }
@@ -85,7 +93,9 @@ func (s *Server) OpenSnapshot(request *peerpb.OpenSnapshotRequest, stream peerpb
 	if err != nil {
 		return err
 	}
-	opened := &openExport{export: export, stall: time.NewTimer(stallTimeout), releasePermit: releasePermit}
+	endPriority := s.beginPriority()
+	defer endPriority()
+	opened := &openExport{export: export, stall: time.NewTimer(stallTimeout), releasePermit: func() { releasePermit(); endPriority() }}
 	defer opened.closeExport()
 	id := rand.Uint64()
 	s.exports.Store(id, opened)
@@ -98,6 +108,29 @@ func (s *Server) OpenSnapshot(request *peerpb.OpenSnapshotRequest, stream peerpb
 		return nil
 	case <-opened.stall.C:
 		return status.Errorf(codes.DeadlineExceeded, "the snapshot was neither read nor renewed for %v", stallTimeout)
+	}
+}
+
+// beginPriority delays the copies of values until end is called, or for maxExportPriorityTime. A joiner
+// without an index neither serves nor sends, and an export would get only one stream's share of the link.
+func (s *Server) beginPriority() (end func()) {
+	s.priorityCount.Add(1)
+	end = sync.OnceFunc(func() {
+		s.priorityCount.Add(-1)
+		s.priorityEnded.Broadcast()
+	})
+	time.AfterFunc(maxExportPriorityTime, end)
+	return end
+}
+
+// waitForExports returns once no export has priority, or after maxExportPriorityTime.
+func (s *Server) waitForExports(ctx context.Context) {
+	for deadline := time.Now().Add(maxExportPriorityTime); ctx.Err() == nil && time.Now().Before(deadline); {
+		ended := s.priorityEnded.GetChannel()
+		if s.priorityCount.Load() == 0 {
+			return
+		}
+		syncutil.Wait(ctx, ended, time.Until(deadline))
 	}
 }
 
@@ -186,6 +219,9 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 	defer stall.Stop()
 	for {
 		startedAt := time.Now()
+		if !request.IsUrgent {
+			s.waitForExports(stream.Context())
+		}
 		response, err := buffers.AnswerRequest(s.reader, request)
 		if err != nil {
 			return err
