@@ -29,9 +29,11 @@ const (
 	maxOrphanSearchDelay = 400 * time.Millisecond
 	maxSearchDelay       = 6400 * time.Millisecond
 	// fullTreeTimeout is how long an orphan accepts that no reachable node has room for it, before it asks to be a relay.
-	fullTreeTimeout   = 5 * time.Second
-	seedCheckInterval = 10 * time.Second
-	warningInterval   = 5 * time.Second
+	fullTreeTimeout = 5 * time.Second
+	// parentReturnTimeout covers the longest reattachDelay, and the next search after it.
+	parentReturnTimeout = 1500 * time.Millisecond
+	seedCheckInterval   = 10 * time.Second
+	warningInterval     = 5 * time.Second
 )
 
 var errNoFreeParent = errors.New("no replica of the region can take a child yet")
@@ -64,6 +66,8 @@ type discoveryState struct {
 	// capacitySeenAt is when a search last met a node with room for a child, or the move began.
 	capacitySeenAt time.Duration
 	search         *search
+	// parentAwaitedUntil is in the future after the link to the parent has failed, which may be this node's own fault.
+	parentAwaitedUntil time.Duration
 
 	needsReferral, isAwaitingReferral, usesSeeds bool
 	// referral is the answer that the current attempt has received, or nil.
@@ -128,6 +132,9 @@ func (s *Selector) advanceDiscovery() {
 
 func (s *Selector) getCriteria() parentCriteria {
 	criteria := parentCriteria{self: s.self, appliedIndex: s.local.AppliedIndex, prefersLeaf: !s.isFit() && s.local.ChildCount == 0}
+	// During an import only the parent retains this replica's backlog, and a new index would be as late by the time it is installed.
+	isParentUsable := s.discovery.reason != reasonNoParent && s.isParentDelivering() || s.discovery.reason == reasonRebalance
+	criteria.requiresJournal = s.local.AppliedIndex > 0 && (isParentUsable || s.local.Now < s.discovery.parentAwaitedUntil)
 	if s.discovery.reason != reasonNoParent {
 		criteria.requiresLive, criteria.minIndex = true, s.applied.recentIndex
 	}

@@ -183,6 +183,9 @@ func (s *Selector) failLink(l *link, err error, delay time.Duration) {
 		s.rejectCandidate(err)
 	case s.primary:
 		s.options.Logger.Warn("lost the upstream", "upstream", l.peer.Name, "error", err)
+		if l.mode == ModePush {
+			s.discovery.parentAwaitedUntil = s.local.Now + parentReturnTimeout
+		}
 	}
 	s.closeLink(l)
 }

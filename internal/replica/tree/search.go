@@ -19,6 +19,8 @@ type parentCriteria struct {
 	// requiresLive and minIndex are set by a replica whose current upstream is no worse than a stale or late one.
 	requiresLive bool
 	minIndex     uint64
+	// requiresJournal excludes parents from which the replica would need a snapshot.
+	requiresJournal bool
 	// prefersLeaf is set by a replica that cannot feed others and has no children, and so should not take a position near the root.
 	prefersLeaf bool
 	// excludedRoot, if set, is the address of a node whose subtree is of no use.
@@ -137,7 +139,7 @@ func (s *search) isEligible(status *peerpb.NodeStatus) bool {
 	switch {
 	case !hasBatches(status), status.Head.Index < s.minIndex, s.requiresLive && !status.IsLive():
 		return false
-	case s.maxDepth > 0 && (len(status.Path) > s.maxDepth || needsSnapshot):
+	case s.maxDepth > 0 && len(status.Path) > s.maxDepth, s.requiresJournal && needsSnapshot:
 		return false
 	}
 	return !needsSnapshot || !status.IsExporting

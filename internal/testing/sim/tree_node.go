@@ -16,6 +16,7 @@ const (
 	treeInstallDuration = time.Second
 	// handshakeTripCount is the one-way trips of the TCP and TLS handshakes.
 	handshakeTripCount = 4
+	shortHistoryLength = 100
 )
 
 // treeNode is a voter or replica of a treeSimulation. It implements tree.Host and clock.Clock.
@@ -28,8 +29,10 @@ type treeNode struct {
 	liveness *liveness.Tracker
 	view     tree.View
 	// headIndex stands for the whole store.
-	headIndex   uint64
-	exportCount int
+	headIndex                 uint64
+	exportCount, installCount int
+	// hasShortHistory makes the node report all but shortHistoryLength batches as trimmed.
+	hasShortHistory bool
 	// streams holds the inbound Attach and Subscribe streams.
 	streams []*treeStream
 
@@ -132,6 +135,9 @@ func (n *treeNode) buildStatus() *peerpb.NodeStatus {
 	status := &peerpb.NodeStatus{
 		Peer: n.peer, IsVoter: n.selector == nil, Head: &peerpb.JournalPosition{Epoch: 1, Index: n.headIndex}, StaleReason: n.liveness.GetState().Reason,
 		IsLeaving: n.isLeaving, IsExporting: n.exportCount >= 2, Voters: n.sim.membership, WriterName: n.sim.membership[0].Name,
+	}
+	if n.hasShortHistory {
+		status.TrimIndex = n.headIndex - shortHistoryLength
 	}
 	if n.children.FillStatus(status); status.IsVoter {
 		const voterLagBound = 300 * time.Millisecond
@@ -328,6 +334,8 @@ func (n *treeNode) InstallSnapshot(status *peerpb.NodeStatus, onResult func(erro
 	}
 	cutIndex := source.headIndex
 	source.exportCount++
+	n.installCount++
+	source.hasShortHistory = false // The export pins the batches after its cut.
 	n.sim.events.pushEvent(n.sim.now+treeInstallDuration, func() { source.exportCount-- })
 	n.scheduleStep(treeInstallDuration, func() {
 		if source.isDead || n.sim.now < source.pausedUntil || !n.sim.isConnected(source, n) {
