@@ -3,11 +3,15 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +28,27 @@ type backupFile struct {
 
 var latestBackup atomic.Pointer[backupFile]
 
+// follower is the continuous backup, or nil until the cluster runs this release. followerCursor is a cursor after its first snapshot.
+var (
+	follower       *Program
+	followerCursor uint64
+)
+
+func startFollower() {
+	if follower != nil {
+		return
+	}
+	follower = defineProgram("follower", func() []string {
+		return slices.Concat([]string{settings.binary, "backup", getPath("continuous"), "--follow", "--snapshot-interval", "25s",
+			"--endpoint", joinAddresses(slices.Concat(replicas, getVoters()))}, getTLSFlags("administrator-ops"))
+	})
+	mustSucceed(os.Mkdir(getPath("continuous"), 0o755))
+	follower.startProcess()
+	consumers = append(consumers, follower)
+	time.Sleep(5 * time.Second)
+	followerCursor = latestCursor.Load()
+}
+
 func takeBackup(node *Node) {
 	backup := &backupFile{path: getPath("backup-" + formatInteger(int(getTime())))}
 	output, err := exec.Command(settings.binary, slices.Concat([]string{"backup", backup.path, "-o", "json", "--endpoint", node.address}, getTLSFlags("administrator-ops"))...).Output()
@@ -33,16 +58,24 @@ func takeBackup(node *Node) {
 	}
 }
 
-// recordRestoredState restores the latest backup on three voters, which must show the state at the backup's cursor.
-func recordRestoredState() {
-	if latestBackup.Load() == nil {
-		takeBackup(replicas[0])
+// recordRestoredStates restores the latest file, and two cursors of the continuous backup.
+func recordRestoredStates() {
+	lastCursor := latestCursor.Load()
+	time.Sleep(3 * time.Second) // The follower stores each second's changes.
+	follower.stopProcess(syscall.SIGTERM)
+	if backup := latestBackup.Load(); backup != nil {
+		recordRestoredState("restored file", backup.Cursor, backup.path)
 	}
-	backup, voters := latestBackup.Load(), getVoters()
-	if backup == nil {
-		reportFailure("no backup has succeeded")
-		return
+	for _, cursor := range []uint64{lastCursor, followerCursor + rand.Uint64N(lastCursor-followerCursor)} {
+		if recordRestoredState("restored continuous backup", cursor, getPath("continuous"), "--to-cursor", strconv.FormatUint(cursor, 10)) {
+			recordHistory(getVoters()[0], "administrator-ops", cursor)
+		}
 	}
+}
+
+// recordRestoredState restores a backup on three voters, which must show the state at cursor.
+func recordRestoredState(kind string, cursor uint64, arguments ...string) bool {
+	voters := getVoters()
 	stopAllProcesses()
 	slices.SortStableFunc(voters, func(a, b *Node) int { return slices.Index(regionNames, a.region) - slices.Index(regionNames, b.region) })
 	voters = slices.CompactFunc(voters, func(a, b *Node) bool { return a.region == b.region })
@@ -58,37 +91,47 @@ func recordRestoredState() {
 	var restores []*exec.Cmd
 	for _, node := range voters {
 		_ = os.Rename(getPath(node.name), getPath(node.name+".before-restore"))
+		os.RemoveAll(getPath(node.name)) // Only the first rename succeeds.
 		node.resumePath.Store(nil)
 		node.writeConfig(getPath(node.name+".toml"), voters)
-		restores = append(restores, exec.Command(settings.binary, "restore", backup.path, "--reviewer", getPath("tls/administrator-ops.pem"), "--config", getPath(node.name+".toml")))
-		restores[len(restores)-1].Stderr = eventLog
+		restores = append(restores, exec.Command(settings.binary, slices.Concat([]string{"restore"}, arguments, []string{"--reviewer", getPath("tls/administrator-ops.pem"), "--config", getPath(node.name + ".toml")})...))
+		restores[len(restores)-1].Stderr = new(strings.Builder)
 		mustSucceed(restores[len(restores)-1].Start())
 	}
-	for index, node := range voters {
-		if err := restores[index].Wait(); err != nil {
-			reportFailure("restore on %s: %v", node.name, err)
+	var problem string
+	for _, restore := range restores {
+		if err := restore.Wait(); err != nil {
+			problem = fmt.Sprint(err, ": ", restore.Stderr)
 		}
+	}
+	if logEvent("restore %v: %s", arguments, problem); strings.Contains(problem, "is in a gap") && settings.retainedChanges > 0 {
+		incrementCount("restores into a gap")
+		return false
+	} else if problem != "" {
+		reportFailure("restore %v: %s", arguments, problem)
+		return false
 	}
 	for _, node := range voters {
 		node.startProcess()
 	}
 	stub := api.NewTidemarkClient(mustGet(grpc.NewClient(voters[0].address, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS("administrator-ops"))), grpc.WithNoProxy())))
 	if !repeatCommand("10s", "list", "none/", "--linearizable") {
-		return
+		return false
 	}
 	for _, prefix := range []string{"p/", largePrefix} {
-		if err := observeOnce("restored cluster", "restore", allPrefixes, func(observation *Observation) error {
+		if err := observeOnce("restored cluster", kind, allPrefixes, func(observation *Observation) error {
 			err := listRecords(stub, prefix, observation, 20*time.Second)
 			for attempt := 0; err != nil && attempt < 20; attempt++ {
 				time.Sleep(time.Second)
 				err = listRecords(stub, prefix, observation, 20*time.Second)
 			}
-			observation.Cursor, observation.AtCursor = backup.Cursor, backup.Cursor
+			observation.Cursor, observation.AtCursor = cursor, cursor
 			return err
 		}); err != nil {
 			reportFailure("the list after the restore: %v", err)
 		}
 	}
+	return true
 }
 
 // runRevertPlanner records the state that each plan of a revert would produce, which the voters compute from their archives.
@@ -96,7 +139,7 @@ func runRevertPlanner(ctx context.Context) {
 	random := rand.New(rand.NewPCG(settings.seed, 1<<22))
 	for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
 		home := drawItem(random, getActiveNodes())
-		connection := connectClient(home)
+		connection := connectClient(home, "client-app")
 		_ = observeOnce("revert on "+home.name, "revert plan", []string{largePrefix}, func(observation *Observation) error {
 			callContext, cancel := context.WithTimeout(ctx, 10*time.Second)
 			defer cancel()
