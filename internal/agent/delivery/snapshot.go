@@ -20,6 +20,8 @@ type Snapshot struct {
 	SafeTime time.Time
 	// StalenessBound is the cluster's shortest max-staleness for these keys, or 0.
 	StalenessBound time.Duration
+	// HasUnknownTTL is true if the TTL of some key may or may not have passed, as while TTLs are suspended.
+	HasUnknownTTL bool
 }
 
 // IsBefore reports whether a consumer that has cursor of the cluster clusterID would go back if it received s.

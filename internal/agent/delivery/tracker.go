@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dosmark/tidemark/client"
@@ -14,13 +15,15 @@ type Tracker struct {
 
 	view     client.View
 	snapshot Snapshot
+	// records is snapshot.Records with omittedKeys.
+	records recordset.Set
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
 	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL.
 	hasTTL map[string]bool
-	// omittedCount is the number of keys of snapshot that the last result of OmitExpiredKeys lacks, or 0 after a later view.
-	omittedCount int
+	// omittedKeys, in order, are those whose TTL has passed on this process's clock, while the mirror cannot tell. A later view decides about them again.
+	omittedKeys []string
 }
 
 // GetNextExpiry returns the time at which ApplyView needs a new view because a TTL ends, or the zero time.
@@ -30,11 +33,10 @@ func (t *Tracker) GetNextExpiry() time.Time { return t.nextExpiry }
 func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	isChanged := view.ClusterID != t.view.ClusterID
 	if isChanged {
-		t.view, t.snapshot.Records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
+		t.view, t.records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
 		t.hasTTL = map[string]bool{}
 	}
-	isChanged, t.omittedCount = isChanged || t.omittedCount > 0, 0
-	builder := recordset.NewBuilder(t.snapshot.Records)
+	builder := recordset.NewBuilder(t.records)
 	for _, event := range view.ListChanges(t.view) {
 		isChanged = true
 		delete(t.expiryTimes, event.Key)
@@ -53,10 +55,17 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	for _, key := range expiredKeys {
 		builder.DeleteRecord(key)
 	}
-	if isChanged || len(expiredKeys) > 0 {
-		t.snapshot.Records = builder.Build()
-		t.snapshot.Generation++
+	if isChanged = isChanged || len(expiredKeys) > 0; isChanged {
+		t.records = builder.Build()
 	}
+	var omittedKeys []string
+	if !areTTLsKnown {
+		omittedKeys, _ = t.listOverdueKeys(startTime)
+	}
+	if isChanged || !slices.Equal(omittedKeys, t.omittedKeys) {
+		t.startGeneration(omittedKeys)
+	}
+	t.snapshot.HasUnknownTTL = !areTTLsKnown
 	t.view, t.snapshot.Position, t.snapshot.StalenessBound = view, view.GetPosition(), view.GetStalenessBound()
 	staleness, isKnown := view.GetStaleness()
 	if t.AllowStale && t.snapshot.StalenessBound == 0 {
@@ -69,27 +78,38 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 }
 
 // OmitExpiredKeys replaces ApplyView while the mirror refuses views. It returns the last snapshot without the keys whose TTL has passed
-// at now, or nil if no further TTL has. nextExpiry is the next end of a TTL, or the zero time. The next view decides about these keys again.
+// at now, or nil if no further TTL has. nextExpiry is the next end of a TTL, or the zero time.
 func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.Time) {
-	builder, omittedCount := recordset.NewBuilder(t.snapshot.Records), 0
+	omittedKeys, nextExpiry := t.listOverdueKeys(now)
+	if slices.Equal(omittedKeys, t.omittedKeys) {
+		return nil, nextExpiry
+	}
+	t.startGeneration(omittedKeys)
+	return new(t.snapshot), nextExpiry
+}
+
+// listOverdueKeys returns, in order, the keys whose TTL has passed at now according to an earlier view.
+func (t *Tracker) listOverdueKeys(now time.Time) (keys []string, nextExpiry time.Time) {
 	for key, expiry := range t.expiryTimes {
 		switch {
 		case !t.hasTTL[key]:
 		case !now.Before(expiry):
-			builder.DeleteRecord(key)
-			omittedCount++
+			keys = append(keys, key)
 		case nextExpiry.IsZero() || expiry.Before(nextExpiry):
 			nextExpiry = expiry
 		}
 	}
-	if omittedCount == t.omittedCount {
-		return nil, nextExpiry
+	slices.Sort(keys)
+	return keys, nextExpiry
+}
+
+func (t *Tracker) startGeneration(omittedKeys []string) {
+	builder := recordset.NewBuilder(t.records)
+	for _, key := range omittedKeys {
+		builder.DeleteRecord(key)
 	}
-	t.omittedCount = omittedCount
+	t.snapshot.Records, t.omittedKeys = builder.Build(), omittedKeys
 	t.snapshot.Generation++
-	snapshot := t.snapshot
-	snapshot.Records = builder.Build()
-	return &snapshot, nextExpiry
 }
 
 func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {

@@ -104,6 +104,10 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 	if snapshot.IsBefore(o.directory.clusterID, o.directory.cursor) {
 		return fmt.Errorf("the files have cursor %d, and the agent's replica only %d", o.directory.cursor, snapshot.Position.Cursor)
 	}
+	// Files carry no validity time. Existing ones still get each change, which may be a revocation.
+	if snapshot.HasUnknownTTL && o.directory.currentPath == "" {
+		return errors.New("the TTL of a key may have passed, so the first files wait; if tidemark status says that TTLs are suspended, run tidemark admin resume-ttls")
+	}
 	if o.switched == nil || o.switched.Generation != snapshot.Generation {
 		if err := o.directory.switchTree(snapshot); err != nil {
 			return err
