@@ -24,3 +24,7 @@ Voters had 8 cores and the other machines 4, at an MTU of 1,500 and 0.1% loss. E
 Half had their index after 1.4 s, and the last after 14 s. A source serves two snapshots at once, and the refused joiners descend to other joiners. The relay's p99 did not rise.
 
 The first run ended with a false violation: the benchmark timed a replica that still lacked part of the import, whose records share versions. It now waits for that replica.
+
+## The question after K750 and K751
+The [repaired tree](relay-tree.md) is stable in the simulator, and with real processes at a rate that one machine can carry. At the peak, a hundred replicas still need more cores than one machine has.
+Does the deepest one keep up there, on the same machines as before, and do fifty joins finish sooner? With five more machines for joiners, the same cluster gives the main job's first figure of this release with a disk for each node.
