@@ -98,6 +98,9 @@ func (s *restoreSource) openBackup(ctx context.Context, settings *config.Voter) 
 		return nil, fmt.Errorf("%s: %w", s.url, err)
 	}
 	s.historySummary = fmt.Sprintf("the state is that of %s, with the changes after cursor %d as its history\n", result.Time.UTC().Format(time.RFC3339Nano), result.HistoryCursor)
+	if result.MissingIndex != 0 {
+		s.historySummary += fmt.Sprintf("the earlier history is omitted, because the backup lacks batch %d: no follower stored it, or its object is lost\n", result.MissingIndex)
+	}
 	return result.Backup, nil
 }
 

@@ -27,13 +27,14 @@ func NewPurgeRow(cursor uint64) clusterstate.Change {
 // GetPurgeCursor returns the cursor of the latest NewPurgeRow, or 0.
 func (h *Head) GetPurgeCursor() uint64 { return getPurgeCursor(h.State) }
 
-// HasPurgedText reports whether a purge at purgeCursor must erase b, whose previous cursor may be above it:
-// b has the purge's row, or a patched value that was in flight.
-func HasPurgedText(b batch.Batch, purgeCursor uint64) bool {
+// ExtendsPurge reports whether the purge at purgeCursor must erase the journal through b,
+// which has the purge's row, or a patched value that was in flight.
+func ExtendsPurge(b batch.Batch, purgeCursor uint64) bool {
 	isPurgeRow := func(row clusterstate.Change) bool {
 		return row.Table == clusterstate.Settings && row.Key == purgeSetting
 	}
-	return purgeCursor > 0 && (slices.ContainsFunc(b.GetStateChanges(), isPurgeRow) || findOldestOrigin(b.GetChangeSet().Changes) < purgeCursor)
+	isAfterPurge := purgeCursor > 0 && b.GetPosition().Cursor >= purgeCursor
+	return isAfterPurge && (slices.ContainsFunc(b.GetStateChanges(), isPurgeRow) || findOldestOrigin(b.GetChangeSet().Changes) < purgeCursor)
 }
 
 func getPurgeCursor(state *clusterstate.State) uint64 {

@@ -56,8 +56,13 @@ var continuousBackupMutations = []mutation{
 		continuousPackage + ".TestRetentionDeletesOnlyWhatAVerifiedSnapshotReplaces",
 	},
 	{
+		"continuous backup: follow on after objects are lost",
+		[]edit{{continuousPackage + "/retention.go", " || !c.isRestorable(kept[len(kept)-1], storedIndex)", ""}},
+		continuousPackage + ".TestFollowerReplacesLostObjects",
+	},
+	{
 		"continuous backup: ignore another follower",
-		[]edit{{continuousPackage + "/follower.go", "case current.FollowerID != f.id:", "case false:"}},
+		[]edit{{continuousPackage + "/follower.go", "current.FollowerID != f.id &&", "false &&"}},
 		continuousPackage + ".TestSecondFollowerTakesOver",
 	},
 	{

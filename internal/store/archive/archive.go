@@ -38,8 +38,11 @@ const (
 	minFilesRetained = 16
 )
 
-// DefaultMaxBytes is the default of Options.MaxBytes.
-const DefaultMaxBytes = 30 << 30
+// The defaults of Options.
+const (
+	DefaultMaxAge   = 7 * 24 * time.Hour
+	DefaultMaxBytes = 30 << 30
+)
 
 // Options configures an archive. Store, Directory and GetSpace are required.
 type Options struct {
@@ -119,7 +122,7 @@ type Archive struct {
 // Open opens or creates an archive. Call it before the store trims anything.
 func Open(options Options) (*Archive, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.MaxAge, options.MaxBytes = cmp.Or(options.MaxAge, 7*24*time.Hour), cmp.Or(options.MaxBytes, DefaultMaxBytes)
+	options.MaxAge, options.MaxBytes = cmp.Or(options.MaxAge, DefaultMaxAge), cmp.Or(options.MaxBytes, DefaultMaxBytes)
 	directory, names, err := options.Store.OpenSiblingDirectory(options.Directory)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,8 @@ type Follower struct {
 	// clusterID is constant after resumeBackup.
 	clusterID string
 
+	// needsListing is set if the head was damaged, because other objects may be too.
+	needsListing atomic.Bool
 	// snapshotMutex is held while a snapshot is taken.
 	snapshotMutex sync.Mutex
 
@@ -200,10 +203,11 @@ func (f *Follower) checkOwnership(ctx context.Context) error {
 	var current head
 	switch err := f.repository.readJSON(ctx, headName, &current); {
 	case isDamage(err): // The next write of the head repairs it.
+		f.needsListing.Store(true)
 		return nil
 	case err != nil:
 		return err
-	case current.FollowerID != f.id:
+	case current.ClusterID != f.clusterID || current.FollowerID != f.id && current.FollowerID != "":
 		return permanentError{fmt.Errorf("another follower, of cluster %s, has taken over this URL; run only one for each URL", current.ClusterID)}
 	}
 	return nil

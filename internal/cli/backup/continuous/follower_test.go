@@ -60,7 +60,9 @@ func TestOutageOfTheStoreStopsNoWriteAndLeavesAGap(t *testing.T) {
 	lastCursor = f.node.Put(t, "a", "after")
 	follower.waitForCursor(lastCursor)
 	follower.stopGracefully()
-	require.Equal(t, lastCursor-1, f.requireRestored(Target{}, lastCursor).HistoryCursor)
+	restored := f.requireRestored(Target{}, lastCursor)
+	require.Equal(t, lastCursor-1, restored.HistoryCursor)
+	require.NotZero(t, restored.MissingIndex)
 	restored, err := f.replayBackup(Target{Cursor: storedCursor})
 	require.NoError(t, err)
 	require.Contains(t, restored.records[0], "a=pending")
@@ -212,6 +214,22 @@ func TestFollowerReplacesADamagedSnapshot(t *testing.T) {
 	require.NoError(t, os.Remove(f.listPaths("part-*")[0]))
 	follower := f.startFollower()
 	testnode.WaitUntil(t, "the follower takes a snapshot", func() bool { return follower.GetStatus().SnapshotCount > 0 })
+	f.requireRestored(Target{}, cursor)
+}
+
+func TestFollowerReplacesLostObjects(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testnode.Options{})
+	follower := f.startFollower()
+	follower.waitForCursor(1)
+	follower.waitForCursor(f.node.Put(t, "a", "lost"))
+	for _, path := range append(f.listPaths("journal-*"), f.listPaths(headName)...) {
+		require.NoError(t, os.Remove(path))
+	}
+	cursor := f.node.Put(t, "b", "later")
+	testnode.WaitUntil(t, "the follower takes a second snapshot", func() bool { return follower.GetStatus().SnapshotCount > 1 })
+	follower.waitForCursor(cursor)
+	follower.stopGracefully()
 	f.requireRestored(Target{}, cursor)
 }
 

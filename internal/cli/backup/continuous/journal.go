@@ -180,7 +180,7 @@ func (f *Follower) addResponse(ctx context.Context, pending *pendingObject, resp
 	latest := purge{cursor: response.purgeCursor}
 	for _, next := range response.batches {
 		pending.appendBatch(next)
-		hasPurgedText := store.HasPurgedText(next, response.purgeCursor)
+		hasPurgedText := store.ExtendsPurge(next, response.purgeCursor)
 		if hasPurgedText {
 			latest.lastIndex = next.GetIndex()
 		}

@@ -66,7 +66,8 @@ func (m *maintenance) runStep(ctx context.Context) error {
 		return errors.Join(err, m.takeSnapshot(ctx, snapshot, "the newest snapshot is damaged"))
 	// A journal that is behind the snapshot would store objects that the deletion has passed.
 	case storedIndex >= snapshot.Position.Index && (snapshot.UploadID != m.deletionUploadID || latestPurge != m.deletionPurge ||
-		time.Since(m.deletionTime) >= min(maxDeletionInterval, m.options.Retention)):
+		m.needsListing.Swap(false) || time.Since(m.deletionTime) >= min(maxDeletionInterval, m.options.Retention)):
+		m.deletionTime = time.Time{} // A failed attempt stays due.
 		if err := m.deleteExpiredObjects(ctx, latestPurge, storedIndex); err != nil {
 			return err
 		}

@@ -37,8 +37,10 @@ const (
 	manifestNameFormat = "snapshot-%020d"
 	partNameFormat     = "part-%016x-%08d"
 
-	// transferCount is the number of concurrent requests of a download, an upload or a deletion.
+	// transferCount is the number of concurrent requests of an upload or a deletion.
 	transferCount = 4
+	// smallObjectTimeout keeps one dead connection from delaying the journal for the timeout of a large download.
+	smallObjectTimeout = 15 * time.Second
 )
 
 var errCorrupt = errors.New("is corrupt or truncated")
@@ -110,6 +112,8 @@ func (r repository) writeJSON(ctx context.Context, name string, value any) error
 }
 
 func (r repository) readJSON(ctx context.Context, name string, value any) error {
+	ctx, cancel := context.WithTimeout(ctx, smallObjectTimeout)
+	defer cancel()
 	content, err := r.readObject(ctx, name)
 	if err != nil {
 		return err

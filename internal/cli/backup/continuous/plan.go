@@ -40,13 +40,15 @@ type plan struct {
 	journal  []journalObject
 	// endIndex is the highest that any object of the backup names.
 	endIndex uint64
+	// missingIndex, if not 0, is that of a batch whose absence keeps the plan from starting earlier.
+	missingIndex uint64
 	// nextSnapshot is the first one after the target, or nil.
 	nextSnapshot *manifest
 }
 
 // planRestore starts at the newest snapshot up to target, or at an earlier one if the
-// journal between them is complete and has at most historySize bytes.
-func (c *catalog) planRestore(target Target, historySize int64) (plan, error) {
+// journal between them is complete, has at most historySize bytes, and is needed for historyAge.
+func (c *catalog) planRestore(target Target, historySize int64, historyAge time.Duration) (plan, error) {
 	switch {
 	case len(c.corruptManifests) > 0:
 		return plan{}, fmt.Errorf("%w; delete it to restore from the other snapshots", c.corruptManifests[slices.Min(slices.Collect(maps.Keys(c.corruptManifests)))])
@@ -66,11 +68,14 @@ func (c *catalog) planRestore(target Target, historySize int64) (plan, error) {
 		p.nextSnapshot = &c.snapshots[count]
 	}
 	p.snapshot = c.snapshots[count-1]
-	newestIndex := p.snapshot.Position.Index
+	newestIndex, historyStart := p.snapshot.Position.Index, p.snapshot.Time.Add(-historyAge)
 	for _, earlier := range slices.Backward(c.snapshots[:count-1]) {
 		chain, endIndex := c.findChain(earlier.Position.Index)
 		chain = slices.DeleteFunc(chain, func(object journalObject) bool { return object.firstIndex > newestIndex })
-		if endIndex < newestIndex || sumSizes(chain) > historySize {
+		if endIndex < newestIndex && historySize >= 0 {
+			p.missingIndex = endIndex + 1
+		}
+		if endIndex < newestIndex || sumSizes(chain) > historySize || p.snapshot.Time.Before(historyStart) {
 			break
 		}
 		p.snapshot = earlier

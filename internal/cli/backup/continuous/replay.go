@@ -24,6 +24,9 @@ import (
 	"github.com/dosmark/tidemark/internal/store/requests"
 )
 
+// journalDownloadCount hides the latency of a store with an object for each second. It bounds their memory to 512 MiB.
+const journalDownloadCount = 16
+
 // ReplayOptions configures Replay.
 type ReplayOptions struct {
 	Objects objectstore.Store
@@ -43,6 +46,8 @@ type Result struct {
 	Time time.Time
 	// HistoryCursor is the cursor after which the changes were replayed.
 	HistoryCursor uint64
+	// MissingIndex, if not 0, is that of an absent batch before HistoryCursor, with which the history would be longer.
+	MissingIndex uint64
 }
 
 // replayer applies a backup to a store, as a voter would. So the store verifies the hash chain and each digest (I8).
@@ -64,7 +69,7 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 	if options.UsesNewestSnapshot {
 		historySize = -1
 	}
-	p, err := c.planRestore(options.Target, historySize)
+	p, err := c.planRestore(options.Target, historySize, cmp.Or(options.History.MaxAge, archive.DefaultMaxAge))
 	if err != nil {
 		return Result{}, err
 	}
@@ -76,6 +81,7 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 	if err := errors.Join(err, replay.history.Close(), replay.store.Close()); err != nil {
 		return Result{}, err
 	}
+	replay.result.MissingIndex = p.missingIndex
 	return replay.completeResult(ctx)
 }
 
@@ -123,7 +129,7 @@ func (r *replayer) applyJournal(ctx context.Context, objects repository, p plan)
 	download := func(object journalObject) ([]batch.Batch, error) {
 		return objects.readBatches(ctx, object, p.snapshot.ClusterID)
 	}
-	for batches, err := range syncutil.MapInOrder(listObjects, transferCount, download) {
+	for batches, err := range syncutil.MapInOrder(listObjects, journalDownloadCount, download) {
 		if err != nil && r.result.Header.Cursor == r.options.Target.Cursor && isDamage(err) {
 			return nil // The target is the last state before the damage.
 		} else if err != nil {

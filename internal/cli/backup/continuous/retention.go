@@ -15,15 +15,15 @@ import (
 const abandonedUploadAge = time.Hour
 
 // deleteExpiredObjects deletes what precedes the oldest snapshot that must stay, after it has verified that one.
-// storedIndex is the end of the follower's journal.
+// If the newest state is not restorable, it takes a snapshot instead. storedIndex is the end of the follower's journal.
 func (m *maintenance) deleteExpiredObjects(ctx context.Context, latestPurge purge, storedIndex uint64) error {
 	c, err := m.repository.loadCatalog(ctx)
 	if err != nil {
 		return err
 	}
 	kept := c.selectKeptSnapshots(time.Now().Add(-m.options.Retention), latestPurge, storedIndex)
-	if len(kept) == 0 {
-		return m.takeSnapshot(ctx, m.getSnapshot(), "the manifest of the newest snapshot is missing or corrupt")
+	if len(kept) == 0 || !c.isRestorable(kept[len(kept)-1], storedIndex) {
+		return m.takeSnapshot(ctx, m.getSnapshot(), "an object of the newest snapshot or of its journal is missing")
 	}
 	manifests, others := c.listExpiredObjects(kept)
 	if len(manifests)+len(others) == 0 {
@@ -47,6 +47,12 @@ func (m *maintenance) deleteExpiredObjects(ctx context.Context, latestPurge purg
 	}
 	m.options.Logger.Info("deleted expired objects", "count", len(manifests)+len(others), "oldest_cursor", kept[0].Position.Cursor)
 	return nil
+}
+
+// isRestorable reports whether the listing has every part of snapshot, and its journal through index.
+func (c *catalog) isRestorable(snapshot manifest, index uint64) bool {
+	_, endIndex := c.findChain(snapshot.Position.Index)
+	return endIndex >= index && int64(len(c.uploads[snapshot.UploadID]))*partSize >= snapshot.Size
 }
 
 // selectKeptSnapshots returns the snapshots without purged text, from the newest one that precedes both expiry and storedIndex.
