@@ -67,6 +67,8 @@ type FleetOptions struct {
 	HasSchema bool `json:",omitempty"`
 	// DiskSize, if not 0, is the size in bytes of each node's tmpfs. Nodes fit their garbage and their archives to it.
 	DiskSize uint64 `json:",omitempty"`
+	// HistorySize, if not 0, bounds each voter's archive, in bytes.
+	HistorySize int64 `json:",omitempty"`
 }
 
 // Endpoint is one server process.

@@ -88,6 +88,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.fleet.Retention, "retention", 0, "age at which Tidemark nodes trim their history (default: theirs)")
 	flags.Int64Var(&o.fleet.CopyRateLimit, "copy-rate-limit", 0, "bytes per second at which a Tidemark joiner copies values (default: no limit)")
 	flags.Uint64Var(&o.fleet.DiskSize, "disk-size", 0, "bytes of each node's tmpfs, if --dir is a tmpfs (default: half of the memory)")
+	flags.Int64Var(&o.fleet.HistorySize, "history-size", 0, "bytes of each Tidemark voter's archive (default: the voter's)")
 	flags.BoolVar(&o.fleet.HasSchema, "schema", false, "validate every key's JSON policy against a schema, in a Tidemark cluster that the benchmark starts")
 	flags.StringVar(&o.fleet.PreloadDirectory, "preload-dir", "", "parent of the voters' stores in join-large (default: --dir)")
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the data and the arrival times (default: new for each repeat)")

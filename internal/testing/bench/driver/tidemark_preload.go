@@ -29,7 +29,7 @@ type preloader struct {
 }
 
 func applyFleetOptions(target *devcluster.Options, options bench.ClusterOptions) (preload *preloader, err error) {
-	target.VoterRetention.Duration.Duration = options.Retention
+	target.VoterRetention.Duration.Duration, target.VoterHistory.Bytes = options.Retention, options.HistorySize
 	if options.Retention != 0 || options.CopyRateLimit != 0 {
 		target.ReplicaFlags = []string{fmt.Sprint("--retention-duration=", options.Retention), fmt.Sprint("--copy-rate-limit=", options.CopyRateLimit)}
 	}
