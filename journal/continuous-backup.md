@@ -60,8 +60,9 @@ In three alternating pairs of 7 s, the p99 of writes was 54, 23 and 43 ms withou
 
 | Data | Backup to S3 | To a file | Restore from S3 | From a file |
 |---|---|---|---|---|
-| 999 keys | 0.06 s | 0.03 s | | |
+| 999 keys | 0.06 s | 0.03 s | 10.1 s | |
 | 2M keys of 1 KiB, 1.3 GB stored | 10.3 s | 6.9 s | 34 s, 820 MB | 11.7 s, 460 MB |
+| 100,000 keys of 15 KiB, 550 MB stored | 5.7 s | 3.3 s | 16 s, 370 MB | 10.9 s, 80 MB |
 | 200,000 keys after 1.2M writes, with their history | | | 14 s, 430 MB | |
 
 These are single runs. A backup includes reading it back. A restore includes its fixed wait of 10 s, which runs beside the last copy.
