@@ -37,7 +37,7 @@ func startLocalServer(ctx context.Context, readyPath string, environment []strin
 		return nil, err
 	}
 	arguments, startTime := getArguments(port.Address), time.Now()
-	server := &localServer{process: newConsumerCommand(ctx, arguments...), url: "http://" + port.Address, port: port}
+	server := &localServer{process: exec.CommandContext(ctx, arguments[0], arguments[1:]...), url: "http://" + port.Address, port: port}
 	server.process.Env, server.process.Stderr = append(os.Environ(), environment...), os.Stderr
 	if err := server.process.Start(); err != nil {
 		port.Release()

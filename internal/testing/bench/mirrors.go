@@ -171,7 +171,7 @@ func (f *mirrorFleet) startWorker(ctx context.Context, mirrors []plannedMirror) 
 		}
 		task.Subscribers = append(task.Subscribers, subscriber)
 	}
-	process := newConsumerCommand(ctx, fmt.Sprintf("/proc/%d/exe", os.Getpid()), mirrorload.Command)
+	process := exec.CommandContext(ctx, "/proc/self/exe", mirrorload.Command)
 	// Real mirrors have machines of their own, so these must leave the cluster its cores.
 	process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
 	input, inputError := process.StdinPipe()
@@ -185,12 +185,6 @@ func (f *mirrorFleet) startWorker(ctx context.Context, mirrors []plannedMirror) 
 	worker := &mirrorWorker{mirrors: mirrors, process: process, encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
 	f.workers = append(f.workers, worker)
 	return worker.encoder.Encode(task)
-}
-
-// newConsumerCommand runs mirrors, an agent or an OPA at a lower priority than the cluster, whose CPU time real ones cannot take.
-// Their own waits for a core still count toward every latency.
-func newConsumerCommand(ctx context.Context, commandLine ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, "nice", append([]string{"-n", "10"}, commandLine...)...)
 }
 
 func (f *mirrorFleet) stopWorkers() {
