@@ -17,11 +17,11 @@ Voters had 8 cores and the other machines 4, at an MTU of 1,500 and 0.1% loss. E
 
 - A replica received about 20 MB/s, so a machine took 55-95 MB/s and sent up to 123. That is the limit of its tunnel, which also used a core. Four replicas on one such machine leave no room to catch up.
 - **The tree then made it worse.** The replicas changed their parents 1,343 times in about 70 s, and reached depth 10. A replica leaves a late parent and pulls its backlog from the next one, which makes that one late.
-  The next step is to damp this: leave a parent only for one that has been ahead for some time, and back off after each change.
+  [A later design](tree-congestion.md) damps this.
 - That relay sent 130 MB/s, or 6.5 times what a replica received, where the target is 5.
 
 **Fifty joins at once** (`fleet --records 500000 --rate 2000`, two on each machine): one alone was complete in 2.8 s, the median of the fifty in 10.2 s and the last in 26.7 s. The target is twice one alone.
-Half had their index after 1.4 s, and the last after 14 s. A source serves two snapshots at once, and the refused joiners descend to other joiners. The relay's p99 did not rise.
+Half had their index after 1.4 s, and the last after 14 s. A source serves two snapshots at once, and the refused joiners descend to other joiners. The relay's p99 did not rise. [An index now has priority](crowd-of-joiners.md).
 
 The first run ended with a false violation: the benchmark timed a replica that still lacked part of the import, whose records share versions. It now waits for that replica.
 

@@ -55,6 +55,7 @@ From ap-south that is 765 ms, so the target of 700 needs a registration through 
 
 So one machine does not reproduce the 53 losses that separate machines had, and these runs show no gain from the pin. With a tenth of a core each, joiners miss their parents' reports and move,
 and the new upstream has pinned nothing for them. Most of these runs ended with expired joiners, in both versions.
+[K751](bugs/K751-late-joiner-leaves-the-only-parent-with-its-backlog.md) has since stopped such moves.
 
 ## Not built
 

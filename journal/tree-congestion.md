@@ -56,6 +56,21 @@ Each row below omits one change. They precede the rule that continuous pulls cou
 
 With slowdowns, a move after 300 ms gave 432 moves instead of 113, and a p99 of 0.67 s instead of 0.43.
 
+### Real processes
+
+`experiments/paths/limited-machines.sh` gives each machine a network namespace with a token bucket in each direction. A hundred replicas on 25 such machines had 82 Mbit/s each,
+about 6.6 copies of a journal of 1.5 MB/s. The runs alternated, and the figures cover the first 35 s of the load, so they include the time in which the tree adapts.
+**The 32 cores were saturated** for part of each run, by a crowd of joiners in another cluster. Lags are the replicas' own metric. The relays' bytes include their clients' traffic.
+
+| | Moves | Median lag, s | p90, s | Greatest, s | Busier relay, copies |
+|---|---|---|---|---|---|
+| 53f8db6f | 385, 201, 209 | 3.7, 5.2, 4.8 | 13.5, 30.8, 15.7 | 22, 59, 36 | 5.6, 7.0, 6.8 |
+| ed35a03a | 199, 72, 74 | 1.5, 0.12, 0.23 | 4.0, 1.9, 2.7 | 12, 7.5, 10 | 5.7, 5.0, 4.2 |
+
+That is worse than the simulation, and misses T7. At this rate a socket's buffer holds seconds of the journal, which the model omits. The benchmark's own checks gave no result in these short runs.
+
+`relay-pause --rate 300` on five shared cores, two runs each, had a slowest write of 45 and 47 ms over the floor before, and 30 and 52 after. It was not run at the peak.
+
 ## Wrong guesses and rejected options
 
 - **That damping the moves was the fix.** It halves the moves, and changes the lag little. The duplicate streams caused the collapse.
