@@ -4,17 +4,31 @@ One entry for each design decision: the problem, the options that were tried wit
 Entries describe the code of their time; [`docs/`](../docs) describes today's. [`bugs/`](bugs) has one entry for each bug.
 
 - [Admission: dividing a node among its clients](admission.md)
+- [The agent's outputs: OPA, files and local reads](agent-outputs.md)
+- [Agents in the cluster](agents.md)
+- [Apply and revert](apply-and-revert.md)
+- [Throttling writes by the archives' backlog](archive-throttle.md)
 - [Backup and restore](backup.md)
 - [The baseline](baseline.md)
+- [Signatures on batches](batch-signatures.md)
 - [How the benchmark measures and checks](benchmark-method.md)
 - [Bootstrap](bootstrap.md)
 - [One account for what a call holds](call-accounting.md)
+- [The caveats of release 0.2.0](caveats.md)
+- [One decoded change set for each batch](change-set.md)
 - [The Go client's batching](client-batching.md)
+- [Each call of the Go client shows its own progress](client-chunks.md)
 - [Clients and nodes that join, stop or are cut off](client-failover.md)
+- [Reads beyond the page cache](cold-reads.md)
+- [Trading space for writes](compaction.md)
 - [Congestion control](congestion-control.md)
+- [Continuous backup](continuous-backup.md)
+- [Fifty joiners at once](crowd-of-joiners.md)
 - [Paths that go dark](dark-paths.md)
 - [One transport between regions](datagram-transport.md)
+- [A hundred replicas in one region, at the peak](deep-fleet.md)
 - [Large transactions on the writer](deferred-scans.md)
+- [Deltas between nodes](deltas.md)
 - [Keeping bulk I/O out of the way of the log's syncs](disk-queue.md)
 - [Batches hold effects, and results travel in the journal](effects-in-batches.md)
 - [Deleted and refused data leaves every file](erasing-deleted-data.md)
@@ -22,6 +36,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [migrate-etcd keeps its progress in the destination](etcd-migration.md)
 - [What etcd clients see of a stale node](etcd-outages.md)
 - [etcd responses are built by replaying the transaction locally](etcd-responses.md)
+- [Toward one event loop for each node](event-loop.md)
 - [An exhaustive search of the voters' protocol](exhaustive-search.md)
 - [Flaky tests](flaky-tests.md)
 - [Fleet confirmation](fleet-confirmation.md)
@@ -29,35 +44,62 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [One owner of backpressure](flow-control.md)
 - [One sync or two on followers](follower-syncs.md)
 - [Format version 2](format-version-2.md)
-- [The archive of saved changes](history.md)
+- [Format version 4, and the end of running in versions 1 and 2](format-version-4.md)
+- [The full data set on separate machines](full-size-machines.md)
 - [The history checker](history-checker.md)
+- [Copying history files whole](history-files.md)
+- [The archive of saved changes](history.md)
 - [Plain JSON over the generated gateway](http-json.md)
+- [Identities that services already have](identities.md)
 - [The independent check](independent-check.md)
 - [Injected delay and partitions](injected-delay.md)
 - [Timing every interface](interface-speed.md)
 - [The main job's tail while replicas join](join-tail.md)
+- [Changing the voters by joint consensus](joint-consensus.md)
+- [The Helm chart, and the removal of terminated pods](kubernetes.md)
 - [Writing on under faults that last](lasting-faults.md)
 - [Leases, TTLs and increments](leases.md)
-- [The TTL clock](ttl-clock.md)
+- [Lineage](lineage.md)
+- [What makes the main job's writes late](main-tail.md)
+- [The latency of mirrors and agents](mirror-latency.md)
+- [The node's side of mirrors](mirror-protocol.md)
+- [Mirrors at scale](mirror-scale.md)
+- [The client's side of mirrors](mirrors.md)
 - [Overload: where the memory went](overload.md)
 - [Cold connections and packet loss](packet-loss.md)
 - [The benchmark's packet-level network](packet-network.md)
+- [Parallel joins](parallel-joins.md)
+- [What an edit costs a node](patched-values.md)
 - [Permissions and revocation](permissions.md)
 - [What the code assumes about Linux and gRPC](platform-assumptions.md)
+- [Processors and garbage collection](processor-count.md)
 - [Read latency at 500,000 gets a second](read-latency.md)
 - [The relay tree](relay-tree.md)
 - [The replication protocol: one report instead of a message for each step](replication-protocol.md)
+- [The original cases, run on the fixed code](reproductions.md)
 - [Request IDs: scope, fingerprints and restores](request-ids.md)
+- [A voter that is reverted with its memory](reverted-voter.md)
+- [Schemas for prefixes](schemas.md)
+- [A second reading of the redesigns' tests and remainders](second-reading.md)
+- [Leads on security](security-leads.md)
 - [Voters keep a write-ahead log apart from the store](separate-log-and-store.md)
+- [One serving state](serving-state.md)
+- [What the redesign deleted](simplification.md)
 - [The simulator: what it runs, and how its checks were made to fail](simulator.md)
+- [Finding the cause of a slow write](slow-write-diagnosis.md)
+- [A region that returns](staged-index.md)
 - [A node passes a barrier before it serves](start-barrier.md)
 - [The compacted journal against Pebble](store-engine.md)
 - [The store writes whole, immutable files behind Apply](store-files.md)
 - [The index is laid out for cache misses](store-index.md)
 - [Taking over from a failed writer](takeover.md)
+- [A review of changed tests](test-changes.md)
+- [The relay tree where bandwidth is short](tree-congestion.md)
+- [The TTL clock](ttl-clock.md)
 - [Two paths to every replica](two-paths.md)
 - [A batch that the voters did not save](unsaved-batches.md)
 - [Values are compressed once, by the writer, with a trained dictionary](value-compression.md)
+- [Versioned rows, and one header for administrators' commands](versioned-rows.md)
 - [Connections between voters](voter-connections.md)
 - [Voter identity: disks, clones and resumed incarnations](voter-identity.md)
 - [The stream between regions](wan-streams.md)
@@ -67,39 +109,3 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The write-ahead log: every header is a confirm record](write-ahead-log.md)
 - [CPU and scheduling on the write path](write-path.md)
 - [The voters' CPU time at peak](writer-cpu.md)
-- [Processors and garbage collection](processor-count.md)
-- [The caveats of release 0.2.0](caveats.md)
-- [A review of changed tests](test-changes.md)
-- [The original cases, run on the fixed code](reproductions.md)
-- [Throttling writes by the archives' backlog](archive-throttle.md)
-- [One decoded change set for each batch](change-set.md)
-- [Each call of the Go client shows its own progress](client-chunks.md)
-- [Format version 4, and the end of running in versions 1 and 2](format-version-4.md)
-- [Copying history files whole](history-files.md)
-- [Changing the voters by joint consensus](joint-consensus.md)
-- [Lineage](lineage.md)
-- [Leads on security](security-leads.md)
-- [One serving state](serving-state.md)
-- [Versioned rows, and one header for administrators' commands](versioned-rows.md)
-- [Signatures on batches](batch-signatures.md)
-- [Identities that services already have](identities.md)
-- [A voter that is reverted with its memory](reverted-voter.md)
-- [Reads beyond the page cache](cold-reads.md)
-- [Trading space for writes](compaction.md)
-- [Deltas between nodes](deltas.md)
-- [Toward one event loop for each node](event-loop.md)
-- [The node's side of mirrors](mirror-protocol.md)
-- [The client's side of mirrors](mirrors.md)
-- [Parallel joins](parallel-joins.md)
-- [A second reading of the redesigns' tests and remainders](second-reading.md)
-- [What the redesign deleted](simplification.md)
-- [A region that returns](staged-index.md)
-- [The full data set on separate machines](full-size-machines.md)
-- [The agent's outputs: OPA, files and local reads](agent-outputs.md)
-- [Apply and revert](apply-and-revert.md)
-- [What an edit costs a node](patched-values.md)
-- [Schemas for prefixes](schemas.md)
-- [Agents in the cluster](agents.md)
-- [A hundred replicas in one region, at the peak](deep-fleet.md)
-- [What makes the main job's writes late](main-tail.md)
-- [Mirrors at scale](mirror-scale.md)

@@ -412,9 +412,19 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K590](K590-relay-stays-with-a-later-voter.md): above 15 MB/s a relay could stay with a later voter for good
 - [K670](K670-simulator-false-alarms-after-a-revert.md): two false alarms of the simulator after a revert
 - [K671](K671-reverted-writer-takes-another-batch-as-its-proof.md): a reverted writer took another batch as a proof that it was current
+- [K672](K672-simulator-reverts-no-running-scan.md): the simulator's revert does not restore a running scan
+- [K673](K673-permissions-unchanged-in-format-version-3.md): `admin permissions apply` changes nothing in format version 3
 - [K680](K680-reload-command-outlives-its-agent.md): the reload command of a killed agent installs old files after a confirmation
 - [K681](K681-cut-off-agent-keeps-an-expired-key.md): an agent that is cut off keeps an expired key in OPA and in its files
 - [K690](K690-schema-cost-is-not-bounded.md): a small value takes seconds to validate
 - [K691](K691-revert-undoes-a-later-delete.md): `revert --cursor` undoes a later delete
 - [K692](K692-schema-count-overflows.md): a count of 2^63 or more in a schema overflows
 - [K693](K693-read-pins-age-ends-a-snapshots-pin.md): the age limit of a read's pin ends a snapshot's pin
+- [K720](K720-stale-reason-hides-slow-disks.md): a voter's stale reason hides slow disks
+- [K721](K721-status-over-http-panics.md): `GET /v1/status` ends without a response
+- [K750](K750-relay-tree-collapses-without-spare-bandwidth.md): the relay tree collapses where machines have little spare bandwidth
+- [K751](K751-late-joiner-leaves-the-only-parent-with-its-backlog.md): a late joiner leaves the only parent that has its backlog
+- [K760](K760-step-to-the-peak-is-refused.md): a step from no load to the peak of large records is refused as an overload
+- [K780](K780-bound-hides-the-end-of-a-ttl.md): a staleness bound hides the end of a TTL from an agent
+- [K781](K781-new-agent-delivers-beyond-a-bound.md): a new agent delivers records from beyond their staleness bound
+- [K782](K782-agent-restores-an-expired-key.md): an agent delivers an expired key while TTLs are suspended
