@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -18,15 +19,23 @@ func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{Use: "audit", Short: "Print who changed a grant, a revocation or a setting, and when", Args: cobra.NoArgs}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			trail, err := voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{IsAuditOnly: true})
-			for _, encoded := range trail.GetAuditEntries() {
-				if err := printAuditEntry(command.OutOrStdout(), flags.isJSON(), encoded); err != nil {
-					return err
-				}
-			}
+		var trail *peerpb.Policy
+		err := callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) (err error) {
+			trail, err = voters.GetPolicy(ctx, &peerpb.GetPolicyRequest{IsAuditOnly: true})
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		if !trail.HasGrantRows { // An empty trail would imply that nothing has changed.
+			return exitError{status: exitRefused, err: errors.New("the audit trail begins with format version 4: run tidemark admin upgrade")}
+		}
+		for _, encoded := range trail.AuditEntries {
+			if err := printAuditEntry(command.OutOrStdout(), flags.isJSON(), encoded); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return command
 }

@@ -72,3 +72,15 @@ func TestAuditTrailNamesEveryChangedPrefix(t *testing.T) {
 	shell.runCommand(buildApplyCommand(t, file.String()), "", exitSuccess)
 	require.Equal(t, 100, strings.Count(shell.runCommand("admin permissions audit", "", exitSuccess), `write ["audited/"]`))
 }
+
+func TestFileThatAManagerPrintedRemovesNoOtherGrant(t *testing.T) {
+	shell := startVoterShell(t)
+	manager := issueCopy(t, auth.RoleClient, "shop-admin")
+	shell.runCommand("admin permissions grant --client shop-admin --manage shop/", "", exitSuccess)
+	shell.runCommand("admin permissions grant --client cart --read shop/ --read foreign/", "", exitSuccess)
+	original := shell.runCommand("admin permissions show", "", exitSuccess)
+
+	edited := strings.ReplaceAll(shell.runAs(manager, "admin permissions show", exitSuccess), "shop/", "shop/cart/")
+	require.Contains(t, shell.runCommand(buildApplyCommand(t, edited), "", exitRefused), "a manager printed this file")
+	require.Equal(t, original, shell.runCommand("admin permissions show", "", exitSuccess))
+}

@@ -62,3 +62,7 @@ func TestDelayedRequestUndoesNoWithdrawalInFormatVersion3(t *testing.T) {
 func TestRepeatAfterLostResponseUndoesNoWithdrawalInFormatVersion3(t *testing.T) {
 	checkRepeatedGrants(t, startFormatVersion3Shell(t), exitUnknown)
 }
+
+func TestAuditIsRefusedInFormatVersion3(t *testing.T) {
+	require.Contains(t, startFormatVersion3Shell(t).runCommand("admin permissions audit", "", exitRefused), "tidemark admin upgrade")
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
@@ -15,6 +16,9 @@ const (
 	versionKey  = "version"
 	versionSize = 8
 )
+
+// PartialVersion is the version of a listing that has only the prefixes of one manager. As a base version it matches no complete set of grants.
+const PartialVersion = "partial"
 
 // GetVersion returns a hash of the value of GetRow.
 func (g *Grants) GetVersion() string { return computeVersion(g.GetRow().Value) }
@@ -53,6 +57,10 @@ func (g *Grants) NewReplacementCondition(state *clusterstate.State, baseVersion 
 // CheckBaseVersion returns an error if baseVersion is set and is not version.
 func CheckBaseVersion(baseVersion *string, version string) error {
 	if baseVersion != nil && version != *baseVersion {
+		if *baseVersion == PartialVersion {
+			return errors.New("a manager printed this file, so it lacks the grants outside that manager's prefixes, and apply would remove them: " +
+				"use tidemark admin permissions grant and withdraw, or edit an administrator's output of show")
+		}
 		return fmt.Errorf("the file is an edit of version %.64q of the grants, but they have since changed to version %q: "+
 			"repeat the edit on the output of tidemark admin permissions show, or delete base_version to discard that change", *baseVersion, version)
 	}

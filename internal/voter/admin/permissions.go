@@ -41,7 +41,7 @@ func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest
 	}
 	state := s.Store.GetHead().State
 	if request.GetIsAuditOnly() {
-		return getAuditTrail(auth.GetClient(ctx), state)
+		return getAuditTrail(auth.GetClient(ctx), s.Store.GetHead().Cluster)
 	}
 	response := &peerpb.Policy{GrantsNonce: new(access.GetGrantsNonce(state)), GrantsVersion: access.GetGrantsVersion(state)}
 	if request.GetIsVersionOnly() {
@@ -60,6 +60,7 @@ func (s *Server) GetPolicy(ctx context.Context, request *peerpb.GetPolicyRequest
 		response.Grants = []byte(policy.Grants.GetRow().Value)
 	}
 	if caller.Role != identity.RoleAdministrator {
+		response.GrantsVersion = access.PartialVersion
 		return response, nil
 	}
 	for _, revocation := range policy.ListRevocations() {

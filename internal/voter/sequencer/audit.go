@@ -9,6 +9,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
@@ -52,6 +54,14 @@ func describeChanges(update *peerpb.StateUpdate) []string {
 }
 
 func describeSetting(row clusterstate.Change) string {
+	var head store.Head
+	head.State = new(clusterstate.State).ApplyChanges(row)
+	if cursor := head.GetPurgeCursor(); cursor > 0 {
+		return fmt.Sprintf("purge of the history through cursor %d", cursor)
+	}
+	if downtime := lease.GetDowntime(head.State); downtime != (lease.Downtime{}) {
+		return fmt.Sprintf("resumption of TTLs, with a total downtime of %d ms", downtime.Total)
+	}
 	var prefixes peerpb.PrefixBounds
 	if row.Key != "prefix-staleness" || prefixes.UnmarshalVT([]byte(row.Value)) != nil {
 		return fmt.Sprintf("%q = %q", row.Key, row.Value)
