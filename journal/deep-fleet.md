@@ -28,3 +28,21 @@ The first run ended with a false violation: the benchmark timed a replica that s
 ## The question after K750 and K751
 The [repaired tree](relay-tree.md) is stable in the simulator, and with real processes at a rate that one machine can carry. At the peak, a hundred replicas still need more cores than one machine has.
 Does the deepest one keep up there, on the same machines as before, and do fifty joins finish sooner? With five more machines for joiners, the same cluster gives the main job's first figure of this release with a disk for each node.
+
+## What 951ae55 showed
+The layout was the same. The hosts were quieter than before, as the other regions show, so only a part of the gain in latency is the tree's. No write was refused, and no answer was wrong.
+
+| The same command | c20dae4 | 951ae55, two runs |
+|---|---|---|
+| Connections to a parent, in all logs | 1,343 | 357, 362 |
+| The five other regions: p99 over the floor, ms | 228-237 | 40-97, 29-48 |
+| The deepest replica at the start: p50 | 6,369 | 67, 35 |
+| Its p99 | 15,380 | 729, 126 |
+
+The tree no longer collapses, and T7 is still missed. The machines' links are as full as before, with four replicas on each. The bytes that the relays sent were not recorded.
+
+Of **fifty joins at once**, the last had its index after 2.0 s instead of 14, and was complete after 15.4 s instead of 26.7. The median took 11.0 s, and one alone 2.5 s. Two joiners share each link, which explains a factor of 2 of the 6.3.
+The relay's replies had a p99 of 227 ms in the busiest 10 s, and 209 before.
+
+**The main job** (`main --watch-sample`, 2M records, 54 s, one run) had a p50 of 18 ms and a p99 of 56 on the worst permanent replica, and 34 and 74 on the worst joiner. Joiners served within 1.6 s, and were complete within 14 s,
+which is the time of 1.3 GB at the tunnels' 100 MB/s.
