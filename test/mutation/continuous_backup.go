@@ -16,6 +16,11 @@ var continuousBackupMutations = []mutation{
 		continuousPackage + ".TestEveryDamagedObjectGivesAnError",
 	},
 	{
+		"continuous backup: restore a time that the writer's clock passed twice",
+		[]edit{{continuousPackage + "/clock_step.go", "if last.Index == restored.Index {", "if last.Index >= restored.Index {"}},
+		continuousPackage + ".TestRestoreRefusesATimeThatTheWritersClockPassedTwice",
+	},
+	{
 		"continuous backup: end at a batch of another journal",
 		[]edit{{continuousPackage + "/replay.go", "next.CheckFollows(previous.Position); err != nil", "next.CheckFollows(previous.Position); false"}},
 		continuousPackage + ".TestForeignObjectsGiveAnError",

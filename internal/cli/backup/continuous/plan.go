@@ -14,7 +14,7 @@ import (
 type Target struct {
 	// Cursor selects the last state with that cursor, so later changes of permissions count until the next change of a key.
 	Cursor uint64
-	// Time selects the state before the first batch with a later time.
+	// Time selects the state before the first batch with a later time. The restore fails if the writer's clock then returns to Time.
 	Time time.Time
 }
 

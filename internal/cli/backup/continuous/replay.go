@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -78,6 +79,9 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 		return Result{}, fmt.Errorf("%s: %w", p.snapshot.getName(), err)
 	}
 	err = replay.applyJournal(ctx, r, p)
+	if err == nil && !options.Target.Time.IsZero() {
+		err = r.checkTimeIsUnique(ctx, c, options.Target.Time, replay.store.GetHead().Position)
+	}
 	if err := errors.Join(err, replay.history.Close(), replay.store.Close()); err != nil {
 		return Result{}, err
 	}
@@ -116,20 +120,23 @@ func (r *replayer) loadSnapshot(ctx context.Context, objects repository, snapsho
 	return err
 }
 
-func (r *replayer) applyJournal(ctx context.Context, objects repository, p plan) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// readJournal yields the batches of each object of journal, in order. The caller cancels ctx to end the downloads.
+func (r repository) readJournal(ctx context.Context, journal []journalObject, clusterID string) iter.Seq2[[]batch.Batch, error] {
 	listObjects := func(yield func(journalObject, error) bool) {
-		for _, object := range p.journal {
+		for _, object := range journal {
 			if !yield(object, nil) {
 				return
 			}
 		}
 	}
-	download := func(object journalObject) ([]batch.Batch, error) {
-		return objects.readBatches(ctx, object, p.snapshot.ClusterID)
-	}
-	for batches, err := range syncutil.MapInOrder(listObjects, journalDownloadCount, download) {
+	download := func(object journalObject) ([]batch.Batch, error) { return r.readBatches(ctx, object, clusterID) }
+	return syncutil.MapInOrder(listObjects, journalDownloadCount, download)
+}
+
+func (r *replayer) applyJournal(ctx context.Context, objects repository, p plan) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for batches, err := range objects.readJournal(ctx, p.journal, p.snapshot.ClusterID) {
 		if err != nil && r.result.Header.Cursor == r.options.Target.Cursor && isDamage(err) {
 			return nil // The target is the last state before the damage.
 		} else if err != nil {

@@ -111,16 +111,48 @@ func TestRestoreToATimeEndsBeforeTheFirstLaterBatch(t *testing.T) {
 	second := j.sealBatch(start.Add(2 * time.Second))
 	j.appendPut("b")
 	j.storeBatches(first, second)
-	j.storeBatches(second, j.sealBatch(start.Add(time.Second))) // The objects overlap, and the clock has stepped back.
+	j.storeBatches(second, j.sealBatch(start.Add(2500*time.Millisecond))) // The objects overlap.
 	j.appendPut("c")
 	j.storeBatches(j.sealBatch(start.Add(3 * time.Second)))
 
 	j.requireRestored(Target{Time: start.Add(-time.Nanosecond)}, baseCursor)
 	require.Empty(t, j.requireRestored(Target{Time: start.Add(time.Second)}, baseCursor+1).Cluster.State.GetRow(row.Table, row.Key).Value)
-	require.Equal(t, row, j.requireRestored(Target{Time: start.Add(2 * time.Second)}, baseCursor+2).Cluster.State.GetRow(row.Table, row.Key))
+	require.Equal(t, row, j.requireRestored(Target{Time: start.Add(2 * time.Second)}, baseCursor+1).Cluster.State.GetRow(row.Table, row.Key))
 	j.requireRestored(Target{Time: start.Add(3 * time.Second)}, baseCursor+3)
 	_, err := j.replayBackup(Target{Time: start.Add(4 * time.Second)})
 	require.ErrorContains(t, err, "after the end")
+}
+
+func TestRestoreRefusesATimeThatTheWritersClockPassedTwice(t *testing.T) {
+	j, start := newScriptedJournal(t), time.Now().Add(time.Hour)
+	baseCursor := j.GetCursor()
+	j.appendPut("a")
+	j.storeBatches(j.sealBatch(start))
+	j.storeBatches(j.sealBatch(start.Add(time.Hour))) // The clock is ahead for one heartbeat.
+	aheadSnapshot := manifest{ClusterID: j.node.Store.GetHead().ClusterID.String(), Position: j.node.Store.GetHead().Position, Time: start.Add(time.Hour), UploadTime: start}
+	for index, key := range []string{"b", "c", "d"} {
+		j.appendPut(key)
+		j.storeBatches(j.sealBatch(start.Add(time.Duration(index+1) * time.Second)))
+	}
+	requireAmbiguous := func() {
+		t.Helper()
+		_, err := j.replayBackup(Target{Time: start.Add(2 * time.Second)})
+		require.ErrorContains(t, err, fmt.Sprintf("first at cursor %d, and last at cursor %d", baseCursor+1, baseCursor+3))
+	}
+	requireAmbiguous()
+	j.requireRestored(Target{Time: start}, baseCursor+1)
+	j.requireRestored(Target{Cursor: baseCursor + 3}, baseCursor+3)
+
+	r := repository{j.objects}
+	require.NoError(t, r.writeJSON(t.Context(), aheadSnapshot.getName(), aheadSnapshot))
+	requireAmbiguous()
+
+	// After a gap in the journal, only a manifest shows the step.
+	afterGap := aheadSnapshot
+	afterGap.Position, afterGap.Time = batch.Position{Index: 1000, Cursor: 500}, start.Add(time.Minute)
+	require.NoError(t, r.writeJSON(t.Context(), afterGap.getName(), afterGap))
+	_, err := j.replayBackup(Target{Time: afterGap.Time})
+	require.ErrorContains(t, err, "last at cursor 500")
 }
 
 func TestEveryDamagedObjectGivesAnError(t *testing.T) {
