@@ -31,6 +31,8 @@ type Object struct {
 func Open(url string) (Store, error) {
 	scheme, location, hasScheme := strings.Cut(url, "://")
 	switch {
+	case !hasScheme && strings.HasPrefix(strings.ToLower(url), "s3:"): // Cleaning a URL as a path removes one slash.
+		return nil, fmt.Errorf("%s is malformed: expected s3://BUCKET/PREFIX, or ./%[1]s for a directory with that name", url)
 	case !hasScheme:
 		return directory(url), nil
 	case strings.EqualFold(scheme, "s3"):
