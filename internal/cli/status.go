@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -42,6 +43,11 @@ type field struct {
 	value any
 }
 
+// warningList is an array in JSON, and one line of text.
+type warningList []string
+
+func (w warningList) String() string { return strings.Join(w, " | ") }
+
 func listStatusFields(status *api.NodeStatus) []field {
 	fields := []field{
 		{"name", status.Name}, {"role", status.Role}, {"region", status.Region},
@@ -57,7 +63,7 @@ func listStatusFields(status *api.NodeStatus) []field {
 		fields = append(fields, field{"copied_bytes", status.CopiedBytes}, field{"total_bytes", status.TotalBytes}, field{"seconds_left", math.Ceil(status.SecondsLeft)})
 	}
 	if len(status.Warnings) > 0 {
-		fields = append(fields, field{"warnings", status.Warnings})
+		fields = append(fields, field{"warnings", warningList(status.Warnings)})
 	}
 	return fields
 }
