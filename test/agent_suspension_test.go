@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func TestAgentDoesNotRestoreAnExpiredKeyWhileTTLsAreSuspended(t *testing.T) {
 	c := startSecuredCluster(t)
 	directory := t.TempDir()
 	temporaryPath := filepath.Join(directory, "current/policy/temporary")
-	c.startAgent("files", "--prefix", "policy/", "--output-dir", directory)
+	agent := c.startAgent("files", "--prefix", "policy/", "--output-dir", directory)
 	c.runScript(exitSuccess, "tidemark put policy/later 1 --ttl 1h; tidemark put policy/temporary 1 --ttl 12s --wait-fleet")
 	require.FileExists(t, temporaryPath)
 	c.stopAndLoseTTLClocks()
@@ -42,6 +43,11 @@ func TestAgentDoesNotRestoreAnExpiredKeyWhileTTLsAreSuspended(t *testing.T) {
 	})
 	require.NoFileExists(t, temporaryPath)
 	require.FileExists(t, filepath.Join(directory, "current/policy/later"))
+
+	agent.stopProcess(syscall.SIGKILL)
+	agent.startProcess().waitUntilReady()
+	require.NoFileExists(t, temporaryPath, "after a restart")
+	require.FileExists(t, filepath.Join(directory, "current/policy/later"), "after a restart")
 }
 
 // K782.

@@ -9,6 +9,8 @@ An agent that started during the suspension wrote the files of all such keys, an
 
 **Fix.** A key whose TTL has passed on the agent's clock stays omitted until a view shows that it exists. An agent whose output directory has no files yet writes none while a TTL is unknown, and says why.
 
-**Remainder.** An agent that restarts during a suspension, with files from before, delivers the suspended keys. It cannot know which have ended, omitting one could lift a ban, and waiting would hold back revocations.
+An agent that restarts during a suspension does not write a suspended key again whose file it had removed.
+
+**Limit.** It keeps the files of the other suspended keys, as it does while it is down. It cannot know which have ended, omitting one could lift a ban, and waiting would hold back revocations.
 
 **Tests.** `test.TestAgentDoesNotRestoreAnExpiredKeyWhileTTLsAreSuspended` and `test.TestNewAgentWritesNoFileWhileATTLIsSuspended`.

@@ -12,6 +12,8 @@ import (
 type Tracker struct {
 	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
 	AllowStale bool
+	// WasRemoved, if set, reports whether an earlier process has delivered this version of a key, and has then ended its TTL.
+	WasRemoved func(key string, version uint64) bool
 
 	view     client.View
 	snapshot Snapshot
@@ -20,7 +22,7 @@ type Tracker struct {
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
-	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL.
+	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL, or whose TTL an earlier process has ended.
 	hasTTL map[string]bool
 	// omittedKeys, in order, are those whose TTL has passed on this process's clock, while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
@@ -47,7 +49,7 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		}
 		builder.PutRecord(&recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor})
 		if remainingTTL, _, err := view.GetTTL(event.Key); err != nil || remainingTTL > 0 {
-			t.hasTTL[event.Key] = err == nil
+			t.hasTTL[event.Key] = err == nil || t.WasRemoved != nil && t.WasRemoved(event.Key, event.Cursor)
 			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
 		}
 	}

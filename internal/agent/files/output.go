@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,8 @@ type Output struct {
 	options         Options
 	snapshotChanged syncutil.Wakeup
 	hasFiles        atomic.Bool
+	// inheritedCursor is that of the files of an earlier process, or 0.
+	inheritedCursor uint64
 	// directory and switched, the snapshot that its link names, belong to Run.
 	directory *directory
 	switched  *delivery.Snapshot
@@ -50,7 +54,7 @@ func Open(options Options) (*Output, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened}, nil
+	return &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened, inheritedCursor: opened.cursor}, nil
 }
 
 // Close follows the end of Run, and leaves the files.
@@ -58,6 +62,15 @@ func (o *Output) Close() error { return o.directory.close() }
 
 // HasFiles reports whether this process has made its first switch.
 func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
+
+// WasRemoved reports whether the files of an earlier process had reached version, and key has no file.
+func (o *Output) WasRemoved(key string, version uint64) bool {
+	if version > o.inheritedCursor {
+		return false
+	}
+	_, err := o.directory.root.Stat(path.Join(currentName, key))
+	return errors.Is(err, fs.ErrNotExist)
+}
 
 // SetSnapshot does not wait for the delivery, which may skip to a later snapshot.
 func (o *Output) SetSnapshot(snapshot *delivery.Snapshot) {
