@@ -99,7 +99,7 @@ Every answer was right, no write was unknown, and no archive had a gap.
 
 With the default limits, 180 s need an estimated 150 GB: 7 GB for each store, and 9 GB or more for each archive. The limits of the last run above left 27 of 128 GB free. Both make a node work more: it compacts sooner, and its archive copies more replaced records.
 
-**With `--disk-size` alone, voters copy history from each other again and again.** An archive takes the space that the store leaves, and the store's size swings with its checkpoints. So the archive removes files, finds room, and fetches them from other regions.
+**With `--disk-size` alone, voters copy history from each other again and again** ([K761](bugs/K761-archive-copies-removed-files-again.md)). An archive takes the space that the store leaves, and the store's size swings with its checkpoints. So the archive removes files, finds room, and fetches them from other regions.
 A link then carried 1,400 to 1,800 bytes for each write instead of 650. `experiments/deltas/archive-eviction.patch` remembers removed files. In a small cluster it gained nothing (937 bytes without it, and 983 with it), because the archive's space fell to zero at times, which leaves real gaps.
 A `history.bytes` that fits the disk avoids all of it (680 bytes). A fix would have the archive leave room for the store's peak.
 
