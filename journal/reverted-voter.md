@@ -21,7 +21,7 @@ Take 2k voters, of which R is reverted any number of times. A quorum has at leas
 4. If the logs conflict within their last epoch, that epoch's writer is R. The candidate takes each voter's first batch that it lacks, and counts its holders, R, and the voters that are absent or have lost data.
    It wins only if no such set is a quorum. With every other voter present, the holders of the last batch that k voters have can win.
 
-Rule 4 applies to each half of a joint record, because another branch may have one half as its whole configuration. A joint record cannot be abandoned, or two branches could end it with disjoint quorums.
+Rule 4 applies to each half of a joint record, because another branch may have one half as its whole configuration. The old half is omitted for a branch that shares the record ([K813](bugs/K813-fork-after-a-joint-record-needs-an-operator.md)). A joint record cannot be abandoned, or two branches could end it with disjoint quorums.
 `force-quorum` accepts a minority of an even count only if it has two voters of every quorum.
 
 ## Options

@@ -31,7 +31,7 @@ var lostDataMutations = []mutation{
 	},
 	{
 		"lost data: ignore the proof in the resume record",
-		[]edit{{"voter/consensus/machine.go", "options.ResumeRecord.provesLoss(base)", "false"}},
+		[]edit{{"voter/consensus/machine.go", "m.resumeRecord.provesLoss(base)", "false"}},
 		"voter/consensus.TestResumeRecordProvesThatAcknowledgedBatchesAreLost",
 	},
 	{

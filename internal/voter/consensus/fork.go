@@ -107,8 +107,10 @@ func (s *peerSet) mayBeSavedWithout(candidate, holder *Report, isSupporter func(
 		}
 		return mayHoldMore(&p.report, candidate) && (!p.report.isForked() || p.report.getShortHash(index) == holder.getShortHash(index))
 	}
-	// Another branch may have either half of a joint record as its only configuration.
-	return hasMajority(listOldSlots(record.Voters), mayHaveAcknowledged) || hasMajority(listDecidingSlots(record.Voters), mayHaveAcknowledged)
+	// Another branch may have either half of a joint record as its only configuration. A joint record
+	// cannot be abandoned, so the old half alone saves nothing on a branch that shares the record.
+	isRecordShared := record.index < index
+	return !isRecordShared && hasMajority(listOldSlots(record.Voters), mayHaveAcknowledged) || hasMajority(listDecidingSlots(record.Voters), mayHaveAcknowledged)
 }
 
 // mayHoldMore is false if the log of voter ends in an earlier epoch than that of

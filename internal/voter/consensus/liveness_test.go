@@ -313,3 +313,14 @@ func TestCatchUpPrefersSourcesThatHearTheVoter(t *testing.T) {
 	c.advanceTime(2 * ElectionTimeout)
 	require.Equal(t, []string{"B:1", "E:1", "D:1", "A:1"}, c.getMachine("C").ListCatchUpSources())
 }
+
+// The batches of A reach only one voter, which is isolated by an earlier failure. No other log can win an election (K812).
+func TestFailedWriterStandsAfterAnotherIsolatedVoter(t *testing.T) {
+	for _, name := range []string{"B", "C", "D"} {
+		c := newCluster(t, 4)
+		c.dropUnless(func(p packet) bool { return !p.isAppend() || !p.isFrom("A") || p.isTo(name) })
+		c.getMachine(name).isolationEndTime = time.Hour
+		c.waitUntil("a later epoch saves a batch", func() bool { return c.journal[len(c.journal)-1].GetEpoch() > 1 })
+		require.LessOrEqual(t, c.journal[len(c.journal)-1].GetEpoch(), uint64(3), "A won again after an epoch that saved nothing, instead of %s", name)
+	}
+}

@@ -68,10 +68,10 @@ type Output struct {
 func New(options Options) *StateMachine {
 	base := newBaseState(options)
 	m := &StateMachine{baseState: base, reporter: reporter{baseState: base}, follower: follower{baseState: base}, preVote: preVote{baseState: base}}
+	m.resumeRecord = options.ResumeRecord
 	m.adoptHead(options.Head)
 	m.reporter.recoveredLast = m.log.getLast().GetID()
-	m.resumeRecord = options.ResumeRecord
-	if options.ResumeRecord.provesLoss(base) {
+	if m.resumeRecord.provesLoss(base) {
 		m.state.LostData = true
 	}
 	if options.ResumeRecord.isCoveredBy(base) {

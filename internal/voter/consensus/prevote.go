@@ -56,6 +56,9 @@ func (v *preVote) getRank(isColdStart bool) (rank int) {
 	// Voters that do not all hear each other can disagree on the better candidates every time. So after
 	// an epoch that has saved nothing, the slots take turns in an order that depends only on the epoch.
 	if v.state.Epoch > max(v.log.watermark.Epoch, v.initialEpoch) {
+		if v.isolationEpoch == v.state.Epoch {
+			return rank + len(voters) // The writer that has just failed follows every other isolated voter.
+		}
 		return rank + int((uint64(findSlotIndex(voters, v.self.name))+v.state.Epoch)%uint64(len(voters)))
 	}
 	return rank + v.countBetterCandidates(isColdStart)

@@ -42,6 +42,16 @@ func (r *ResumeRecord) isCoveredBy(s *baseState) bool {
 	return !r.Incarnation.IsZero() && r.Incarnation == s.state.Incarnation && !s.state.LostData && hasConfirmed
 }
 
+// retractForkedConfirmation lowers ResumeRecord.Confirmed to head if the log holds it on a longer branch that conflicts with head.
+// No batch of that branch can be saved from there on (I16), so a log that is reset to head has lost nothing.
+func (m *StateMachine) retractForkedConfirmation(head batch.Position) {
+	confirmed := m.resumeRecord.Confirmed
+	isWithinBranch := head.Epoch == confirmed.Epoch && m.log.watermark.Index < head.Index && head.Index < confirmed.Index
+	if isWithinBranch && m.log.containsPosition(confirmed) && !m.log.containsPosition(head) {
+		m.resumeRecord.Confirmed, m.output.ResumeRecord = head, &m.resumeRecord
+	}
+}
+
 // resumeIncarnation continues as a follower. Recovery may have dropped batches that a
 // writer shipped or a candidate claimed, so either role needs an election in a later epoch.
 func (m *StateMachine) resumeIncarnation(record ResumeRecord) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -314,4 +315,85 @@ func TestRevertedWriterDoesNotDecideItsFork(t *testing.T) {
 	c.restartProcesses("A")
 	c.requireNoNewEpoch()
 	require.True(t, c.getMachine("A").GetStatus().Admitted)
+}
+
+// B holds the longer branch, and its catch-up has stored the shorter one, which is saved (K811).
+func TestCatchUpToTheShorterBranchIsNoLossOfData(t *testing.T) {
+	for name, runUntilCrash := range map[string]func(*testCluster, *testVoter){
+		"before the reset of the log": func(*testCluster, *testVoter) {},
+		"during the reset of the log": func(c *testCluster, v *testVoter) {
+			v.machine.CompleteCatchUp(v.disk.getHead())
+			c.runCycle(v)
+			v.disk.executeTask(v.task)
+		},
+		"during the reset after a restart": func(c *testCluster, v *testVoter) {
+			c.restartProcesses("B")
+			c.runCycle(v)
+			v.disk.executeTask(v.task)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, lastBatches := newForkedCluster(t, "DEF", "BC")
+			v := c.getVoter("B")
+			require.Equal(t, lastBatches[1].GetPosition(), v.resumeRecord.Confirmed)
+			require.True(t, c.isPublished(lastBatches[0]))
+			v.disk.store = slices.Clone(c.journal)
+			runUntilCrash(c, v)
+			c.restartProcesses("B")
+			require.Equal(t, lastBatches[0].GetPosition(), v.machine.log.getLast())
+			require.False(t, v.machine.state.LostData)
+		})
+	}
+}
+
+// newChangingCluster returns a cluster whose writer A has been asked to replace the voters C and D by E and F.
+func newChangingCluster(t *testing.T) *testCluster {
+	c := newCluster(t, 4)
+	c.addBlankVoter("E", "europe")
+	c.addBlankVoter("F", "asia")
+	c.startVoters("EF")
+	require.NoError(t, c.setVoters("ABEF"))
+	return c
+}
+
+// shipPrivateBranch is shipBranch, except that only A receives the acknowledgements.
+func (c *testCluster) shipPrivateBranch(names string) batch.Batch {
+	c.dropUnless(func(p packet) bool { return p.isWithin("A"+names) && (p.isAppend() || p.isTo("A")) })
+	proposed := c.proposeBatch("A")
+	c.advanceTime(ReportInterval)
+	return proposed
+}
+
+// After the joint record, one branch has a majority of the old voters, and the other a majority of the new voters (K813).
+func TestForkAfterAJointRecordNeedsNoOperator(t *testing.T) {
+	c := newChangingCluster(t)
+	c.waitForJointRecord("A")
+	c.isQuiet = true
+	snapshot := c.takeSnapshot("A")
+	c.shipPrivateBranch("BC")
+	c.revertMachine(snapshot)
+	expected := c.shipPrivateBranch("DEF")
+	c.stopVoters("A")
+	c.healNetwork()
+	c.waitForPublication("BEF", expected)
+}
+
+// The old voters have saved a branch without the joint record, which only the other branch has.
+func TestForkBeforeAJointRecordKeepsTheBranchOfTheOldVoters(t *testing.T) {
+	c := newChangingCluster(t)
+	var snapshot machineSnapshot
+	c.waitUntil("A has a joint record", func() bool {
+		if c.isQuiet = isJoint(c.getMachine("A").peers.getVoters()); !c.isQuiet {
+			snapshot = c.takeSnapshot("A")
+		}
+		return c.isQuiet
+	})
+	c.shipPrivateBranch("DEF")
+	c.revertMachine(snapshot).machine.GetWriter().DeferMembershipChange()
+	saved := c.shipPrivateBranch("BC")
+	require.Nil(t, saved.GetMembership())
+	require.True(t, c.isPublished(saved))
+	c.stopVoters("A")
+	c.healNetwork()
+	c.waitForPublication("BCD", saved)
 }

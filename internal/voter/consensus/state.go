@@ -21,6 +21,8 @@ type baseState struct {
 	electionTime time.Duration
 	// isolationEndTime is isolationDuration after this voter last failed to save batches as a connected writer.
 	isolationEndTime time.Duration
+	// isolationEpoch is the epoch of that failure, or 0.
+	isolationEpoch uint64
 	// initialEpoch is the epoch in which this StateMachine began.
 	initialEpoch uint64
 

@@ -49,6 +49,7 @@ func (m *StateMachine) CompleteCatchUp(head Head) {
 // adoptHead continues from the store's head. If the log does not contain the
 // head, each of its batches either precedes the head or conflicts with a saved one.
 func (m *StateMachine) adoptHead(head Head) {
+	m.retractForkedConfirmation(head.Position)
 	if !m.log.adoptHead(head) {
 		m.disk.resetLog(head.Position)
 		m.follower.matched = 0

@@ -63,6 +63,7 @@ func (w *Writer) runStep() bool {
 	if w.now >= w.quorumTime+ElectionTimeout {
 		if w.peers.hasAdmittedQuorum(w.peers.isConnected) {
 			w.isolationEndTime = w.now + isolationDuration // No pre-vote would show the cause.
+			w.isolationEpoch = w.state.Epoch
 		}
 		return false
 	}
