@@ -120,10 +120,9 @@ func (s *simulation) checkEntry(entry *batch.Entry) {
 	if r.Transaction == nil && r.Lease == nil {
 		return
 	}
-	if a.isOrdered {
+	if a.entryCount++; a.entryCount > a.getMaxEntryCount() {
 		s.reportViolation("I4: one attempt of request %d was ordered twice", r.number)
 	}
-	a.isOrdered = true
 	if entry.HasMutations() {
 		a.savedCursor = entry.Cursor
 		s.checkFailedWrite(a)

@@ -40,12 +40,28 @@ type request struct {
 }
 
 type attempt struct {
-	request   *request
-	isOrdered bool
+	request *request
+	// forwarder had been reverted revertCount times when it took the attempt.
+	forwarder   *machine
+	revertCount int
+	entryCount  int
 	// failedBatch held the attempt's changes when the writer's sync failed. savedCursor is that of its saved changes. Each may be zero.
 	failedBatch  batch.Position
 	savedCursor  uint64
 	failedWriter *machine
+}
+
+func (p *process) newAttempt(r *request) *attempt {
+	return &attempt{request: r, forwarder: p.machine, revertCount: p.revertCount}
+}
+
+// getMaxEntryCount allows one more entry for each revert of the forwarder, which executes an open call again (K490).
+// It requires a request ID, so that checkEntry expects each later entry to repeat the first outcome without a mutation.
+func (a *attempt) getMaxEntryCount() int {
+	if a.request.ID == "" {
+		return 1
+	}
+	return 1 + a.forwarder.revertCount - a.revertCount
 }
 
 type attemptTable map[batch.Origin]*attempt

@@ -30,7 +30,7 @@ func (p *process) submitRequest(r *request, onResult func(forward.Result)) {
 		}
 		onResult(result)
 	}, now)
-	p.sim.attempts[batch.Origin{Session: peerpb.TagSession(p.sessionID, p.session.GetNonce(now)), Sequence: sequence}] = &attempt{request: r}
+	p.sim.attempts[batch.Origin{Session: peerpb.TagSession(p.sessionID, p.session.GetNonce(now)), Sequence: sequence}] = p.newAttempt(r)
 }
 
 func (p *process) runSession() {
@@ -68,7 +68,7 @@ func (p *process) recordCloseAttempts(message *peerpb.ForwardRequest) {
 		if a := p.sim.attempts[origin]; a != nil {
 			p.sentRequests[id] = a.request
 		} else if r := p.sentRequests[id]; r != nil && write.GetCloseRequest() {
-			p.sim.attempts[origin] = &attempt{request: r}
+			p.sim.attempts[origin] = p.newAttempt(r)
 		}
 	}
 }

@@ -46,6 +46,15 @@ type stallChecker struct {
 
 type timeInterval struct{ startTime, endTime time.Duration }
 
+// addOutage keeps the outages disjoint, because a reverted writer ends one gap again after each revert.
+// added must not end before an earlier outage.
+func (c *stallChecker) addOutage(added timeInterval) {
+	for last := len(c.outages) - 1; last >= 0 && c.outages[last].endTime > added.startTime; last-- {
+		added.startTime, c.outages = min(added.startTime, c.outages[last].startTime), c.outages[:last]
+	}
+	c.outages = append(c.outages, added)
+}
+
 func (c *stallChecker) getOutageTimeSince(startTime time.Duration) (total time.Duration) {
 	for _, outage := range c.outages {
 		total += max(0, outage.endTime-max(outage.startTime, startTime))
@@ -73,7 +82,7 @@ func (p *process) recordSaves(applied []batch.Batch) {
 	if membership := last.GetMembership(); membership != nil && membership.EpochCause != nil {
 		h.savedIndex, h.correctedIndex, h.indexBeforeOutage, h.correctionEndTime = 0, 0, 0, now+maxSaveGap
 	} else if stalls := &s.journal.leases.stalls; contacts.hasLostQuorum && h.gapStartTime != 0 && p.voter.core.IsWriterOf(s.journal.getLast().Epoch) {
-		stalls.outages = append(stalls.outages, timeInterval{h.gapStartTime, s.now})
+		stalls.addOutage(timeInterval{h.gapStartTime, s.now})
 	}
 	if now >= h.correctionEndTime {
 		h.correctedIndex = h.savedIndex

@@ -142,3 +142,13 @@ func TestIndexThatIsSealedTwiceIsBoundByWhatBothSealsKnew(t *testing.T) {
 	checker.addSeal(id, sealRecord{confirmedIndex: 24, outageTime: time.Millisecond})
 	require.Equal(t, sealRecord{confirmedIndex: 24, outageTime: time.Millisecond}, checker.seals[id])
 }
+
+// A reverted writer ends one gap between saves once in each run from its snapshot (K810).
+func TestOverlappingOutagesCountOnce(t *testing.T) {
+	var checker stallChecker
+	for _, added := range []timeInterval{{0, 5}, {20, 30}, {10, 50}, {10, 70}, {70, 80}} {
+		checker.addOutage(added)
+	}
+	require.Equal(t, time.Duration(75), checker.getOutageTimeSince(0))
+	require.Equal(t, time.Duration(40), checker.getOutageTimeSince(40))
+}
