@@ -126,6 +126,13 @@ func (f *Follower) resumeBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The wait for the cluster has no limit, so another follower may have started since the listing.
+	switch err := f.repository.readJSON(ctx, headName, &c.head); {
+	case err != nil && !isDamage(err):
+		return err
+	case err == nil && c.head.ClusterID != f.clusterID:
+		return newForeignError(headName, c.head.ClusterID, f.clusterID)
+	}
 	c.head.ClusterID, c.head.FollowerID = f.clusterID, f.id
 	if err := f.repository.writeJSON(ctx, headName, c.head); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -243,4 +244,20 @@ func TestJournalNeedsTheGrantToReadEveryKey(t *testing.T) {
 		source := backup.Source{Node: api.NewTidemarkClient(node.Connect(t, authority.NewClientConfig(auth.RoleClient, name))), Timeout: time.Minute}
 		require.ErrorContains(t, source.StreamJournal(t.Context(), position, func(*api.StreamJournalResponse) error { return errReceived }), expectedError)
 	}
+}
+
+func TestWaitingFollowerKeepsTheBackupOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testnode.Options{})
+	r, foreign := repository{f.objects}, head{ClusterID: "ee", FollowerID: "other"}
+	// The other follower starts after this one has listed the objects.
+	writeForeignHead := sync.OnceValue(func() error { return r.writeJSON(t.Context(), headName, foreign) })
+	f.options.UseSource = func(ctx context.Context, clusterID string, use func(backup.Source) error) error {
+		return errors.Join(writeForeignHead(), f.useSource(ctx, clusterID, use))
+	}
+	require.ErrorContains(t, f.startFollower().waitForExit(), "belongs to cluster ee")
+	var stored head
+	require.NoError(t, r.readJSON(t.Context(), headName, &stored))
+	require.Equal(t, foreign, stored)
+	require.Len(t, f.listPaths("*"), 1)
 }
