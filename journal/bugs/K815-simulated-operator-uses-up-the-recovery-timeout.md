@@ -16,3 +16,5 @@
 With a longer timeout, as an experiment, the cluster has recovered at 66.0 s, 1.3 s after that start.
 
 **Fix.** None, since each would change the limit or the workload. The seed still fails, like the two in [K670](K670-simulator-false-alarms-after-a-revert.md).
+
+Seed 70369674178824 fails in the same way, on 9f2da214 too. The hold and the wait last until 58.6 s of its 70 s, and writes are being saved when the limit ends during the third move.
