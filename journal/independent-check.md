@@ -122,3 +122,89 @@ machines' own, except for the failed syncs, which came from `--fault-control`.
 | I8 | A watch delivers each change once, in order | 6,421,955 updates | 0 |
 | I9 | A read is marked stale within 2 s, plus 250 ms for a write's travel | 32,747 reads that needed the mark | 0 |
 | I9 | A watcher is told within the same time | 1,038 updates that needed it | 0 |
+
+## Mirrors, agents and OPA, in format version 4
+
+An independent model tester, which wrote none of the product, listed the manual's promises and wrote [`experiments/enforcement`](../experiments/enforcement) to check them.
+Of the project it imports only `api` and `client`. It runs real processes with TLS: five or six voters, three or six replicas, seven mirrors, two agents with files and a
+reload command, one agent with two OPAs, and a continuous backup. Over half of the writes edit a record of 15 KiB.
+
+```sh
+export TIDEMARK_BINARY=$PWD/bin/tidemark   # opa and curl must be on PATH
+go run ./experiments/enforcement --seed 42 --output run-42 --writers 50 --latency-percent 10 --overlap 3 --retained-changes 3000
+go run ./experiments/enforcement --seed 51 --output run-51 --upgrade-from OLD_PROGRAM --voters 5 --max-staleness 3s
+go run ./experiments/enforcement --check run-51/record.gob --falsify
+```
+
+Each write is repeated under its request ID until it has an outcome, so the outcomes fix one journal. Every observer reads whole prefixes, at random times and at once after each confirmation.
+Files report no cursor, so the checker finds the cursors whose state equals them. All times are from one process.
+
+| Promise | Rule |
+|---|---|
+| P1 to P3, P5 | One write at each cursor, in real-time order, with its conditions. Only the end of a TTL takes another cursor |
+| P2, P4 | Each node, mirror, local read, tree of files, reloaded consumer and OPA shows the saved state of one cursor, and never goes back. `min_cursor`, `at_cursor` and `linearizable` hold |
+| I13, I18, I19 | After a confirmation, none of them shows an earlier state of the written keys |
+| I18 | A leased mirror has each write that is 5 s old, and answers nothing after a confirmed withdrawal |
+| I9, staleness bounds | A read without the stale mark has each write that is 2.25 s old. No read exceeds `max-staleness` |
+| I15 | No read shows a key after its TTL, none lacks it over 1 s earlier, and no consumer gets it back |
+| I8, history | Watches from past cursors and the history have each change once. A plan of a revert gives the earlier state |
+| Backups | A restored file, and a continuous backup at two cursors, have the records and versions of that cursor. The continuous one also has the history |
+| Recovery | No process exits by itself, and after each round of faults the whole fleet confirms within 90 s |
+
+The faults are kills, stops, pauses and power losses of one node or of all voters; empty, old, corrupt, full and slow disks; failed syncs; partitions, also one-way; packet loss; 5 s of clock skew;
+`set-voters` with one or two replacements; killed and paused agents, OPAs and backups; slow and failing reloads; and mirrors whose connections are held or reset.
+An upgrade starts on cfa861c with three or five voters, kills the writer around `admin upgrade`, and then grows to six.
+
+### Can it fail?
+
+It detects all 18 alterations of `--falsify`. A build in which confirmations wait for no mirror, no reload and no OPA broke the rule of confirmations
+199, 522, 1,144 and 25 times in 30 s of faults, for mirrors, files, reloaded consumers and OPA.
+
+### Runs
+
+Each had 45 or 60 s of faults, on four cores and tmpfs, mostly beside a second run.
+
+| Commit | Seeds | Faults | Saved writes | Of 15 KiB | Confirmed | Reads | Changes of the voters | Upgrades | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 614f919 | 10 to 19 | 307 | 114,551 | 62,778 | 3,718 | 156,975 | 15 | 2 | 0 |
+| 92f4f9c | 20 to 24, 27 | 198 | 80,164 | 43,845 | 2,671 | 108,011 | 9 | 1 | 0 |
+| 7160573 | 30 to 34, 36 to 38 | 273 | 136,645 | 74,999 | 4,922 | 177,074 | 10 | 2 | 0 |
+| 0f323f6 | 41, 42 | 75 | 45,151 | 24,737 | 1,805 | 47,065 | 3 | 1 | 0 |
+| 452575c | 43 to 47, 51 | 171 | 102,491 | 56,329 | 3,749 | 127,542 | 11 | 2 | 0 |
+| 3bbda08 | 54, 61 | 44 | 35,384 | 19,271 | 1,472 | 40,112 | 4 | 1 | 0 |
+
+The continuous backup is checked from 92f4f9c on, and the return of an expired key from 7160573 on.
+One rule was corrected. A first run, on 8b812ca, reported five writes that stayed `unknown` during its upgrade. The manual says that the repeat of a refused write does so in format version 3.
+The checker now accepts that answer before `admin upgrade`, and requires that such a write appears nowhere. The runs above had ten.
+
+### Findings
+
+The random faults found nothing. All three bugs came from reading the agent's code behind one promise, and all are fixed:
+[K780](bugs/K780-bound-hides-the-end-of-a-ttl.md), [K781](bugs/K781-new-agent-delivers-beyond-a-bound.md) and [K782](bugs/K782-agent-restores-an-expired-key.md).
+
+### The earlier testers' scripts
+
+The [140 cases](reproductions.md) up to K367 ran on 8b812ca, four at a time on four cores, and 128 passed.
+
+| Cases | Result |
+|---|---|
+| K20, K50, K51, K64, K65, K66, K79, K146 | They cannot finish their setup, as before |
+| K72, K148 | They pass with the same adaptations as before |
+| K47 | Its setup failed, because it copied a directory while a temporary file was renamed. It passed on one repeat |
+| K136 with `--outbound` | **It failed:** one of eight notices took 2.014 s, where the bound is 2 s. The cores were oversubscribed. On one repeat, beside one other case, the slowest took 1.927 s |
+
+The history checker ran seeds 7801 to 7812 on 8b812ca, with 959 faults, 207,053 saved writes, 389,989 reads and 5,571,751 watch events.
+It ran seeds 7821 to 7823 on 452575c, with five replicas, short retention and five faults at a time. Three of the 15 reported one violation each:
+
+| Seed | Report | Reading of the record |
+|---|---|---|
+| 7802 | An event before a watch's first header | The checker. It takes the first header of a watch from cursor 0 as the start, but the Go client's first update can have events |
+| 7804 | An etcd delete counted no key | The checker. Two deletes of one key reported the same cursor, and it gave the change to the one that came second and correctly counted none |
+| 7821 | A replica saved no write for 5 s | A delay, and no wrong answer. A sync failed during its join, its parent trimmed the 3,000 retained changes meanwhile, and it copied the index again |
+
+### Not covered
+
+- Voters that are restored with their memory, `force-quorum`, `replace-voter`, embedded replicas, S3, schemas and Kubernetes.
+- The etcd and HTTP APIs with TLS or with edits. The history checker covers them without either.
+- Scale: a run saves a few hundred writes a second on 40 keys, so no flow control, compaction of large segments or congested relay tree is exercised.
+- Real disks and separate machines. Each case that depends on timing ran once, and not five times.
