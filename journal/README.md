@@ -30,6 +30,8 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Large transactions on the writer](deferred-scans.md)
 - [Deltas between nodes](deltas.md)
 - [Keeping bulk I/O out of the way of the log's syncs](disk-queue.md)
+- [Figures of earlier commits](earlier-figures.md)
+- [Edits at the peak, on one machine](edits-at-peak.md)
 - [Batches hold effects, and results travel in the journal](effects-in-batches.md)
 - [Deleted and refused data leaves every file](erasing-deleted-data.md)
 - [Block or sliding-window parity](erasure-code.md)
@@ -65,6 +67,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The node's side of mirrors](mirror-protocol.md)
 - [Mirrors at scale](mirror-scale.md)
 - [The client's side of mirrors](mirrors.md)
+- [A newcomer's check](newcomer-check.md)
 - [Overload: where the memory went](overload.md)
 - [Cold connections and packet loss](packet-loss.md)
 - [The benchmark's packet-level network](packet-network.md)

@@ -103,7 +103,7 @@ These figures come from a machine with a load average of 50 to 165 on 32 cores, 
 | `every-service`: 40,000 connections, 200 at a time | 104, 234 | 185, 431 | 41, 283 |
 
 No call of another client failed, there was no election, and the replica used at most 1,477 MB. In two runs of `watching-connections`, the heavy client's own keepalive timed out.
-The target for latency is missed, most of all by the fan-out to 9,000 connections and by gzip. These figures precede the two sections above; [the current ones](../docs/performance.md#one-heavy-client) are at peak.
+The target for latency is missed, most of all by the fan-out to 9,000 connections and by gzip. These figures precede the two sections above; [the current ones](earlier-figures.md#one-heavy-client) are at peak.
 
 With `-load-writer`, eleven routes that write or watch, and the loads together, passed at full size in cgroups of 2 GiB. The writer had at most 1,643 MiB resident in one run and 1,999 in the other, mapped files included.
 The other routes ran only on a replica. At low priority beside a load average of over 100, the cluster held elections before the test began.

@@ -33,7 +33,7 @@ A confirmation takes as long as its slowest member, and some machines lost up to
 did not separate that from the depth of the tree, which a report climbs again. Sending reports to a higher ancestor is untried.
 
 ### Where the time goes with 1,000 replicas
-A second cluster gave [232 and 257 ms](../docs/performance.md#a-large-fleet) for 1,002 replicas on 90 machines that were about half busy. Its runs separate some causes of the 37 ms over the floor at p50:
+A second cluster gave [232 and 257 ms](earlier-figures.md#a-large-fleet) for 1,002 replicas on 90 machines that were about half busy. Its runs separate some causes of the 37 ms over the floor at p50:
 
 | Part | Evidence | ms |
 |---|---|---|

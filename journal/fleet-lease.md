@@ -61,7 +61,7 @@ Seconds until every node confirms again, in ten trials each:
 The sample units wait 1 s before a restart, and a large store takes longer to open. With 10 s the mark comes after about 6 s of silence, so these faults weaken no
 confirmation. A longer timeout costs more: with a death every 9 s, the share of waits that one delays is 1 - exp(-T / 9 s), which is 67% at 10 s and 96% at 30 s.
 
-In [an hour with 400 deaths](../docs/performance.md#confirmations-while-machines-vanish), 69% of the waits named a member that had died within 10 s, and no running node expired.
+In [an hour with 400 deaths](earlier-figures.md#confirmations-while-machines-vanish), 69% of the waits named a member that had died within 10 s, and no running node expired.
 
 ## Whose word counts
 Any node's key could report for every member, and a report of batch 2⁶⁰ counted for ever.

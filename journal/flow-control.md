@@ -184,7 +184,7 @@ Rejected on paper:
 So this removes four constants and the half window, but not a mechanism. The product has about 690 lines more.
 
 ### On real processes
-[The figures](../docs/performance.md#large-records-and-overload) are worse than the simulation's. No write is unknown, refusals come within 0.8 s, and a saved write's p99 falls from 5-9 s to 2 s.
+[The figures](earlier-figures.md#large-records-and-overload) are worse than the simulation's. No write is unknown, refusals come within 0.8 s, and a saved write's p99 falls from 5-9 s to 2 s.
 But at three times the limit the saved rate is 52-84% of the best, and below cfa861c's in two of three pairs. One region still had as little as 5% of its share for 3 s.
 
 - The regions' pacer was active in 44-55% of the intervals, and the other one in 30-35%, although no client was light. cfa861c reaches its rate by letting a region fall seconds behind, so some of the loss is intended. How much is not known.

@@ -66,7 +66,7 @@ The runs with neither change and with both were among the disturbed ones, so the
 
 `BenchmarkApplyBesideIndexPass` isolates cause 3. The median `Apply` takes 128 µs alone. Beside a sweep it takes 1,440 µs with steps of 240 µs, which we estimate
 for a compaction's 4,096 revisions, 267 µs with steps of 60 µs, and 160 µs with steps of 8 µs. Beside an export it takes 237 µs with 256 keys in a step, and 188 µs
-with 64. Steps are now 256 revisions and 64 keys. Only [the final runs](../docs/performance.md#the-main-job) include this change.
+with 64. Steps are now 256 revisions and 64 keys. Only [the final runs](earlier-figures.md#the-main-job) include this change.
 
 ### Separate machines
 
@@ -134,7 +134,7 @@ remove the delay, and a subscription that never delivers a batch looks stalled t
 
 ### What the full runs showed
 
-[Six runs of 180 s](../docs/performance.md#the-main-job) followed, on three clusters at once, and they did not confirm a fix. The earlier runs of 5929bfe had a p99 of 42, 42 and 68 ms
+[Six runs of 180 s](earlier-figures.md#the-main-job) followed, on three clusters at once, and they did not confirm a fix. The earlier runs of 5929bfe had a p99 of 42, 42 and 68 ms
 on permanent replicas and 556, 741 and 86 ms on the worst joiner, beside 77, 81 and 64 ms and 140, 119 and 137 ms for 0.2.0. This time 0.2.0 itself had 89-104 and 280-338 ms, so the machines were slower.
 The slowest join took 101, 98 and 78 s, against 35, 60 and 29 s for 0.2.0 on the same machines. These runs were not traced.
 

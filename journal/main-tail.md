@@ -53,7 +53,7 @@ That run has the first three changes below, and 0.1 withheld cores. There are th
 The first two rows change the benchmark and not the product, so figures from before them are not comparable. The packets, their sizes and their delays are the same.
 
 ## Result
-[The manual](../docs/performance.md#the-main-job) lists the runs. The only quiet ones of the main job precede the last changes, and had a p99 of 16-18 ms, or 67 with the stall. In the three runs of the final code the host withheld 2-7 cores, so they show no gain.
+[The manual](earlier-figures.md#the-main-job) lists the runs. The only quiet ones of the main job precede the last changes, and had a p99 of 16-18 ms, or 67 with the stall. In the three runs of the final code the host withheld 2-7 cores, so they show no gain.
 In its four traced runs, 63 s in all, no collection took over 32 ms. That is too short to prove the stall gone.
 
 Before the last two fixes, the variants gave 19 ms (step), 87 (random), 55 (dark; 2.4 withheld cores) and 49 (1% loss; the feed of ap-south was 40 ms late for 0.3 s).

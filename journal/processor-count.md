@@ -106,7 +106,7 @@ A batch every 2 ms saves about a fifth of the CPU time, and may shorten the tail
 
 ## Result
 
-[The full runs](../docs/performance.md#the-main-job) of f5cebdd gave 27, 57 and 20 ms. Two quiet runs of 6019d4c, with rare collections and the earlier generator, had given 22 and 22,
+[The full runs](earlier-figures.md#the-main-job) of f5cebdd gave 27, 57 and 20 ms. Two quiet runs of 6019d4c, with rare collections and the earlier generator, had given 22 and 22,
 and 15 and 16 on permanent replicas, where these have 18, 57 and 17. So the memory is back, but **the p99 with joins has not improved**, and the 3-4 ms of the short runs did not carry over.
 Other things changed in between: voters keep an archive, the transport has another controller, and a joiner is timed from about 0.4 s earlier. Their shares were not separated.
 

@@ -308,3 +308,31 @@ That is just outside K305's exemption, and too short for a write with this seed'
 ## A sixth run
 
 `-seeds 100000 -first-seed 660000000` on 9d5b95d, after the last change to the voters, had no failure in 133,333 schedules.
+
+## A seventh run, with reverts
+
+`TestRevertSeeds` ran 20,000 seeds from 780,300,000 on 8b812ca, and 100,000 from 781,000,000 on 9f2da21. None lost a saved write, forked the saved journal or gave a wrong answer. These failed:
+
+| Seeds | Cause |
+|---|---|
+| 1 | The simulator's revert missed a running scan ([K672](bugs/K672-simulator-reverts-no-running-scan.md)) |
+| 3 | The product lost availability: K811, K812 and K813 in [the list of bugs](bugs/README.md) |
+| 5 | Two checks did not allow for a revert: K810 and K814 |
+
+A second reader, who did not write them, checked the rule of K813 and both changed checks against their arguments, and found no gap. The exhaustive search with its large bounds was not repeated.
+
+## The manual's earlier table of results
+
+The runs that name no commit precede most fixes in [`journal/bugs`](bugs).
+
+| Command | Result |
+|---|---|
+| `go test ./test -full`, on 9 cores of a busy machine | On d18d7a2, the 73 tests that ran passed. The soak and two memory tests were left out. [Those two failed](flaky-tests.md#a-run-with--full) on 5d4468e, and can still fail on such a machine, or without `-cgroup` |
+| [`test/audit`](../test/audit/README.md), with its 23 nodes on six cores | On 5d4468e, no violation in 445,741 saved writes under the whole schedule, with the faults of `tidemark dev`. It offered 1,500 writes/s instead of 20,100 |
+| `go test ./internal/testing/sim -run TestSeeds -seeds 100000 -first-seed 660000000` | On 9d5b95d, no failure in 133,333 schedules. In an earlier run, [three faults in a row](simulator.md#a-third-run-with-reservations) stopped writes for 10 to 11 s, where the bound is 10 |
+| `TestTransitionSeeds`, `TestFleetSeeds` | 20,000 and 5,000 new seeds pass |
+| `make test` on two cores | It takes about 45 minutes. `TestDataInTransitStaysWithinAMemoryCap` exceeded a timeout of 60 s in the one run |
+| `TestLinkSets` | On e50cb42, all 69,572 sets pass, with links that lose all messages and with links that lose only large batches. Writes stop for less than 8 s |
+| `TestLargeSearch` | On 17bb515, no violation |
+| `go run ./test/mutation` | On 17bb515, 557 of 564 were caught. Six tests had a fault that is fixed, and one depends on a race between two commands. On 0737347, those seven and 80 others were caught. Some need `etcd` on `PATH` |
+

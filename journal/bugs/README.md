@@ -425,6 +425,20 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K750](K750-relay-tree-collapses-without-spare-bandwidth.md): the relay tree collapses where machines have little spare bandwidth
 - [K751](K751-late-joiner-leaves-the-only-parent-with-its-backlog.md): a late joiner leaves the only parent that has its backlog
 - [K760](K760-step-to-the-peak-is-refused.md): a step from no load to the peak of large records is refused as an overload
+- [K761](K761-archive-copies-removed-files-again.md): an archive that the disk limits copies removed files again
 - [K780](K780-bound-hides-the-end-of-a-ttl.md): a staleness bound hides the end of a TTL from an agent
 - [K781](K781-new-agent-delivers-beyond-a-bound.md): a new agent delivers records from beyond their staleness bound
 - [K782](K782-agent-restores-an-expired-key.md): an agent delivers an expired key while TTLs are suspended
+- [K790](K790-file-of-a-manager-removes-other-grants.md): applying a file that a manager printed removes all other grants
+- [K791](K791-empty-audit-trail-in-format-3.md): `admin permissions audit` reports no change in format version 3
+- [K792](K792-binary-settings-in-the-audit-trail.md): the audit trail shows a purge as binary data
+- [K800](K800-restore-to-time-stops-at-a-clock-step.md): a restore to a time stops where the writer's clock was ahead
+- [K801](K801-malformed-s3-url-is-a-directory.md): a follower takes a malformed S3 URL for a directory
+- [K802](K802-status-runs-warnings-together.md): `status` prints several warnings as one sentence
+- [K803](K803-waiting-follower-takes-a-foreign-url.md): a follower that waited for its cluster takes over another cluster's URL
+- [K810](K810-lease-check-counts-an-outage-twice.md): the simulator's lease check counts an outage twice
+- [K811](K811-unsaved-branch-taken-for-lost-data.md): a voter takes the end of an unsaved branch for a loss of data
+- [K812](K812-failed-writer-wins-again.md): a writer whose batches are lost wins one election after another
+- [K813](K813-fork-after-a-joint-record-needs-an-operator.md): a fork after a joint record needs an operator although all voters run
+- [K814](K814-check-forbids-the-repeat-of-an-open-call.md): the simulator forbids the documented repeat of an open call
+- [K815](K815-simulated-operator-uses-up-the-recovery-timeout.md): the simulated operator uses up the timeout of a recovery
