@@ -154,3 +154,12 @@ Its code path had not changed, and the cause of that slow run is not known. The 
 **Cause.** The test compared standard output together with standard error. On starved cores, one of 16 processes repeated the failure, and the difference was the 129 bytes of the note that the node was stale. The original run printed no difference.
 
 **Fix.** The tests of `revert` compare the records alone.
+
+## A scrape that saw its own handshake
+
+`TestEveryRouteStaysWithinAMemoryCap` exceeded its 5 minutes on b8e7f85. After each route it scrapes the node until no pool is in use. The new limit on TLS handshakes is such a pool,
+and counts each handshake for 4 ms, so most scrapes saw their own and the test spent seconds on each route.
+
+**Fix.** The check ignores a count of exactly one handshake. A timer releases each one unconditionally, so this hides no leak. The loads and limits are unchanged. No second reader has seen this change.
+
+Behind that timeout, the test had a second failure: its request for the new method `StreamJournal` had no position, so the node refused it. The request now has the node's head.

@@ -19,6 +19,8 @@ type requestShape struct {
 	readKey string
 	// keySize and valueSize are those of a write, and listLength is that of each list.
 	keySize, valueSize, listLength int
+	// journalPosition is an encoded position that the node still has.
+	journalPosition string
 }
 
 const mediumKey, largeKey = "medium", "large"
@@ -119,7 +121,7 @@ func buildRequests(s requestShape) map[string]proto.Message {
 		api.Tidemark_Transact_FullMethodName:          newTransactRequest(s),
 		api.Tidemark_WaitFleet_FullMethodName:         &api.WaitFleetRequest{Cursor: 1},
 		api.Tidemark_Backup_FullMethodName:            nil,
-		api.Tidemark_StreamJournal_FullMethodName:     nil,
+		api.Tidemark_StreamJournal_FullMethodName:     &api.StreamJournalRequest{Position: []byte(s.journalPosition)},
 		api.Tidemark_GetClusterState_FullMethodName:   nil,
 		api.Tidemark_ExportRequestIDs_FullMethodName:  nil,
 		api.Tidemark_GetStatus_FullMethodName:         nil,

@@ -24,11 +24,13 @@ import (
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/dev/devcluster"
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/etcd"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 var (
@@ -138,7 +140,22 @@ func (f *routeFixture) changeWatchedKeys() error {
 	return f.putValue(largeKey, kv.MaxValueSize)
 }
 
+// fetchHeadPosition has its own connection, since the node would no longer count the other client's after a call between nodes.
+func (f *routeFixture) fetchHeadPosition(t *testing.T) string {
+	connection, err := f.scenario.getNetwork().Connect(f.target.Address)
+	require.NoError(t, err)
+	defer connection.Close()
+	status, err := peerpb.NewInspectionClient(connection).Probe(f.scenario.newContext(), &peerpb.ProbeRequest{})
+	require.NoError(t, err)
+	head := status.Head
+	position := batch.Position{Epoch: head.Epoch, Index: head.Index, Cursor: head.Cursor, Digest: head.Digest, Hash: batch.Hash(head.Hash)}
+	return string(batch.AppendPosition(nil, position))
+}
+
 func (f *routeFixture) newRouteClient(t *testing.T, r route, load routeLoad) *routeClient {
+	if r.path == api.Tidemark_StreamJournal_FullMethodName {
+		load.form.shape.journalPosition = f.fetchHeadPosition(t)
+	}
 	c := &routeClient{route: r, routeLoad: load, address: f.target.Address, tlsConfig: f.administrator, request: r.encodeRequest(t, load.form)}
 	isEtcdPath := strings.HasPrefix(r.path, etcd.GatewayPathPrefix) || r.path == "/version" || r.path == "/health"
 	if r.httpMethod != "" && !isEtcdPath {
@@ -256,7 +273,8 @@ func (f *routeFixture) waitUntilReleased(t *testing.T) {
 	f.metrics.CloseIdleConnections()
 	held := regexp.MustCompile(`(?m)^tidemark_admission_(transit_bytes|\w+_used) [^0].*`)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		// The other client keeps its connection.
-		require.Equal(t, []string{"tidemark_admission_client_connections_used 1"}, held.FindAllString(f.fetchPage("/metrics"), -1))
+		// This scrape's own handshake counts for 4 ms, and the other client keeps its connection.
+		page := strings.Replace(f.fetchPage("/metrics"), "tidemark_admission_tls_handshakes_used 1\n", "", 1)
+		require.Equal(t, []string{"tidemark_admission_client_connections_used 1"}, held.FindAllString(page, -1))
 	}, progressTimeout, 10*time.Millisecond)
 }
