@@ -3,7 +3,6 @@ package schema
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 )
@@ -15,6 +14,8 @@ const (
 	maxCostLimit     = 1_000_000
 	// bytesPerCost is the work on strings that counts as one unit: bytes compared, or bytes times instructions of a pattern.
 	bytesPerCost = 64
+	// statesPerCost is the work of countedPattern.addStateCost and of its match that counts as one unit.
+	statesPerCost = 32
 	// bytesPerScanCost converts the time of reading a value, which the limit omits.
 	bytesPerScanCost = 16
 	// numberCost is that of an exact comparison of two numbers.
@@ -30,6 +31,18 @@ func getCostLimit(size int) int { return min(baseCostLimit+costLimitPerByte*size
 
 // validate returns nil if value meets the schema, and the cost that it used. newViolation describes its error.
 func (v *validator) validate(value []byte) (cost int, err error) {
+	v.countsPatternStates = false
+	cost, err = v.validateWithinLimit(value)
+	if errors.Is(err, errTooCostly) && v.programSize > 0 {
+		firstCost := cost
+		v.countsPatternStates = true
+		cost, err = v.validateWithinLimit(value)
+		cost += firstCost
+	}
+	return cost, err
+}
+
+func (v *validator) validateWithinLimit(value []byte) (cost int, err error) {
 	costLimit := getCostLimit(len(value))
 	v.remainingCost = costLimit
 	defer func() {
@@ -66,8 +79,9 @@ func (v *validator) addCost(cost int) {
 // installCostCounter makes s add its cost before it does the work. The only callback that the library
 // runs before it descends is that of "format", which follows "type", "const" and "enum".
 func (v *validator) installCostCounter(s *jsonschema.Schema) {
-	enumCost := moveCostlyEnum(s)
-	fixedCost := 1 + enumCost + len(listInPlaceSubschemas(s)) + len(s.Required)/8 + len(s.Dependencies)
+	v.moveCostlyConstants(s)
+	replaceItemKeywords(s)
+	fixedCost := 1 + measureInlineConstants(s) + len(listInPlaceSubschemas(s)) + len(s.Required)/8 + len(s.Dependencies)
 	for _, names := range s.DependentRequired {
 		fixedCost += 1 + len(names)/8
 	}
@@ -75,16 +89,10 @@ func (v *validator) installCostCounter(s *jsonschema.Schema) {
 	if needsUniqueItems {
 		s.UniqueItems, s.Extensions = false, append(s.Extensions, uniqueItems{})
 	}
-	namePatternSize, stringWeight := 0, 1
-	for pattern := range s.PatternProperties {
-		namePatternSize += v.programSizes[pattern.String()]
-	}
-	if s.Pattern != nil {
-		stringWeight += v.programSizes[s.Pattern.String()]
-	}
+	stringWeight := 1
 	format := jsonschema.Format{Validate: func(any) error { return nil }}
 	if s.Format != nil && s.Format.Name != "regex" { // That format would compile the value.
-		format, stringWeight = *s.Format, stringWeight+8
+		format, stringWeight = addSyntaxCheck(*s.Format), stringWeight+16
 	}
 	s.Format = &jsonschema.Format{Name: format.Name, Validate: func(value any) error {
 		cost := fixedCost
@@ -98,28 +106,19 @@ func (v *validator) installCostCounter(s *jsonschema.Schema) {
 			}
 		case map[string]any:
 			cost += len(value) * (1 + len(s.PatternProperties))
-			if namePatternSize > 0 {
-				cost += sumNameSizes(value) * namePatternSize / bytesPerCost
-			}
 		}
 		v.addCost(cost)
 		return format.Validate(value)
 	}}
 }
 
-// moveCostlyEnum moves a large "enum" or "const" of s to a subschema, which runs after the counter of s. It returns their cost.
-func moveCostlyEnum(s *jsonschema.Schema) (cost int) {
+// measureInlineConstants returns the cost of the "enum" and the "const" that the library checks before the counter of s.
+func measureInlineConstants(s *jsonschema.Schema) (cost int) {
 	if s.Const != nil {
 		cost += measureComparison(*s.Const)
 	}
 	if s.Enum != nil {
-		for group := range slices.Chunk(s.Enum.Values, 16) {
-			cost += measureComparison(group)
-		}
-	}
-	if cost > maxInlineEnumCost {
-		s.AllOf = append(s.AllOf, &jsonschema.Schema{Location: s.Location, DraftVersion: s.DraftVersion, Enum: s.Enum, Const: s.Const})
-		s.Enum, s.Const = nil, nil
+		cost += measureComparison(s.Enum.Values)
 	}
 	return cost
 }

@@ -71,6 +71,11 @@ func listComparedNumbers(s *jsonschema.Schema, visited map[*jsonschema.Schema]bo
 	if s.Enum != nil {
 		constants = append(constants, s.Enum.Values...)
 	}
+	for _, extension := range s.Extensions {
+		if set, isSet := extension.(*constantSet); isSet {
+			constants = append(constants, set.constants...)
+		}
+	}
 	for _, constant := range constants {
 		if literal, isNumber := constant.(json.Number); isNumber {
 			number, _ := new(big.Rat).SetString(literal.String()) // parseJSON has accepted it.

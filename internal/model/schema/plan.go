@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"reflect"
-	"regexp"
 	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
@@ -27,8 +26,7 @@ type plan struct {
 	propertyCount, itemCount, length, integer integerRange
 	hasNumberBounds                           bool
 	enum                                      map[string]bool
-	pattern                                   *regexp.Regexp
-	patternSize                               int
+	pattern                                   *countedPattern
 }
 
 type propertyPlan struct {
@@ -59,8 +57,7 @@ func hasOnlyFields(s *jsonschema.Schema, names ...string) bool {
 
 // planner must run before installCostCounter changes the subschemas.
 type planner struct {
-	plans        map[*jsonschema.Schema]*plan
-	programSizes map[string]int
+	plans map[*jsonschema.Schema]*plan
 }
 
 // unconstrained stands for an absent subschema.
@@ -102,7 +99,7 @@ func (p planner) planScalars(result *plan) {
 		}
 	}
 	if s.Pattern != nil {
-		result.pattern, result.patternSize = s.Pattern.(*regexp.Regexp), p.programSizes[s.Pattern.String()]
+		result.pattern = s.Pattern.(*countedPattern)
 	}
 	result.length = newCountRange(s.MinLength, s.MaxLength)
 	first, isFirstExact := convertBound(s.Minimum, math.MinInt64)

@@ -99,8 +99,11 @@ func (s *scanner) acceptsString(p *plan, text []byte) bool {
 	if p.enum != nil && !p.enum[string(text)] || !p.length.contains(int64(utf8.RuneCount(text))) {
 		return false
 	}
-	s.addCost(len(text) * p.patternSize / bytesPerCost)
-	return p.pattern == nil || p.pattern.Match(text)
+	if p.pattern == nil {
+		return true
+	}
+	addMatchCost(p.pattern, text)
+	return p.pattern.Match(text)
 }
 
 func (s *scanner) acceptsNumber(p *plan, literal []byte) bool {

@@ -130,17 +130,12 @@ func TestInvalidSchemaIsRefused(t *testing.T) {
 func TestCostOfAValueIsBounded(t *testing.T) {
 	nested := strings.Repeat(`{"a":`, maxDepth) + "1" + strings.Repeat("}", maxDepth)
 	numbers := "[" + strings.Repeat("4999,", 100_000) + "1]"
-	var enum []int
-	for i := range 5000 {
-		enum = append(enum, i)
-	}
-	encodedEnum, err := json.Marshal(enum)
-	require.NoError(t, err)
+	enums := strings.Repeat(`{"enum": [1, 2, 3, 4999]},`, 10)
 	for document, value := range map[string]string{
 		`{"allOf": [{"properties": {"a": {"$ref": "#"}}}, {"properties": {"a": {"$ref": "#"}}}]}`:                                                         nested,
 		`{"not": {"$ref": "#/$defs/a"}, "$defs": {"a": {"properties": {"a": {"$ref": "#/$defs/a"}}, "patternProperties": {"a": {"$ref": "#/$defs/a"}}}}}`: nested,
-		`{"items": {"enum": ` + string(encodedEnum) + `}}`:                                                                                                numbers,
-		`{"pattern": "(a|aa){900}b"}`: `"` + strings.Repeat("a", 1<<19) + `"`,
+		`{"items": {"allOf": [` + enums + `true]}}`: numbers,
+		`{"pattern": "(a|aa){900}b"}`:               `"` + strings.Repeat("a", 1<<19) + `"`,
 	} {
 		schemas := newSet(t, map[string]string{"": document})
 		assert.ErrorContains(t, schemas.CheckValue([]byte("key"), []byte(value)), errTooCostly.Error(), "%.80s", document)

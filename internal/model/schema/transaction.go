@@ -29,10 +29,19 @@ type Host interface {
 	GetRecord(key []byte) (kv.Record, error)
 	// AddCost accounts for about that many nanoseconds of work, and may wait.
 	AddCost(nanoseconds int)
+	// ReserveMemory waits for size bytes, which the validation of one value holds until ReleaseMemory.
+	ReserveMemory(size int) error
+	ReleaseMemory()
 }
 
-// nanosecondsPerCost converts the unit of cost.
-const nanosecondsPerCost = 128
+const (
+	// nanosecondsPerCost converts the unit of cost.
+	nanosecondsPerCost = 128
+	// memoryPerByte covers the tree of a value that consists of the smallest objects, and the library's errors for its members.
+	memoryPerByte = 64
+	// minValidationMemorySize bounds the number of concurrent validations, each of which has a compiled schema.
+	minValidationMemorySize = 512 << 10
+)
 
 // CheckTransaction validates the puts in all branches of transaction. It fails only if host does.
 func (s *Set) CheckTransaction(transaction *txn.Transaction, host Host) (check Check, err error) {
@@ -51,7 +60,11 @@ func (s *Set) CheckTransaction(transaction *txn.Transaction, host Host) (check C
 				return
 			}
 		}
+		if err = host.ReserveMemory(minValidationMemorySize + memoryPerByte*len(record.Value)); err != nil {
+			return
+		}
 		cost, violation := s.findViolation(operation.Key, record.Value)
+		host.ReleaseMemory()
 		host.AddCost(cost * nanosecondsPerCost)
 		if violation != nil {
 			check.Rejections = append(check.Rejections, Rejection{OperationIndex: index, KeptVersion: record.Version, Violation: violation})

@@ -37,6 +37,8 @@ type validator struct {
 	programSizes  map[string]int
 	programSize   int
 	remainingCost int
+	// countsPatternStates selects the exact cost of patterns, which doubles their time, instead of an upper bound.
+	countsPatternStates bool
 }
 
 type refusingLoader struct{}
@@ -61,6 +63,7 @@ func compileValidator(document []byte) (*validator, error) {
 	compiler.DefaultDraft(jsonschema.Draft2020)
 	compiler.UseLoader(refusingLoader{})
 	compiler.UseRegexpEngine(v.compilePattern)
+	registerInternationalFormats(compiler)
 	if err := compiler.AddResource(documentURL, parsed.root); err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func compileValidator(document []byte) (*validator, error) {
 	if err := v.collectSubschemas(); err != nil {
 		return nil, err
 	}
-	v.rootPlan, v.scanner.validator = planner{map[*jsonschema.Schema]*plan{}, v.programSizes}.getPlan(v.root), v
+	v.rootPlan, v.scanner.validator = planner{map[*jsonschema.Schema]*plan{}}.getPlan(v.root), v
 	for subschema := range v.chainLengths {
 		v.installCostCounter(subschema)
 	}
@@ -116,7 +119,8 @@ func (v *validator) compilePattern(pattern string) (jsonschema.Regexp, error) {
 	if v.programSize > maxProgramSize {
 		return nil, errors.New("the schema's patterns are too large; use minLength and maxLength instead of large repetition counts")
 	}
-	return regexp.Compile(pattern)
+	compiled, err := regexp.Compile(pattern)
+	return &countedPattern{Regexp: compiled, validator: v, programSize: v.programSizes[pattern]}, err
 }
 
 func estimateProgramSize(tree *syntax.Regexp) int {
@@ -150,6 +154,9 @@ func (v *validator) measureChain(subschema *jsonschema.Schema, depth int, queue 
 		return length, nil
 	case subschema.DynamicRef != nil || subschema.RecursiveRef != nil:
 		return 0, fmt.Errorf(`the subschema %q has "$dynamicRef" or "$recursiveRef"; use "$ref"`, getRuleName(subschema.Location))
+	}
+	if subschema.Ref != nil && subschema.DraftVersion < 2019 {
+		subschema.Const = nil // These drafts ignore every keyword beside "$ref", but the library checks this one.
 	}
 	for _, child := range listInPlaceSubschemas(subschema) {
 		childLength, err := v.measureChain(child, depth+1, queue)

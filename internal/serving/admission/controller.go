@@ -50,6 +50,9 @@ type Controller struct {
 
 	// These are used through a Call.
 	responseMemory, scans, batchReads, bulkSlots *Pool
+	// validationMemory is used through BeginValidation.
+	validationMemory  *Pool
+	maxValidationSize int64
 	// handshakes is used through AdmitHandshake.
 	handshakes *Pool
 	pools      []*Pool
@@ -78,6 +81,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	c.responseMemory = addScaledPool("bytes of responses", limits.ResponseMemorySize, 128<<20)
 	c.PendingWrites = addScaledPool("bytes of pending writes", limits.PendingWriteSize, 128<<20)
 	c.ArchivedEvents = addScaledPool("bytes of archived events", 0, 32<<20)
+	c.validationMemory, c.maxValidationSize = addScaledPool("bytes of validations", 0, 128<<20), scaleLimit(96<<20)
 	c.scans = addScaledPool("large scans", 0, 512)
 	c.batchReads = addScaledPool("reads of get streams", 0, 64)
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
@@ -113,6 +117,12 @@ func (c *Controller) applyCPUCount() {
 	c.StartingCalls.SetCapacity(startingCallsPerCPU * cpuCount)
 	c.handshakes.SetCapacity(handshakesPerCPU * cpuCount)
 	c.bulkSlots.SetCapacity(max(cpuCount/2, 1)) // The runtime polls the network promptly only while a CPU is idle.
+}
+
+// BeginValidation waits until the caller in ctx may use size bytes to validate a value. It releases the grant before it
+// waits for anything else. A validation that exceeds the pool runs without another such one, and leaves room for small ones.
+func (c *Controller) BeginValidation(ctx context.Context, size int64) (Grant, error) {
+	return c.validationMemory.Acquire(ctx, GetCall(ctx).GetClient(), min(size, c.maxValidationSize))
 }
 
 func (c *Controller) addPool(name string, capacity int64) *Pool {

@@ -98,9 +98,17 @@ type validationHost struct {
 	service *Service
 	ctx     context.Context
 	work    admission.BulkWork
+	memory  admission.Grant
 }
 
 func (h *validationHost) AddCost(nanoseconds int) { h.work.AddCost(nanoseconds) }
+
+func (h *validationHost) ReserveMemory(size int) (err error) {
+	h.memory, err = h.service.options.Admission.BeginValidation(h.ctx, int64(size))
+	return err
+}
+
+func (h *validationHost) ReleaseMemory() { h.memory.Release() }
 
 // GetRecord returns an expired key too, because the writer's clock decides whether it exists.
 func (h *validationHost) GetRecord(key []byte) (kv.Record, error) {

@@ -37,6 +37,8 @@ type nodeState struct {
 
 func (n nodeState) GetRecord(key []byte) (kv.Record, error) { return n.records[string(key)], nil }
 func (nodeState) AddCost(int)                               {}
+func (nodeState) ReserveMemory(int) error                   { return nil }
+func (nodeState) ReleaseMemory()                            {}
 
 func (n nodeState) newValidatedWrite(t require.TestingT, transaction *txn.Transaction) *peerpb.ForwardedWrite {
 	check, err := new(schema.Cache).GetSet(n.state).CheckTransaction(transaction, n)

@@ -1,0 +1,16 @@
+# K855: concurrent puts that violate a schema exhaust a voter's memory
+
+**Found by** an independent model tester.
+
+**How it showed.** Under the manual's sample schema, one put of `{"allow":[7,7,...]}` with 900 KB took 150 MiB, and 64 concurrent ones killed a voter of 4 GiB.
+
+**Cause.** The library kept an error for each of the 450,000 items, beside the value's tree. No pool counted that memory, and the turn of bulk work came only after the validation.
+
+**Fix.** `items`, `additionalItems` and `contains` are extensions that keep one error. Each validation first takes 64 bytes for each byte of its value from a new pool, which is fair among clients.
+A turn of bulk work would not have been enough, because it expires after 2 ms. The reservation precedes the choice of a compiled schema, or each waiting call would compile its own.
+
+**Result.** The case peaks at 58 MiB after one put, and at 483 MiB during all 64.
+
+**Cost.** One uncontended acquisition for each validated value. A node of 2 GiB validates two values of 1 MiB at once. Writes without a schema are unaffected.
+
+**Tests.** `schema.TestArrayOfInvalidItemsKeepsOneError`, `schema.TestExtensionsHaveTheResultOfTheLibrary` and `admission.TestLargeValidationExcludesAnotherAndLeavesRoomForSmallOnes`.
