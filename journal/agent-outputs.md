@@ -15,7 +15,7 @@ With `allow if not deny`, a banned user, and 27 writes a second to another key f
 | Deltas | 42,679 | 37,554 | 5,090 | 35 |
 | Snapshots | 16,021 | 16,021 | 0 | 0 |
 
-No shape of a delta avoids that, and the renewals of the validity time would be deltas too. So `--opa-deltas` is off, and `TestOPADecidesRightWhileItsDataChanges` guards the default. No other release of OPA was tried.
+No shape of a delta avoids that, and the renewals of the validity time would be deltas too. So `--opa-deltas` was off, until [K850](bugs/K850-delta-bundles-allow-a-banned-user.md) removed it, and `TestOPADecidesRightWhileItsDataChanges` guards the default. No other release of OPA was tried.
 
 ## Which OPAs exist
 

@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -250,13 +249,12 @@ func TestOPADecidesRightWhileItsDataChanges(t *testing.T) {
 	c.runScript(exitSuccess, "for index in $(seq 15); do tidemark put "+opaPrefix+"counter $index --wait-fleet; done")
 }
 
-// The OPA with persist rejects deltas, and gets snapshots.
-func TestDeltasLeaveOPAWithTheDataOfASnapshot(t *testing.T) {
+func TestOPAHasExactlyTheDataOfTheKeys(t *testing.T) {
 	c := startSecuredCluster(t)
-	agent := c.startAgent("opa-agent", "--prefix", opaPrefix, "--prefix", "policy/fl", "--opa-deltas")
-	opa, snapshotOPA := startOPA(t, agent.url), startOPA(t, agent.url, "--set=bundles.tidemark.persist=true")
+	agent := c.startAgent("opa-agent", "--prefix", opaPrefix, "--prefix", "policy/fl")
+	opa, persistingOPA := startOPA(t, agent.url), startOPA(t, agent.url, "--set=bundles.tidemark.persist=true")
 	opa.waitUntilReady()
-	snapshotOPA.waitUntilReady()
+	persistingOPA.waitUntilReady()
 	put := func(key, value string) client.Operation { return client.NewPut("policy/"+key, []byte(value)) }
 	remove := func(key string) client.Operation { return client.NewDelete("policy/" + key) }
 	for _, step := range []struct {
@@ -271,15 +269,12 @@ func TestDeltasLeaveOPAWithTheDataOfASnapshot(t *testing.T) {
 		{[]client.Operation{remove(`opa/100%/~1 %2F"é/-`)}, `{"opa":{"data.json":2}}`},
 	} {
 		c.writeConfirmed(step.operations...)
-		for _, process := range []opaProcess{opa, snapshotOPA} {
+		for _, process := range []opaProcess{opa, persistingOPA} {
 			data, err := process.readData("policy", "{}")
 			require.NoError(t, err)
 			require.JSONEq(t, step.expected, data)
 		}
 	}
-	status, body := opa.sendRequest(http.MethodGet, "/v1/status", "")
-	require.Equal(t, http.StatusOK, status)
-	require.Contains(t, body, `"type":"delta"`)
 	cursor := strings.TrimSpace(c.runScript(exitSuccess, `tidemark put policy/flag 1 --wait-fleet --output json | grep -o '"cursor": *[0-9]*' | head -1 | tr -dc 0-9`))
 	data, err := opa.readData("tidemark/bundle/cursor", "{}")
 	require.NoError(t, err)

@@ -71,7 +71,7 @@ func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error
 	a.progress.Store(new(progress))
 	a.opa = opa.NewServer(opa.Options{
 		Prefixes: settings.Prefixes, Validity: settings.OPAValidity, FixedCount: settings.OPACount,
-		SendsDeltas: settings.OPADeltas, AllowStale: settings.AllowStale, Changed: a.activationChanged,
+		AllowStale: settings.AllowStale, Changed: a.activationChanged,
 	})
 	if settings.OutputDirectory != "" {
 		a.files, err = files.Open(files.Options{

@@ -31,8 +31,7 @@ type Settings struct {
 
 	OPAValidity time.Duration
 	// OPACount is negative unless it is set.
-	OPACount  int
-	OPADeltas bool
+	OPACount int
 
 	OutputDirectory, ReloadCommand string
 	ReloadTimeout                  time.Duration

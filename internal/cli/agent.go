@@ -67,7 +67,6 @@ func addAgentFlags(command *cobra.Command) *agent.Settings {
 	flags.Int64Var(&settings.MaxMemory, "max-memory", client.DefaultMirrorMemory, "most `bytes` of records")
 	flags.DurationVar(&settings.OPAValidity, "opa-validity", 30*time.Second, "`duration` after which the rule data.tidemark.valid fails in an OPA that has lost the cluster")
 	flags.IntVar(&settings.OPACount, "opa-count", 0, "`number` of OPAs to wait for when they are not connected (default: the most that have been connected at once)")
-	flags.BoolVar(&settings.OPADeltas, "opa-deltas", false, "send delta bundles, although OPA 1.22 makes wrong decisions while it activates one")
 	flags.StringVar(&settings.OutputDirectory, "output-dir", "", "keep each key in the file `DIR`/current/KEY")
 	flags.StringVar(&settings.ReloadCommand, "reload-command", "", "shell `command` that succeeds once the consumer enforces the current files")
 	flags.DurationVar(&settings.ReloadTimeout, "reload-timeout", 30*time.Second, "time limit of the reload command")

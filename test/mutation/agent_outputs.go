@@ -47,9 +47,9 @@ var agentOutputMutations = []mutation{
 		"agent/opa.TestValidityFollowsTheSafeTimeAndTheStalenessBound",
 	},
 	{
-		"agent output: keep an empty parent in a delta",
-		[]edit{{opaBundleFile, `delivery.FindLeaf(records, key[:end], isDataKey) == ""`, "records == nil"}},
-		"agent/opa.TestDeltaIsNeverEmptyAndRemovesEachEmptyParentOnce",
+		"agent output: give a bundle the empty root",
+		[]edit{{opaBundleFile, `if root != "" {`, "if true {"}},
+		"agent/opa.TestNoRootIsEmptyOrCoversTheManifests",
 	},
 	{
 		"agent output: splice a value that is not JSON",

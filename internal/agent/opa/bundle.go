@@ -7,9 +7,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
-	"net/url"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,46 +35,45 @@ var validityModule []byte
 var (
 	byteOrderMark  = []byte("\ufeff")
 	packagePattern = regexp.MustCompile(`(?m)^\s*package\s+(\w+(?:\.\w+)*)`)
+	// manifestRootPattern matches the roots whose erasure would remove what OPA stores about other bundles.
+	manifestRootPattern = regexp.MustCompile(`^system($|/(bundles?|modules)($|/))`)
 )
-
-// bundle is the encoding of a response.
-type bundle struct {
-	archive []byte
-	// roots are those of the manifest. A delta must repeat the roots of its base.
-	roots   []string
-	isDelta bool
-}
 
 type bundleFile struct {
 	name    string
 	content []byte
 }
 
-type patchOperation struct {
-	Operation string          `json:"op"`
-	Path      string          `json:"path"`
-	Value     json.RawMessage `json:"value,omitempty"`
-}
-
 func isModuleKey(key string) bool { return strings.HasSuffix(key, ".rego") }
 func isDataKey(key string) bool   { return !isModuleKey(key) }
 
-// encodeBundle returns a delta if target may be one and a delta can express the change. Its error names a key that OPA cannot hold.
-func encodeBundle(target *offer, prefixes []string) (bundle, error) {
+// encodeBundle returns the archive of a snapshot bundle. Its error names a key that OPA cannot hold.
+//
+// It sends no delta bundles: OPA recompiles its policies in place while it activates one, so concurrent decisions are undefined or wrong.
+func encodeBundle(target *offer, prefixes []string) ([]byte, error) {
 	records, checked := &target.snapshot.Records, new(recordset.Set)
 	if target.base != nil {
 		checked = &target.base.snapshot.Records
 	}
 	if err := delivery.CheckChanges(records, checked, checkRecord); err != nil {
-		return bundle{}, err
+		return nil, err
 	}
-	if target.mayBeDelta {
-		if operations := listPatchOperations(target); operations != nil {
-			patch := bundleFile{"patch.json", encodeJSON(map[string]any{"data": operations})}
-			return bundle{encodeArchive(target, target.base.roots, patch), target.base.roots, true}, nil
+	files, roots := listBundleFiles(target, prefixes)
+	for _, root := range roots { // OPA skips the write of null to a path that it has just erased.
+		if record := records.GetRecord(root); record != nil && string(bytes.TrimSpace(getText(record))) == "null" {
+			return nil, fmt.Errorf("the value of key %.200q is null, which OPA cannot hold at a root of a bundle", root)
 		}
 	}
-	return encodeSnapshot(target, prefixes), nil
+	return encodeArchive(target, roots, files), nil
+}
+
+// getPackagePath returns "" if module has no package clause. OPA then reports the syntax error.
+func getPackagePath(module []byte) string {
+	match := packagePattern.FindSubmatch(module)
+	if match == nil {
+		return ""
+	}
+	return strings.ReplaceAll(string(match[1]), ".", "/")
 }
 
 func getText(record *recordset.Record) []byte { return bytes.TrimPrefix(record.Value, byteOrderMark) }
@@ -88,6 +86,10 @@ func checkRecord(records *recordset.Set, record *recordset.Record) error {
 		return fmt.Errorf("key %.200q is not UTF-8 text", key)
 	case root == reservedRoot || root == systemRoot && isDataKey(key):
 		return fmt.Errorf("key %.200q is under the reserved name %q", key, root)
+	case isDataKey(key) && root != "" && !isValidRoot(root):
+		return fmt.Errorf("the first segment of key %.200q starts with a dot or contains a percent sign, which no root of a bundle can", key)
+	case isModuleKey(key) && manifestRootPattern.MatchString(getPackagePath(value)):
+		return fmt.Errorf("the package of module %.200q covers OPA's manifests in data.system: use another package, and OPA's setting default_decision", key)
 	case !utf8.Valid(value):
 		return fmt.Errorf("the value of key %.200q is not UTF-8 text", key)
 	case isDataKey(key) && !json.Valid(value):
@@ -96,11 +98,11 @@ func checkRecord(records *recordset.Set, record *recordset.Record) error {
 	return delivery.CheckTreeKey(records, key, isDataKey)
 }
 
-func encodeSnapshot(target *offer, prefixes []string) bundle {
+func listBundleFiles(target *offer, prefixes []string) (_ []bundleFile, rootList []string) {
 	records := &target.snapshot.Records
 	roots := rootSet{reservedRoot: true}
 	for _, prefix := range prefixes {
-		if end := strings.LastIndexByte(prefix, '/'); end > 0 {
+		if end := strings.LastIndexByte(prefix, '/'); end > 0 && !strings.HasPrefix(prefix, systemRoot+"/") {
 			roots.addRoot(prefix[:end])
 		}
 	}
@@ -119,15 +121,11 @@ func encodeSnapshot(target *offer, prefixes []string) bundle {
 			return true
 		}
 		files = append(files, bundleFile{record.Key, value})
-		if match := packagePattern.FindSubmatch(value); match != nil { // Otherwise OPA reports the syntax error.
-			roots.addRoot(strings.ReplaceAll(string(match[1]), ".", "/"))
-		}
+		roots.addRoot(getPackagePath(value))
 		return true
 	})
 	tree.closeObjects(0)
-	files = append(files, bundleFile{"data.json", append(tree.text, '}')})
-	rootList := roots.listRoots()
-	return bundle{archive: encodeArchive(target, rootList, files...), roots: rootList}
+	return append(files, bundleFile{"data.json", append(tree.text, '}')}), roots.listRoots()
 }
 
 // treeEncoder writes nested JSON objects. The keys under one parent must be added consecutively, as in key order.
@@ -162,21 +160,25 @@ func (e *treeEncoder) closeObjects(depth int) {
 // rootSet holds the subtrees of OPA's data that the bundle owns, which leaves the others to other bundles.
 type rootSet map[string]bool
 
-// addRoot shortens root until it needs no escapes, which OPA decodes in some uses of a root and not in others.
+// addRoot shortens root until it is valid. It never adds "", because OPA does not erase that root when a bundle drops it.
 func (s rootSet) addRoot(root string) {
-	for root != "." && root != "/" && encodePatchPath(root) != "/"+root {
-		root = path.Dir(root)
+	for root != "" && !isValidRoot(root) {
+		root = root[:max(strings.LastIndexByte(root, '/'), 0)]
 	}
-	if root == "." || root == "/" {
-		root = ""
+	if root != "" {
+		s[root] = true
 	}
-	s[root] = true
 }
 
-// findRoot returns the shortest root that is key or one of its parents, or "". If "" is a root, that is the first segment of key.
+// isValidRoot follows OPA, which decodes a "%" in some uses of a root and not in others, and trims leading dots from the paths of the data.
+func isValidRoot(root string) bool {
+	return fs.ValidPath(root) && root[0] != '.' && !strings.Contains(root, "%")
+}
+
+// findRoot returns the shortest root that is key or one of its parents, or "".
 func (s rootSet) findRoot(key string) string {
 	for end := range len(key) + 1 {
-		if (end == len(key) || key[end] == '/') && (s[""] || s[key[:end]]) {
+		if (end == len(key) || key[end] == '/') && s[key[:end]] {
 			return key[:end]
 		}
 	}
@@ -185,53 +187,7 @@ func (s rootSet) findRoot(key string) string {
 
 // listRoots omits each root that lies within another.
 func (s rootSet) listRoots() []string {
-	if s[""] {
-		return []string{""}
-	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(root string) bool { return s.findRoot(root) != root })
-}
-
-// listPatchOperations returns nil if the change needs a snapshot. It returns no empty patch, with which OPA would erase the data.
-func listPatchOperations(target *offer) []patchOperation {
-	records, roots := &target.snapshot.Records, rootSet{}
-	for _, root := range target.base.roots {
-		roots[root] = true
-	}
-	var removals []patchOperation
-	upserts := []patchOperation{{"upsert", "/" + reservedRoot + "/bundle", encodeMetadata(target)}}
-	isRemoved := map[string]bool{}
-	for key, record := range records.ListChanges(&target.base.snapshot.Records) {
-		root := roots.findRoot(key)
-		if isModuleKey(key) || root == "" {
-			return nil
-		}
-		if record != nil {
-			upserts = append(upserts, patchOperation{"upsert", encodePatchPath(key), getText(record)})
-		} else if subtree := findEmptySubtree(records, key, root); !isRemoved[subtree] { // OPA fails a delta that removes a path twice.
-			isRemoved[subtree] = true
-			removals = append(removals, patchOperation{Operation: "remove", Path: encodePatchPath(subtree)})
-		}
-	}
-	return append(removals, upserts...)
-}
-
-// findEmptySubtree returns what to remove for a deleted key. A parent that stayed as {} would satisfy a rule that tests for it.
-func findEmptySubtree(records *recordset.Set, key, root string) string {
-	for end := len(root); end < len(key); end++ {
-		if key[end] == '/' && delivery.FindLeaf(records, key[:end], isDataKey) == "" {
-			return key[:end]
-		}
-	}
-	return key
-}
-
-// encodePatchPath escapes both "~" and "%", since OPA decodes a path as a URL and then as a JSON Pointer.
-func encodePatchPath(key string) string {
-	var encoded strings.Builder
-	for segment := range strings.SplitSeq(key, "/") {
-		encoded.WriteString("/" + url.PathEscape(strings.ReplaceAll(segment, "~", "~0")))
-	}
-	return encoded.String()
 }
 
 func encodeMetadata(target *offer) []byte {
@@ -248,7 +204,7 @@ func encodeJSON(value any) []byte {
 	return text
 }
 
-func encodeArchive(target *offer, roots []string, files ...bundleFile) []byte {
+func encodeArchive(target *offer, roots []string, files []bundleFile) []byte {
 	var archive bytes.Buffer
 	archive.Grow(len(files[len(files)-1].content) + archiveOverhead)
 	compressor, err := gzip.NewWriterLevel(&archive, gzip.NoCompression) // The bundle crosses no network.

@@ -13,8 +13,8 @@ import (
 	"github.com/dosmark/tidemark/internal/agent/delivery/deliverytest"
 )
 
-func readBundleFile(t *testing.T, encoded bundle, name string) []byte {
-	decompressor, err := gzip.NewReader(bytes.NewReader(encoded.archive))
+func readBundleFile(t *testing.T, encoded []byte, name string) []byte {
+	decompressor, err := gzip.NewReader(bytes.NewReader(encoded))
 	require.NoError(t, err)
 	for archive := tar.NewReader(decompressor); ; {
 		header, err := archive.Next()
@@ -28,12 +28,15 @@ func readBundleFile(t *testing.T, encoded bundle, name string) []byte {
 }
 
 // encodeChange returns the bundle for an OPA that has the keys before.
-func encodeChange(t *testing.T, prefix string, before, change map[string]string) (bundle, error) {
+func encodeChange(prefix string, before, change map[string]string) ([]byte, error) {
 	base := &offer{snapshot: deliverytest.ApplyWrite(nil, before)}
-	encoded, err := encodeBundle(base, []string{prefix})
-	require.NoError(t, err)
-	base.roots = encoded.roots
-	return encodeBundle(&offer{snapshot: deliverytest.ApplyWrite(base.snapshot, change), base: base, mayBeDelta: true}, []string{prefix})
+	return encodeBundle(&offer{snapshot: deliverytest.ApplyWrite(base.snapshot, change), base: base}, []string{prefix})
+}
+
+func readRoots(t *testing.T, encoded []byte) []string {
+	var manifest struct{ Roots []string }
+	require.NoError(t, json.Unmarshal(readBundleFile(t, encoded, ".manifest"), &manifest))
+	return manifest.Roots
 }
 
 func TestSnapshotOwnsOnlyItsPrefixesAndPackages(t *testing.T) {
@@ -43,38 +46,18 @@ func TestSnapshotOwnsOnlyItsPrefixesAndPackages(t *testing.T) {
 	})
 	encoded, err := encodeBundle(&offer{snapshot: snapshot}, []string{"access/pay/", "fl", "odd/100%/"})
 	require.NoError(t, err)
-	require.Equal(t, []string{"access/pay", "authz/web", "flag", "odd", "tidemark"}, encoded.roots)
+	require.Equal(t, []string{"access/pay", "authz/web", "flag", "odd", "tidemark"}, readRoots(t, encoded))
 	var data map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(readBundleFile(t, encoded, "data.json"), &data))
 	require.JSONEq(t, `{"pay":{"a":{"b":1,"c":3},"a-b":2}}`, string(data["access"]))
 }
 
-func TestDeltaIsNeverEmptyAndRemovesEachEmptyParentOnce(t *testing.T) {
-	before := map[string]string{"p/a/b/c": "1", "p/a/d": "2", "p/a/m.rego": "package m", "p/e~/%": "3", "p/e~/f": "4"}
-	for expected, change := range map[string]map[string]string{
-		"":                   nil,
-		"remove /p/a/b ":     {"p/a/b/c": deliverytest.Deleted, "p/absent": deliverytest.Deleted},
-		"remove /p/a ":       {"p/a/b/c": deliverytest.Deleted, "p/a/d": deliverytest.Deleted},
-		"remove /p/e~0/%25 ": {"p/e~/%": deliverytest.Deleted},
-	} {
-		encoded, err := encodeChange(t, "p/", before, change)
-		require.NoError(t, err)
-		var patch struct{ Data []patchOperation }
-		require.NoError(t, json.Unmarshal(readBundleFile(t, encoded, "patch.json"), &patch))
-		var operations string
-		for _, operation := range patch.Data {
-			operations += operation.Operation + " " + operation.Path + " "
-		}
-		require.Equal(t, expected+"upsert /tidemark/bundle ", operations)
-	}
-}
-
-func TestModuleOrNewRootNeedsASnapshot(t *testing.T) {
-	for _, change := range []map[string]string{{"p/m.rego": deliverytest.Deleted}, {"p/m.rego": "package n"}, {"pq/a": "1"}} {
-		encoded, err := encodeChange(t, "p", map[string]string{"p/a": "1", "p/m.rego": "package m"}, change)
-		require.NoError(t, err)
-		require.False(t, encoded.isDelta, change)
-	}
+// K827 and K839.
+func TestNoRootIsEmptyOrCoversTheManifests(t *testing.T) {
+	snapshot := deliverytest.ApplyWrite(nil, map[string]string{"team-zürich/a": "1", "team ~;,/a": "null", "system/log.rego": "package system.log"})
+	encoded, err := encodeBundle(&offer{snapshot: snapshot}, []string{"team", "//", "100%/", "system/", "system/bundles/", "a//b/", "é/é/"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "system/log", "team ~;,", "team-zürich", "tidemark", "é/é"}, readRoots(t, encoded))
 }
 
 func TestKeyThatFormsNoTreeIsNamed(t *testing.T) {
@@ -91,8 +74,14 @@ func TestKeyThatFormsNoTreeIsNamed(t *testing.T) {
 		{"a/../m.rego", "package a", `key "a/../m.rego" has the segment ".."`},
 		{"tidemark/bundle", "{}", `reserved name "tidemark"`},
 		{"system/bundles", "{}", `reserved name "system"`},
+		{"100%/a", "1", `first segment of key "100%/a"`},
+		{".a/b", "1", `first segment of key ".a/b"`},
+		{"a/m.rego", "package system\nmain := true", `package of module "a/m.rego"`},
+		{"a/m.rego", `package system["bundles"]`, `package of module "a/m.rego"`},
+		{"a/m.rego", "package system.bundles.other", `package of module "a/m.rego"`},
+		{"flag", " null\n", `the value of key "flag" is null`},
 	} {
-		_, err := encodeChange(t, "", map[string]string{"a/b": "1"}, map[string]string{invalid.key: invalid.value})
+		_, err := encodeChange("", map[string]string{"a/b": "1"}, map[string]string{invalid.key: invalid.value})
 		require.ErrorContains(t, err, invalid.expected)
 	}
 }

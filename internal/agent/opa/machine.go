@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dosmark/tidemark/client"
@@ -35,11 +34,7 @@ type offer struct {
 	snapshot   *delivery.Snapshot
 	validUntil time.Time
 	// base is the OPA's active bundle, if that is of this process and cluster, until the offer is encoded.
-	base       *offer
-	mayBeDelta bool
-	// These are set once it is encoded.
-	roots   []string
-	isDelta bool
+	base *offer
 }
 
 // consumer is one OPA. It gets its ID with its first poll, and carries it in each later ETag and report.
@@ -61,8 +56,6 @@ type consumer struct {
 	activated         *delivery.Snapshot
 	activatedSequence uint64
 	offerTime         time.Time
-	// needsSnapshots is true for an OPA with persist, which asks for deltas and then rejects them.
-	needsSnapshots bool
 	// rejected is the latest snapshot that it has not activated, or that has no bundle. It is nil after a later activation.
 	rejected  *delivery.Snapshot
 	retryTime time.Time
@@ -94,14 +87,11 @@ type machine struct {
 
 // poll is a request for a bundle.
 type poll struct {
-	connectionID  uint64
-	active        revision
-	acceptsDeltas bool
-	isAnonymous   bool
-	startTime     time.Time
-	consumer      *consumer
-	// hasDeltaFailed is true if the previous response was a delta that has not become active.
-	hasDeltaFailed bool
+	connectionID uint64
+	active       revision
+	isAnonymous  bool
+	startTime    time.Time
+	consumer     *consumer
 }
 
 // report is the part of a status report that concerns the agent's bundle.
@@ -177,9 +167,7 @@ func (m *machine) beginPoll(p *poll) bool {
 	}
 	if last := c.getLastOffer(); last != nil && last.revision != p.active {
 		c.offers = c.offers[:len(c.offers)-1]
-		if p.hasDeltaFailed = last.isDelta; !last.isDelta {
-			c.rejected, c.retryTime = last.snapshot, p.startTime.Add(retryDelay)
-		}
+		c.rejected, c.retryTime = last.snapshot, p.startTime.Add(retryDelay)
 	}
 	return true
 }
@@ -233,8 +221,6 @@ func (m *machine) getOfferTime(p *poll, active *offer) (_ time.Time, isDue bool)
 		return time.Time{}, false
 	case c.rejected != nil && c.rejected.Generation == m.current.Generation:
 		return c.retryTime, true
-	case p.hasDeltaFailed:
-		return p.startTime, true
 	case active != nil && active.snapshot.Generation == m.current.Generation:
 		extension := m.getValidUntil().Sub(active.validUntil)
 		if extension > -maxValidityJitter && extension < m.getValidity()/renewalsPerValidity {
@@ -257,16 +243,16 @@ func (m *machine) addOffer(p *poll, active *offer, now time.Time) *offer {
 	position := m.current.Position
 	added := &offer{revision: revision{position.Cursor, m.runID, c.id, m.lastID, position.ClusterID}, snapshot: m.current, validUntil: m.getValidUntil()}
 	if active != nil && active.revision.clusterID == position.ClusterID {
-		added.base, added.mayBeDelta = active, p.acceptsDeltas && !p.hasDeltaFailed && !c.needsSnapshots
+		added.base = active
 	}
 	c.offers, c.offerTime = append(c.offers[max(0, len(c.offers)-maxOfferCount):], added), now
 	return added
 }
 
 // finishOffer takes the result of encodeBundle.
-func (m *machine) finishOffer(p *poll, finished *offer, encoded bundle, err error, now time.Time) {
+func (m *machine) finishOffer(p *poll, finished *offer, err error, now time.Time) {
 	c := p.consumer
-	finished.base, finished.roots, finished.isDelta = nil, encoded.roots, encoded.isDelta
+	finished.base = nil
 	if err != nil {
 		c.offers = slices.DeleteFunc(c.offers, func(other *offer) bool { return other == finished })
 		c.rejected, c.retryTime, c.failure = finished.snapshot, now.Add(retryDelay), encodingFailurePrefix+err.Error()
@@ -333,9 +319,7 @@ func (m *machine) receiveReport(r report) {
 }
 
 func (c *consumer) recordFailure(failure string) {
-	if strings.Contains(failure, "'persist' property is true") {
-		c.needsSnapshots = true
-	} else if failure != "" {
+	if failure != "" {
 		c.failure = "OPA has rejected the bundle: " + failure
 	}
 }

@@ -74,7 +74,7 @@ func (o *modelOPA) beginPoll() {
 		o.host.lastConnectionID++
 		o.connectionID = o.host.lastConnectionID
 	}
-	o.poll = &poll{connectionID: o.connectionID, active: o.active, acceptsDeltas: true, startTime: o.host.now}
+	o.poll = &poll{connectionID: o.connectionID, active: o.active, startTime: o.host.now}
 	o.host.beginPoll(o.poll)
 }
 
@@ -86,7 +86,7 @@ func (o *modelOPA) receiveResponse() bool {
 	}
 	target, isUnmodified, _ := o.host.answerPoll(o.poll, o.host.now)
 	if target != nil {
-		o.host.finishOffer(o.poll, target, bundle{isDelta: target.mayBeDelta}, nil, o.host.now)
+		o.host.finishOffer(o.poll, target, nil, o.host.now)
 	}
 	if o.received = target; target != nil || isUnmodified {
 		o.poll = nil
@@ -158,7 +158,6 @@ func TestOPAGetsNothingFromBeforeWhatItHas(t *testing.T) {
 	require.False(t, restarted.receiveResponse(), "with persist, a restarted OPA has a bundle and sends no ETag")
 	h.saveWrite()
 	require.True(t, opa.receiveResponse())
-	require.False(t, opa.received.isDelta)
 	require.True(t, restarted.receiveResponse())
 }
 
@@ -220,20 +219,6 @@ func TestFixedCountForgetsAnOPAThatWasReplacedWhileItRan(t *testing.T) {
 	require.True(t, h.isConfirmed())
 }
 
-func TestRejectedDeltaIsFollowedByASnapshot(t *testing.T) {
-	h := newHost()
-	opa := h.startOPA(t)
-	h.saveWrite()
-	require.True(t, opa.receiveResponse() && opa.received.isDelta)
-	opa.rejectBundle("'persist' property is true in config")
-	for range 2 {
-		require.True(t, opa.receiveResponse() && !opa.received.isDelta)
-		require.Zero(t, h.reportActivation().RejectedPosition)
-		opa.activateBundle()
-		h.saveWrite()
-	}
-}
-
 func TestRejectedSnapshotIsReportedAndNotRepeatedAtOnce(t *testing.T) {
 	h := newHost()
 	opa := &modelOPA{host: h}
@@ -256,7 +241,7 @@ func TestKeysWithoutABundleAreReported(t *testing.T) {
 	h.saveWrite()
 	opa.beginPoll()
 	target, _, _ := h.answerPoll(opa.poll, h.now)
-	h.finishOffer(opa.poll, target, bundle{}, errors.New("not JSON"), h.now)
+	h.finishOffer(opa.poll, target, errors.New("not JSON"), h.now)
 	require.Equal(t, h.snapshot.Position, h.reportActivation().RejectedPosition)
 	require.False(t, opa.receiveResponse())
 }

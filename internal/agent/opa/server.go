@@ -42,10 +42,6 @@ type Options struct {
 	Validity time.Duration
 	// FixedCount, unless negative, is the number of OPAs. By default it is the greatest number so far.
 	FixedCount int
-	// SendsDeltas makes the cost of a change independent of the size of the data. It is off by default, because OPA 1.22
-	// recompiles its policies in place while it activates a delta, so concurrent decisions are undefined or wrong.
-	// Turn it on only for an OPA without that race. journal/agent-outputs.md has the measurement.
-	SendsDeltas bool
 	// AllowStale is as in client.MirrorOptions.
 	AllowStale bool
 	// Changed is notified when the result of TakeActivation may have changed.
@@ -134,8 +130,7 @@ func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) 
 	preferences := request.Header.Get("Prefer")
 	p := &poll{
 		connectionID: request.Context().Value(connectionKey{}).(uint64), active: parseIfNoneMatch(request.Header.Get("If-None-Match")),
-		acceptsDeltas: s.options.SendsDeltas && strings.Contains(preferences, "delta"),
-		isAnonymous:   !userAgentPattern.MatchString(request.UserAgent()), startTime: time.Now(),
+		isAnonymous: !userAgentPattern.MatchString(request.UserAgent()), startTime: time.Now(),
 	}
 	var isAccepted bool
 	s.runStep(func(m *machine) { isAccepted = m.beginPoll(p) })
@@ -151,7 +146,7 @@ func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) 
 			return
 		}
 		encoded, err := s.encodeOffer(target)
-		s.runStep(func(m *machine) { m.finishOffer(p, target, encoded, err, time.Now()) })
+		s.runStep(func(m *machine) { m.finishOffer(p, target, err, time.Now()) })
 		if err != nil && p.isAnonymous {
 			http.Error(writer, encodingFailurePrefix+err.Error(), http.StatusConflict)
 			return
@@ -194,17 +189,17 @@ func (s *Server) waitForOffer(ctx context.Context, p *poll, deadline time.Time) 
 	return nil
 }
 
-func (s *Server) encodeOffer(target *offer) (bundle, error) {
+func (s *Server) encodeOffer(target *offer) ([]byte, error) {
 	s.encoderSlots <- struct{}{}
 	defer func() { <-s.encoderSlots }()
 	return encodeBundle(target, s.options.Prefixes)
 }
 
-func writeBundle(writer http.ResponseWriter, target *offer, encoded bundle) {
+func writeBundle(writer http.ResponseWriter, target *offer, archive []byte) {
 	writer.Header().Set("Content-Type", bundleContentType)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded.archive)))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(archive)))
 	writer.Header().Set("ETag", `"`+target.revision.String()+`"`)
-	_, _ = writer.Write(encoded.archive) // The next poll shows whether it has arrived.
+	_, _ = writer.Write(archive) // The next poll shows whether it has arrived.
 }
 
 // statusRequest is the part of OPA's status report that the agent reads.

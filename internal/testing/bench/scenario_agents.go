@@ -230,7 +230,7 @@ func measureAgentCosts(ctx context.Context, run *Run) error {
 		prefixes = append(prefixes, run.GetServicePrefix(workload.GetService(index)))
 	}
 	hosts := []*agentHost{
-		{name: "reads"}, {name: "opa", hasOPA: true}, {name: "opa-deltas", hasOPA: true, arguments: []string{"--opa-deltas"}},
+		{name: "reads"}, {name: "opa", hasOPA: true},
 		{name: "files", arguments: []string{"--output-dir", filepath.Join(run.runDirectory, "files")}},
 	}
 	load := run.StartLoad(ctx, peakBacklog)
