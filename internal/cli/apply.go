@@ -14,7 +14,7 @@ import (
 )
 
 const treeHelp = `The file DIRECTORY/a/b is the key PREFIXa/b, and its bytes are the value. Hidden files and editors' backup files
-are ignored, and keys with such names are never deleted. A symbolic link must stay within DIRECTORY.`
+are ignored, and keys with such names are never deleted. A symbolic link must stay within DIRECTORY, and cannot stand for it.`
 
 // treeFlags are the flags of the commands that compare a directory with a prefix.
 type treeFlags struct {

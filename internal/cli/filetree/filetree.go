@@ -73,6 +73,9 @@ func List(ctx context.Context, directory string, filter Filter) (Tree, error) {
 	if !info.IsDir() {
 		return Tree{}, fmt.Errorf("%q is not a directory", directory)
 	}
+	if err := checkRootLinks(directory); err != nil {
+		return Tree{}, err
+	}
 	root, err := resolvePath(directory)
 	if err != nil {
 		return Tree{}, err
@@ -113,6 +116,9 @@ func (l *lister) addDirectory(keyPrefix string, ancestors []string) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
+	}
+	if len(entries) == 0 {
+		return checkSubmodule(directory)
 	}
 	if directory != filepath.Join(l.root, keyPrefix) {
 		l.linkedEntryCount += len(entries)

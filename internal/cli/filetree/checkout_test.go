@@ -1,0 +1,43 @@
+package filetree
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
+	links := []string{"../secrets/rules/key", "real/rule", "outside -> ../secrets", "inside -> real", "../machine -> tree"}
+	checkout, archive := createTree(t, append(links, ".git/config", "git -> .git")...), createTree(t, links...)
+	for workingDirectory, paths := range map[string][]string{
+		checkout:          {"git", "git/", "git/.", "./outside", "outside/rules", "outside/../secrets", "real/../inside", checkout + "/git"},
+		archive:           {"outside", "outside/rules", archive + "/outside"},
+		archive + "/real": {"../outside"},
+		"/":               {checkout + "/git", checkout + "/../machine/outside/rules"},
+	} {
+		t.Chdir(workingDirectory)
+		for _, path := range paths {
+			_, err := List(t.Context(), path, Filter{})
+			require.ErrorContains(t, err, "is a symbolic link", path)
+		}
+		tree, err := List(t.Context(), checkout+"/../machine/real", Filter{})
+		require.NoError(t, err)
+		require.Len(t, tree.Paths, 1)
+	}
+}
+
+func TestListRefusesASubmoduleThatIsNotCheckedOut(t *testing.T) {
+	checkout := createTree(t, ".git/config", "policies/rule")
+	require.NoError(t, os.WriteFile(filepath.Join(checkout, ".gitmodules"), []byte("[submodule \"a\"]\r\n\tpath = policies/team a\r\n"), 0o600))
+	require.NoError(t, os.Mkdir(filepath.Join(checkout, "policies/team"), 0o700))
+	_, err := List(t.Context(), checkout+"/policies", Filter{})
+	require.NoError(t, err)
+
+	require.NoError(t, os.Mkdir(filepath.Join(checkout, "policies/team a"), 0o700))
+	for _, path := range []string{"/policies", "/policies/team a"} {
+		_, err = List(t.Context(), checkout+path, Filter{})
+		require.ErrorContains(t, err, `the submodule "policies/team a" is not checked out`)
+	}
+}

@@ -1,0 +1,13 @@
+# K852: `diff` and `apply` follow a link that replaces the directory
+
+**Found by** a tester, on bde1430.
+
+**How it showed.** A commit replaced `policies` with a link to `.git`. `diff` printed the pipeline's token, and `apply` stored it.
+
+**Cause.** `filetree.List` resolved the directory first, and checked only the links below it.
+
+**Fix.** Each element of the path is checked. A link is refused if the path is relative, or if the link is in a git checkout or the working directory. Links of the machine, such as `/var/run`, still work.
+
+**Rejected.** Allowing a link that stays inside the checkout: CI systems write credential files into the workspace, which `policies -> .` would publish.
+
+**Test.** `filetree.TestListRefusesALinkInThePathOfTheDirectory`.

@@ -1,0 +1,11 @@
+# K970: `apply --prune` deletes the keys of a submodule that is not checked out
+
+**Found by** a reader of the code, on bde1430.
+
+**How it showed.** A clone without `--recurse-submodules` has an empty directory for each submodule. `--prune` deleted that directory's keys, unless they were over half of the prefix.
+
+**Cause.** An empty directory was taken for a directory whose files were deleted.
+
+**Fix.** An empty directory that the checkout's `.gitmodules` names is an error.
+
+**Test.** `filetree.TestListRefusesASubmoduleThatIsNotCheckedOut`.
