@@ -72,7 +72,7 @@ func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan chang
 		return f.reportPlan(command, plan, planResult{}, missingFlag)
 	}
 	result, err := f.savePlan(command, c, plan)
-	if err == nil && f.needsConfirmation() && result.confirmation == nil {
+	if err == nil && f.needsConfirmation() {
 		result.confirmation, err = f.confirmPrefix(command.Context(), c, plan.Base.Prefix, result.cursor)
 	}
 	return f.reportPlan(command, plan, result, err)
@@ -155,6 +155,7 @@ func (f *planFlags) sendPush(ctx context.Context, c *client.Client, push client.
 }
 
 // confirmPrefix also covers the writes of an earlier run, which was interrupted or not confirmed.
+// The confirmation of a push omits the agents that hold none of its keys.
 func (f *planFlags) confirmPrefix(ctx context.Context, c *client.Client, prefix string, cursor uint64) (*client.Confirmation, error) {
 	ctx, cancel := f.withFleetTimeout(ctx, c)
 	defer cancel()
