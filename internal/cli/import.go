@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/cli/bulk"
@@ -65,19 +67,22 @@ With --atomic they are saved at one cursor or not at all, and are limited to 10,
 	return command
 }
 
-// checkImportedValues keeps a schema from stopping an import halfway. If the schemas are not
-// available, as for a client that may not read the keys, only the cluster checks the values.
+// checkImportedValues keeps a schema from stopping an import halfway. If the client
+// may not read the keys, and so their schemas, only the cluster checks the values.
 func checkImportedValues(ctx context.Context, flags *clientFlags, c *client.Client, plan importer.Plan, file *os.File) error {
 	if plan.IsAtomic || plan.RecordCount <= 1 {
 		return nil
 	}
 	ctx, cancel := flags.withTimeout(ctx)
 	defer cancel()
-	schemas, _ := bulk.FetchSchemas(ctx, c, plan.KeyPrefix)
-	if schemas == nil || schemas.IsEmpty() {
+	schemas, err := bulk.FetchSchemas(ctx, c, plan.KeyPrefix)
+	if status.Code(err) == codes.PermissionDenied || err == nil && schemas.IsEmpty() {
 		return nil
 	}
-	err := plan.CheckValues(io.NewSectionReader(file, 0, math.MaxInt64), schemas)
+	if err != nil {
+		return fmt.Errorf("read the schemas: %w; nothing was imported", err)
+	}
+	err = plan.CheckValues(io.NewSectionReader(file, 0, math.MaxInt64), schemas)
 	if _, isViolation := errors.AsType[*schema.Violation](err); isViolation {
 		return exitError{status: exitRefused, err: fmt.Errorf("%w; nothing was imported", err)}
 	}
