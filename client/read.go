@@ -63,7 +63,7 @@ func (c *Client) acceptPage(header *api.Header, records []*api.Record) Page {
 func decodeRecord(record *api.Record) Record {
 	return Record{
 		Key: string(record.GetKey()), Value: record.GetValue(), Version: record.GetVersion(),
-		HasLease: record.GetLease() != 0, TTL: time.Duration(record.GetTtlMs()) * time.Millisecond,
+		HasLease: record != nil && record.Lease != nil, TTL: time.Duration(record.GetTtlMs()) * time.Millisecond,
 	}
 }
 
