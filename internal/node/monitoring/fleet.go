@@ -30,9 +30,7 @@ func (m metricSink) addFleet(fleet *peerpb.ListMembersResponse, waitTimeout time
 	for _, member := range fleet.Expired {
 		counts := regions[member.Entry.Region]
 		counts.expiredCount += member.Entry.GetMemberCount()
-		if member.LacksBound {
-			counts.blockingCount += member.Entry.GetMemberCount()
-		}
+		counts.blockingCount += member.Entry.GetMemberCount()
 		regions[member.Entry.Region] = counts
 	}
 	m.addGauge("fleet_members", "Voters and replicas in the roster.", float64(len(fleet.Members)))

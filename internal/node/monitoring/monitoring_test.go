@@ -106,7 +106,7 @@ func TestFleetMetricsCountSilentExpiredAndBlockingMembers(t *testing.T) {
 	metrics := serveGet(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), "/metrics").Body.String()
 	for _, expected := range []string{
 		"members 3", "silent_members 2", "longest_silence_seconds 60",
-		`region_expired_members{member_region="east"} 11`, `region_blocking_members{member_region="east"} 11`,
+		`region_expired_members{member_region="east"} 11`, `region_blocking_members{member_region="east"} 12`,
 	} {
 		require.Contains(t, metrics, "tidemark_fleet_"+expected+"\n")
 	}
