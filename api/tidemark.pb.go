@@ -1660,9 +1660,7 @@ type WriteOptions struct {
 	// the first outcome.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set only if the client generated request_id and has never sent it. A node
-	// may then refuse the write by itself, as it may a write without an ID.
-	// Otherwise an earlier attempt may still be in flight, so a refusal needs a
-	// saved record that closes the ID.
+	// that cannot close the ID may then set WriteResponse.attempt_refused.
 	FirstAttempt bool `protobuf:"varint,3,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// A cursor that the client saw before its first attempt, or 0 if it has none.
 	// If the cluster has forgotten request IDs saved after this cursor, it does
@@ -3494,8 +3492,11 @@ type WriteResponse struct {
 	// Set if the client's quota of request IDs is used up. No attempt has been applied before this
 	// cursor, so the write can be repeated with it as options.retry_after_cursor, which needs no quota.
 	RetryAfterCursor uint64 `protobuf:"varint,8,opt,name=retry_after_cursor,json=retryAfterCursor,proto3" json:"retry_after_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unknown: this first_attempt is never applied, but a repeat may be, because no saved
+	// record closes the ID. A client that never sends the ID again may count the write as refused.
+	AttemptRefused *bool `protobuf:"varint,9,opt,name=attempt_refused,json=attemptRefused,proto3,oneof" json:"attempt_refused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -3582,6 +3583,13 @@ func (x *WriteResponse) GetRetryAfterCursor() uint64 {
 		return x.RetryAfterCursor
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetAttemptRefused() bool {
+	if x != nil && x.AttemptRefused != nil {
+		return *x.AttemptRefused
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -5229,12 +5237,16 @@ type SubscribeResponse struct {
 	Denial string `protobuf:"bytes,10,opt,name=denial,proto3" json:"denial,omitempty"`
 	// Up to 16 nodes of this node's region, chosen at random, which may include this one. They are its replicas, or its voters if it has none. Set in
 	// the first response, which is sent at once and also precedes RESOURCE_EXHAUSTED, and beside move_reason, where this node is left out.
+	// Also set beside a renewal, once the region's nodes have changed.
 	NodeAddresses []string `protobuf:"bytes,11,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	// Beside denial: a batch that has the withdrawal. Pass at least this index in SubscribeStart.position, so
 	// that a node which still has the grant does not accept the mirror.
 	DenialIndex uint64 `protobuf:"varint,12,opt,name=denial_index,json=denialIndex,proto3" json:"denial_index,omitempty"`
 	// Only after an AgentReport with a registration.
-	AgentStatus   *AgentStatus `protobuf:"bytes,13,opt,name=agent_status,json=agentStatus,proto3" json:"agent_status,omitempty"`
+	AgentStatus *AgentStatus `protobuf:"bytes,13,opt,name=agent_status,json=agentStatus,proto3" json:"agent_status,omitempty"`
+	// Set in the first response: the cluster of this node, and of its node_addresses. A node of
+	// another cluster may have taken over such an address, so it must never define the mirror's cluster.
+	ClusterId     string `protobuf:"bytes,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5358,6 +5370,13 @@ func (x *SubscribeResponse) GetAgentStatus() *AgentStatus {
 		return x.AgentStatus
 	}
 	return nil
+}
+
+func (x *SubscribeResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type SnapshotStart struct {
@@ -6026,7 +6045,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x13\n" +
 	"\x02by\x18\x05 \x01(\x12H\x00R\x02by\x88\x01\x01B\x05\n" +
-	"\x03_by\"\xb6\x02\n" +
+	"\x03_by\"\xf8\x02\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.tidemark.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12*\n" +
@@ -6036,7 +6055,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x124\n" +
 	"\x05fleet\x18\x06 \x01(\v2\x1e.tidemark.v1.FleetConfirmationR\x05fleet\x12\x16\n" +
 	"\x06values\x18\a \x03(\tR\x06values\x12,\n" +
-	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\"\x12\n" +
+	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\x12,\n" +
+	"\x0fattempt_refused\x18\t \x01(\bH\x00R\x0eattemptRefused\x88\x01\x01B\x12\n" +
+	"\x10_attempt_refused\"\x12\n" +
 	"\x10GetStatusRequest\"\x88\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -6176,7 +6197,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"M\n" +
 	"\fMirrorDigest\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xd3\x04\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xf2\x04\n" +
 	"\x11SubscribeResponse\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.tidemark.v1.SnapshotStartR\bsnapshot\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.tidemark.v1.MirrorRecordR\arecords\x121\n" +
@@ -6192,7 +6213,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	" \x01(\tR\x06denial\x12%\n" +
 	"\x0enode_addresses\x18\v \x03(\tR\rnodeAddresses\x12!\n" +
 	"\fdenial_index\x18\f \x01(\x04R\vdenialIndex\x12;\n" +
-	"\fagent_status\x18\r \x01(\v2\x18.tidemark.v1.AgentStatusR\vagentStatus\"j\n" +
+	"\fagent_status\x18\r \x01(\v2\x18.tidemark.v1.AgentStatusR\vagentStatus\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0e \x01(\tR\tclusterId\"j\n" +
 	"\rSnapshotStart\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -6523,6 +6546,7 @@ func file_api_tidemark_proto_init() {
 	file_api_tidemark_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[38].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_tidemark_proto_msgTypes[44].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[50].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[51].OneofWrappers = []any{}
 	file_api_tidemark_proto_msgTypes[57].OneofWrappers = []any{}

@@ -233,6 +233,9 @@ func (q *writeQueue) recordResult(sequence uint64, result *api.WriteResponse, no
 	if !write.request.Options.FirstAttempt && result.Code == api.WriteCode_WRITE_CODE_INVALID && unknownTypePattern.MatchString(result.Reason) {
 		result.Outcome = api.Outcome_OUTCOME_UNKNOWN // A node of a later release may have accepted an earlier attempt.
 	}
+	if write.request.Options.FirstAttempt && result.GetAttemptRefused() {
+		result.Outcome = api.Outcome_OUTCOME_REFUSED // Nobody else learns the generated ID, so no attempt can follow.
+	}
 	if isFinal(result) {
 		q.removeLocked(write)
 		return write

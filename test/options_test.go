@@ -117,7 +117,7 @@ var optionCases = []optionCase{
 			options := &api.WriteOptions{RequestId: c.t.Name(), ClusterId: otherClusterID}
 			require.NotRegexp(c.t, "(?i)refused", c.tryWrite(progressTimeout, options))
 			options.FirstAttempt = true
-			require.Regexp(c.t, "(?i)refused", c.tryWrite(progressTimeout, options))
+			require.Regexp(c.t, `(?i)attempt_refused"?: ?true`, c.tryWrite(progressTimeout, options))
 		},
 	},
 	{

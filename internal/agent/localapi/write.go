@@ -17,8 +17,8 @@ func refuseWrite(options *api.WriteOptions) *api.WriteResponse {
 	response := &api.WriteResponse{
 		Outcome: api.Outcome_OUTCOME_REFUSED, Code: api.WriteCode_WRITE_CODE_PERMISSION_DENIED, Reason: "an agent serves only reads: send writes to a node",
 	}
-	if options.GetRequestId() != "" && !options.FirstAttempt { // A node may have saved an earlier attempt (I4).
-		response.Outcome = api.Outcome_OUTCOME_UNKNOWN
+	if options.GetRequestId() != "" { // A node may save another attempt (I4).
+		response.Outcome, response.AttemptRefused = api.Outcome_OUTCOME_UNKNOWN, new(options.FirstAttempt)
 	}
 	return response
 }

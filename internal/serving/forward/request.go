@@ -92,6 +92,8 @@ type Result struct {
 	Outcome Outcome
 	// Err is nil if Outcome is Saved. Otherwise it wraps one of this package's errors, or a context's.
 	Err error
+	// IsIDOpen is true if only this first attempt is refused: no saved record keeps a later one with its ID from being applied.
+	IsIDOpen bool
 	// Cursor is 0 if the journal does not record the request. Otherwise it is the
 	// request's own cursor if it changed data, or the cursor that it was evaluated at.
 	// The node's store has reached it.
@@ -171,8 +173,9 @@ func newRecordedResult(request *Request, entry *batch.Entry) Result {
 	switch {
 	case entry.Outcome == batch.OutcomeApplied:
 		result.Outcome = Saved
-	case !entry.Outcome.DecidesRequestID() && !request.isOnlyAttempt():
-		result.Outcome = Unknown
+	case !entry.Outcome.DecidesRequestID():
+		unordered := NewUnorderedResult(request, result.Err)
+		result.Outcome, result.IsIDOpen = unordered.Outcome, unordered.IsIDOpen
 	}
 	return result
 }
@@ -180,7 +183,7 @@ func newRecordedResult(request *Request, entry *batch.Entry) Result {
 // NewUnorderedResult returns the result of an attempt that can never be ordered.
 func NewUnorderedResult(request *Request, cause error) Result {
 	if request.isOnlyAttempt() {
-		return Result{Outcome: Refused, Err: cause}
+		return Result{Outcome: Refused, Err: cause, IsIDOpen: request.ID != ""}
 	}
 	return Result{Outcome: Unknown, Err: cause}
 }

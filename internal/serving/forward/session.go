@@ -90,12 +90,14 @@ type pendingRequest struct {
 	mayBeDeferred bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
-	// isAnswered is true once the caller has its result.
+	// isAnswered is true for the close of a request whose caller has its result.
 	isAnswered bool
 	// isClosing is true if the write's sync may have failed. The session then closes its ID, however long that takes (P2).
 	isClosing bool
 	// storageFailure is set once the writer has reported that the write's sync failed.
 	storageFailure error
+	// firstAttemptFailure is set once an epoch has ended without a first attempt, whose ID is not closed yet.
+	firstAttemptFailure error
 }
 
 func (p *pendingRequest) getScopedID() scopedRequestID {
@@ -284,6 +286,9 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 		s.resultTime = now
 		if pending := s.findEntryRequest(entry.Origin); pending != nil {
 			result := newRecordedResult(&pending.Request, &entry)
+			if pending.firstAttemptFailure != nil && entry.Outcome == batch.OutcomeClosed {
+				result.Err = pending.firstAttemptFailure
+			}
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
 			}
@@ -412,9 +417,12 @@ func (s *Session) enqueueRequest(pending *pendingRequest) {
 }
 
 func (s *Session) abandonRequest(pending *pendingRequest, cause error) {
-	if pending.isSent {
+	switch {
+	case pending.firstAttemptFailure != nil:
+		s.completeRequest(pending, NewUnorderedResult(&pending.Request, pending.firstAttemptFailure))
+	case pending.isSent:
 		s.completeRequest(pending, Result{Outcome: Unknown, Err: cause})
-	} else {
+	default:
 		s.completeRequest(pending, NewUnorderedResult(&pending.Request, cause))
 	}
 	if pending.isClosing {
@@ -438,30 +446,23 @@ func (s *Session) startClose(pending *pendingRequest) {
 }
 
 // failWrite ends the attempt of a write whose sync may have failed, and reports whether the request stays pending
-// to close its ID. It does so even after its refusal, because a client that misses the refusal repeats the write.
+// to close its ID. The refusal waits for that record, which a repeat through another node could otherwise overtake.
 func (s *Session) failWrite(pending *pendingRequest, cause error) (isPending bool) {
-	refusal := Result{Outcome: Refused, Err: cause}
 	if pending.ID == "" {
-		s.completeRequest(pending, refusal)
+		s.completeRequest(pending, Result{Outcome: Refused, Err: cause})
 		return false
 	}
-	if pending.isOnlyAttempt() {
-		s.answerRequest(pending, refusal)
+	if pending.IsFirstAttempt && pending.firstAttemptFailure == nil {
+		pending.firstAttemptFailure = cause
 	}
 	s.startClose(pending)
 	return true
 }
 
-// answerRequest gives the caller the first result of pending.
-func (s *Session) answerRequest(pending *pendingRequest, result Result) {
+func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 	if !pending.isAnswered {
-		pending.isAnswered = true
 		s.completions = append(s.completions, Completion{pending.callback, result})
 	}
-}
-
-func (s *Session) completeRequest(pending *pendingRequest, result Result) {
-	s.answerRequest(pending, result)
 	s.pendingCount--
 	if id := pending.getScopedID(); pending.isClosing {
 		if s.closeCounts[id]--; s.closeCounts[id] == 0 {

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -158,17 +159,30 @@ func TestRefusedFirstAttemptClosesItsID(t *testing.T) {
 			first.ObserveRefusal(sequencer.BuildRefusals([]batch.Batch{cluster.orderMessage(message)}, "sync failed")[0])
 		}
 		cluster.startEpoch(false)
-		cluster.requireResult(first, Refused, cause)
+		require.Empty(t, cluster.readResults(first), "a repeat through another node could still be saved")
 		closing := first.TakeMessage(0)
 		require.NotNil(t, closing)
 		cluster.saveMessage(closing)
-		require.Empty(t, cluster.readResults(first))
+		require.False(t, cluster.requireResult(first, Refused, cause).IsIDOpen)
 		require.Zero(t, first.GetPendingCount())
 
 		repeating, message := cluster.startSession(2, Request{Transaction: put, ID: "request"})
 		cluster.saveMessage(message)
 		cluster.requireResult(repeating, Refused, ErrRequestClosed)
 	}
+}
+
+func TestFirstAttemptReportsARepeatThatOvertookItsClose(t *testing.T) {
+	cluster := newTestCluster(t)
+	_, firstWrite := cluster.startSession(3, Request{Transaction: put, ID: "creates the fingerprint key"})
+	cluster.saveMessage(firstWrite)
+	first, _ := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
+	cluster.startEpoch(false)
+	require.Empty(t, cluster.readResults(first))
+	_, repeat := cluster.startSession(2, Request{Transaction: put, ID: "request"})
+	cluster.saveMessage(repeat)
+	cluster.saveMessage(first.TakeMessage(0))
+	cluster.requireResult(first, Saved, nil)
 }
 
 func TestCloseOfARefusedIDOutlastsItsRequest(t *testing.T) {
@@ -178,7 +192,7 @@ func TestCloseOfARefusedIDOutlastsItsRequest(t *testing.T) {
 				session.Submit(Request{}, func(Result) {}, now-ResultTimeout)
 				session.Tick(now)
 			}
-			session.TakeCompletions()
+			session.completions = slices.DeleteFunc(session.completions, func(c Completion) bool { return errors.Is(c.Result.Err, ErrUnavailable) })
 		},
 		"cancellation": func(session *Session) { session.Cancel(1, ErrUnavailable) },
 		"skipped batches": func(session *Session) {
@@ -190,8 +204,9 @@ func TestCloseOfARefusedIDOutlastsItsRequest(t *testing.T) {
 			cluster := newTestCluster(t)
 			first, _ := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
 			cluster.startEpoch(false)
-			cluster.requireResult(first, Refused, ErrWriterChanged)
+			require.Empty(t, cluster.readResults(first))
 			interrupt(first)
+			require.True(t, cluster.requireResult(first, Refused, ErrWriterChanged).IsIDOpen)
 			require.LessOrEqual(t, len(first.window), int(ResultTimeout/time.Second), "the close pins the window")
 			cluster.saveMessage(first.TakeMessage(0))
 			require.Empty(t, cluster.readResults(first))
@@ -209,9 +224,10 @@ func TestRepeatDoesNotOvertakeTheCloseOfItsSession(t *testing.T) {
 	cluster := newTestCluster(t)
 	session, _ := cluster.startSession(1, Request{Transaction: put, ID: "request", IsFirstAttempt: true})
 	cluster.startEpoch(false)
-	cluster.requireResult(session, Refused, ErrWriterChanged)
+	require.Empty(t, cluster.readResults(session))
 	session.Submit(Request{Transaction: put, ID: "request"}, nil, ResultTimeout)
 	session.Tick(ResultTimeout)
+	cluster.requireResult(session, Refused, ErrWriterChanged)
 	cluster.saveMessage(session.TakeMessage(ResultTimeout))
 	cluster.requireResult(session, Refused, ErrRequestClosed)
 }

@@ -188,7 +188,9 @@ func convertResult(result forward.Result) *api.WriteResponse {
 		return response
 	}
 	response := &api.WriteResponse{Code: getWriteCode(result), Reason: result.Err.Error()}
-	if result.Outcome == forward.Refused {
+	if result.IsIDOpen {
+		response.AttemptRefused = new(true)
+	} else if result.Outcome == forward.Refused {
 		response.Outcome = api.Outcome_OUTCOME_REFUSED
 	}
 	if response.Code == api.WriteCode_WRITE_CODE_CONDITION_FAILED {

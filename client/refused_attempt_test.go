@@ -1,0 +1,21 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/client"
+)
+
+func TestRefusedFirstAttemptIsFinalAndHidesItsID(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	c := connectClient(t, cluster.startNode(t, fakeFaults{result: &api.WriteResponse{Code: api.WriteCode_WRITE_CODE_OVERLOADED, AttemptRefused: new(true)}}))
+	var failure *client.WriteError
+	require.ErrorAs(t, <-startPut(newContext(t, testTimeout), c), &failure)
+	require.ErrorIs(t, failure, client.ErrRefused)
+	require.Empty(t, failure.RequestID)
+	require.Len(t, cluster.getAttempts(), 1)
+}
