@@ -25,6 +25,8 @@ type address struct {
 type addressBook struct {
 	random                *rand.Rand
 	endpoints, discovered []string
+	// discoveredClusterID is the cluster of the node that has named discovered, or empty if that is unknown.
+	discoveredClusterID string
 	// reachesDiscovered is true once a discovered node has responded. Behind a load balancer none may be reachable.
 	reachesDiscovered bool
 	// round holds the remaining addresses of the current round.
@@ -58,6 +60,9 @@ func (b *addressBook) startRound(avoided string) {
 	b.round = slices.Concat(endpoints, discovered)
 	if b.reachesDiscovered {
 		b.round = slices.Concat(discovered, endpoints)
+	}
+	if slices.Contains(b.discovered, avoided) && !slices.Contains(b.endpoints, avoided) {
+		b.round = append(b.round, address{avoided, true})
 	}
 }
 

@@ -9,6 +9,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -159,6 +160,12 @@ func (m *Machine) findStream(id StreamID) *stream {
 func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now time.Duration) error {
 	isFirst := !s.hasResponded
 	s.hasResponded, s.responseTime = true, now
+	if clusterID := cmp.Or(response.Snapshot.GetClusterId(), response.ClusterId); clusterID != "" {
+		if expected := m.getRequiredClusterID(s); expected != "" && clusterID != expected {
+			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, clusterID)
+		}
+		s.clusterID = clusterID
+	}
 	if response.Denial != "" {
 		if s.clusterID == m.state.ClusterID {
 			m.minIndex = max(m.minIndex, response.DenialIndex)
@@ -170,10 +177,7 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 		return err
 	}
 	if snapshot := response.Snapshot; snapshot != nil {
-		if expected := m.options.ClusterID; expected != "" && snapshot.ClusterId != expected {
-			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, snapshot.ClusterId)
-		}
-		s.clusterID, s.lineageID = snapshot.ClusterId, snapshot.LineageId
+		s.lineageID = snapshot.LineageId
 	}
 	if err := s.stageResponse(response, m.state.prefixes, m.options.MaxMemory); err != nil {
 		return err
@@ -194,6 +198,15 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 	m.applyRouting(s, response, isFirst, now)
 	m.applyAgentStatus(s, response.AgentStatus, now)
 	return nil
+}
+
+// getRequiredClusterID returns the only cluster that s may have, or "". Only an endpoint defines the
+// mirror's first cluster, because a node of another one may listen at the address of a crashed replica.
+func (m *Machine) getRequiredClusterID(s *stream) string {
+	if s.address.isDiscovered && m.state.ClusterID == "" {
+		return m.addresses.discoveredClusterID
+	}
+	return m.options.ClusterID
 }
 
 func (m *Machine) applyCommit(s *stream, response *api.SubscribeResponse, now time.Duration) error {
@@ -240,6 +253,9 @@ func (m *Machine) adoptCluster(s *stream, position *api.MirrorPosition, now time
 // failStream removes a stream that cannot continue.
 func (m *Machine) failStream(s *stream, err error, now time.Duration) {
 	err = fmt.Errorf("node %s: %w", s.address.hostPort, err)
+	if s.address.isDiscovered && s.clusterID == "" && m.state.ClusterID == "" {
+		err = errors.New(err.Error()) // The node may be of another cluster, so its refusal is not lasting.
+	}
 	hasOtherLiveNode := slices.ContainsFunc(m.streams, func(other *stream) bool { return other != s && other.hasResponded && other.staleReason == "" })
 	switch {
 	case errors.Is(err, ErrMemoryLimit):

@@ -363,7 +363,7 @@ func TestMirrorsSpreadFromOneAddress(t *testing.T) {
 	for range mirrorCount {
 		m := newTestMirror(t, Options{Endpoints: replicas[:1]})
 		for index := 0; index < len(m.streams); index++ {
-			m.streams[index].sendResponse(&api.SubscribeResponse{NodeAddresses: replicas})
+			m.streams[index].sendResponse(&api.SubscribeResponse{ClusterId: testCluster, NodeAddresses: replicas})
 		}
 		last := m.getLastStream()
 		require.Equal(t, last != m.streams[0], m.streams[0].isClosed, "the endpoint need not send its snapshot")
@@ -379,7 +379,7 @@ func TestMirrorsSpreadFromOneAddress(t *testing.T) {
 func TestUnreachableNodesBehindALoadBalancerDelayNothing(t *testing.T) {
 	m := newTestMirror(t, Options{Endpoints: []string{"balancer:1"}})
 	first := m.streams[0]
-	first.sendResponse(&api.SubscribeResponse{NodeAddresses: []string{"r1:1", "r2:1"}})
+	first.sendResponse(&api.SubscribeResponse{ClusterId: testCluster, NodeAddresses: []string{"r1:1", "r2:1"}})
 	first.sendResponse(first.newSnapshot(10))
 	m.requireVersion("allow/a", 0)
 	first.renewFor(20*time.Second, nil)

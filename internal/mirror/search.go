@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,11 +55,15 @@ func (m *Machine) openStream(target address, now time.Duration) {
 // from an endpoint starts one attempt to move to a random node, which spreads a region's mirrors.
 func (m *Machine) applyRouting(s *stream, response *api.SubscribeResponse, isFirst bool, now time.Duration) {
 	m.addresses.reachesDiscovered = m.addresses.reachesDiscovered || s.address.isDiscovered
-	if len(response.NodeAddresses) > 0 && !m.options.UseOnlyEndpoints {
-		m.addresses.discovered = response.NodeAddresses
+	isOwnCluster := s.clusterID != "" && s.clusterID == cmp.Or(m.state.ClusterID, s.clusterID)
+	if len(response.NodeAddresses) > 0 {
+		s.nodeAddresses = response.NodeAddresses
+	}
+	if s.nodeAddresses != nil && isOwnCluster && !m.options.UseOnlyEndpoints {
+		m.addresses.discovered, m.addresses.discoveredClusterID, s.nodeAddresses = s.nodeAddresses, s.clusterID, nil
 	}
 	s.isMoving = s.isMoving || response.MoveReason != ""
-	if isFirst && !s.address.isDiscovered && len(m.streams) == 1 {
+	if isFirst && isOwnCluster && !s.address.isDiscovered && len(m.streams) == 1 {
 		if target, isOther := m.addresses.chooseSpreadTarget(s.address.hostPort); isOther {
 			s.isSpreading = true
 			m.openStream(target, now)

@@ -35,6 +35,8 @@ type stream struct {
 	address address
 
 	clusterID, lineageID string
+	// nodeAddresses holds those that the node has named, until it is known to be of the mirror's cluster.
+	nodeAddresses []string
 	// position is that of the latest commit, or nil.
 	position *api.MirrorPosition
 	bounds   []stalenessBound

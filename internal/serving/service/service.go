@@ -93,6 +93,8 @@ type Service struct {
 	dispatcher    dispatcher
 	heartbeats    [heartbeatTimerCount]heartbeatGroup
 	mirrors       *mirroring.Hub
+	// regionAddresses is shared by the mirrors' streams.
+	regionAddresses atomic.Pointer[addressList]
 	// mirrorsChanged wakes runMirrors.
 	mirrorsChanged syncutil.Wakeup
 	agents         *agenthost.Host

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dosmark/tidemark/api"
@@ -21,7 +20,6 @@ import (
 )
 
 const (
-	maxNodeAddressCount = 16
 	// prefixOverhead estimates the memory of one prefix of a mirror, without its bytes.
 	prefixOverhead = 192
 	// certificateMoveTime is how long before its certificate expires a mirror is asked for a new stream. The expiry closes
@@ -41,7 +39,8 @@ type MirrorStream interface {
 // RunSubscription serves one mirror, and returns the error that ends its stream, or nil.
 func (s *Service) RunSubscription(ctx context.Context, stream MirrorStream) error {
 	ready := syncutil.NewWakeup()
-	subscription, err := s.openSubscription(ctx, stream, ready.Notify)
+	addresses := &addressAnnouncer{service: s}
+	subscription, err := s.openSubscription(ctx, stream, addresses, ready.Notify)
 	if err != nil {
 		return ignoreEOF(err)
 	}
@@ -67,7 +66,7 @@ func (s *Service) RunSubscription(ctx context.Context, stream MirrorStream) erro
 	}
 	for err == nil {
 		<-ready
-		err = s.sendResponses(ctx, subscription, agent, stream)
+		err = s.sendResponses(ctx, subscription, agent, addresses, stream)
 	}
 	return ignoreEOF(err)
 }
@@ -80,7 +79,7 @@ func ignoreEOF(err error) error {
 }
 
 // openSubscription takes the first request, and sends the first response.
-func (s *Service) openSubscription(ctx context.Context, stream MirrorStream, notify func()) (*mirroring.Subscription, error) {
+func (s *Service) openSubscription(ctx context.Context, stream MirrorStream, addresses *addressAnnouncer, notify func()) (*mirroring.Subscription, error) {
 	request, err := stream.ReceiveRequest()
 	if err != nil {
 		return nil, err
@@ -90,7 +89,8 @@ func (s *Service) openSubscription(ctx context.Context, stream MirrorStream, not
 		return nil, err
 	}
 	first := new(mirroring.Response)
-	first.Message.StaleReason, first.Message.NodeAddresses = s.GetServingState().StaleReason, s.selectNodeAddresses(false)
+	first.Message.StaleReason, first.Message.ClusterId = s.GetServingState().StaleReason, s.GetHeader().ClusterID
+	first.Message.NodeAddresses = addresses.takeChanged(0)
 	if err := stream.SendResponse(first); err != nil {
 		return nil, err
 	}
@@ -131,17 +131,8 @@ func (c *grantChecker) checkGrants() error {
 	return nil
 }
 
-func (s *Service) selectNodeAddresses(excludesSelf bool) []string {
-	if s.options.Roster == nil {
-		return nil
-	}
-	addresses := s.options.Roster.ListRegionAddresses(excludesSelf)
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses[:min(len(addresses), maxNodeAddressCount)]
-}
-
 // sendResponses returns nil when the subscription has nothing more to send. Snapshots take turns with other bulk work, so changes go first.
-func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Subscription, agent *agenthost.Session, stream MirrorStream) error {
+func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Subscription, agent *agenthost.Session, addresses *addressAnnouncer, stream MirrorStream) error {
 	work := admission.StartBulkWork(ctx)
 	defer work.Finish()
 	for {
@@ -153,7 +144,9 @@ func (s *Service) sendResponses(ctx context.Context, subscription *mirroring.Sub
 			return err
 		}
 		if response.Message.MoveReason != "" {
-			response.Message.NodeAddresses = s.selectNodeAddresses(true)
+			response.Message.NodeAddresses = addresses.selectOthers()
+		} else if response.Message.Renewal != nil {
+			response.Message.NodeAddresses = addresses.takeChanged(addressRefreshInterval)
 		}
 		if !response.IsEmpty {
 			response.Message.AgentStatus = agent.TakeStatus()

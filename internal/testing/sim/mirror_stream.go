@@ -135,6 +135,7 @@ func (t *mirrorStream) connectNode(request *api.SubscribeRequest) {
 	t.sendToNode(func() {
 		server, s := t.server.mirrorServer, t.mirror.sim
 		first := &api.SubscribeResponse{StaleReason: t.server.fleet.serving.GetState().StaleReason}
+		first.ClusterId = t.server.store.GetHead().ClusterID.String()
 		for _, m := range s.machines {
 			if m.region == t.node.region {
 				first.NodeAddresses = append(first.NodeAddresses, m.getSlot().Address)
