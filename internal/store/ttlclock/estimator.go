@@ -27,6 +27,8 @@ const (
 	driftDivisor = 1000
 	// maxEarlyExpiry is how far the bounds may differ for the upper one to end a key. It exceeds a round trip to the writer.
 	maxEarlyExpiry = lease.Second
+	// roundingMargin exceeds what a mirror's bounds can lose of their distance, when they are moved to other times.
+	roundingMargin = lease.Second / 100
 )
 
 // Sample says that the batch at Index, with Uptime and Downtime, was sealed at or after the local elapsed time ProvenAt.
@@ -137,26 +139,38 @@ func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.TTLTimes
 	return sample.projectClock(now, head, downtime)
 }
 
-// EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now.
-// It ends a key once the lower bound has reached its deadline, or an upper bound within maxEarlyExpiry of that.
+// EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now. It ends a key once the lower
+// bound has reached its deadline, or an upper bound that is within maxEarlyExpiry of that and counts no outage twice.
 func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.TTLTimestamp {
-	bounds := e.GetInterval(now, head)
-	if bounds.Uncertainty < maxEarlyExpiry {
+	bounds, precedesOutage := e.computeBounds(now, head)
+	if bounds.Uncertainty < maxEarlyExpiry && !precedesOutage {
 		return lease.TTLTimestamp{Time: bounds.Time + bounds.Uncertainty, IsLowerBound: bounds.IsLowerBound}
 	}
 	return bounds
 }
 
-// GetInterval is EstimateBounds with both bounds as they are. Uncertainty is negative if they cross, as rounding allows.
+// GetInterval returns the bounds for a mirror, which ends a key by the upper one if they differ by less than maxEarlyExpiry.
+// So it lowers the other one while the upper one counts an outage twice. Uncertainty is negative if they cross, as rounding allows.
 func (e *Estimator) GetInterval(now time.Duration, head *store.Head) lease.TTLTimestamp {
+	bounds, precedesOutage := e.computeBounds(now, head)
+	if precedesOutage {
+		slack := min(max(maxEarlyExpiry+roundingMargin-bounds.Uncertainty, 0), bounds.Time)
+		bounds.Time, bounds.Uncertainty = bounds.Time-slack, bounds.Uncertainty+slack
+	}
+	return bounds
+}
+
+// computeBounds also reports whether the bounds differ, and the sample of the upper one precedes an outage that head records.
+func (e *Estimator) computeBounds(now time.Duration, head *store.Head) (_ lease.TTLTimestamp, precedesOutage bool) {
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
 	uptime, _ := e.bestArrival.Load().projectUptime(now, head, downtime)
 	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
 	if sample == nil {
-		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}
+		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}, false
 	}
 	upper := sample.projectClock(now, head, downtime)
-	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}
+	precedesOutage = upper.Time > lower && downtime.Total > sample.Downtime.Total
+	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}, precedesOutage
 }
 
 // findSample returns nil if no sample bounds the keys up to head.

@@ -163,6 +163,23 @@ func TestKeyThatFollowsAnOutageIsNeverEndedEarly(t *testing.T) {
 	require.Equal(t, lease.TTLTimestamp{Time: 26_200}, estimator.EstimateBounds(now, resumed))
 }
 
+func TestShortOutageEndsNoKeyEarly(t *testing.T) {
+	const outage = 700 * time.Millisecond
+	var estimator Estimator
+	estimator.ObserveProof(time.Second, newHead(5*time.Second, lease.Downtime{Epoch: 2}))
+	now, resumed := 2*time.Second+outage, newHead(6*time.Second, lease.Downtime{Total: lease.RoundUp(outage), Epoch: 2})
+	estimator.ObserveHead(now, resumed)
+
+	require.Equal(t, lease.TTLTimestamp{Time: 6700, Uncertainty: 701}, estimator.EstimateBounds(now, resumed))
+	interval := estimator.GetInterval(now, resumed)
+	require.EqualValues(t, 7401, interval.GetUpperBound())
+	require.Greater(t, interval.Uncertainty, maxEarlyExpiry, "a mirror would end keys by the upper bound")
+
+	estimator.ObserveProof(now-50*time.Millisecond, resumed)
+	require.Equal(t, lease.TTLTimestamp{Time: 6750}, estimator.EstimateBounds(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 6700, Uncertainty: 50}, estimator.GetInterval(now, resumed))
+}
+
 func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
 	var estimator Estimator
 	head := newHead(5*time.Second, lease.Downtime{Epoch: 2})
