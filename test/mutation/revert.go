@@ -11,6 +11,9 @@ func init() { mutations = append(mutations, revertMutations...) }
 
 // revertMutations remove the rules of I16.
 var revertMutations = []mutation{
+	{"save a batch on half of the voters",
+		[]edit{{"voter/consensus/quorum.go", "2*count > len(voters)", "2*count >= len(voters)"}},
+		"voter/consensus.TestRevertSearch"},
 	{"count an acknowledgement of another branch",
 		[]edit{{"voter/consensus/watermark.go", "p == s.self || report.LacksHashes", "true"}},
 		"voter/consensus.TestAcknowledgementOfAnotherBranchSavesNothing"},

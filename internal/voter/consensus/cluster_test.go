@@ -97,9 +97,11 @@ type testVoter struct {
 	isStoreStalled bool
 	isCatchingUp   bool
 	// hasLostDisk is true once the disk has been wiped or restored.
-	hasLostDisk  bool
-	catchUpCount int
-	proposalTime time.Duration
+	hasLostDisk bool
+	// forgottenBatches were durable on the disk before a revert of the machine.
+	forgottenBatches []batch.Position
+	catchUpCount     int
+	proposalTime     time.Duration
 	// clockOrigin is when the process started. Each one's clock begins at 0.
 	clockOrigin, recoveryDuration time.Duration
 	halt                          error

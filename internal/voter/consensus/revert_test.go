@@ -23,8 +23,12 @@ func (c *testCluster) takeSnapshot(name string) machineSnapshot {
 // revertMachine leaves the machine's clock running.
 func (c *testCluster) revertMachine(snapshot machineSnapshot) *testVoter {
 	v := c.getVoter(snapshot.voter.Name)
+	forgotten := v.forgottenBatches
+	for _, b := range v.disk.Batches[:v.disk.confirmedCount] {
+		forgotten = append(forgotten, b.GetPosition())
+	}
 	*v = *deepCopy(snapshot.voter)
-	v.hasLostDisk = true
+	v.forgottenBatches = forgotten
 	c.aborted = nil // The sync of an aborted batch can now succeed. No forwarder has refused its writes yet.
 	return v
 }

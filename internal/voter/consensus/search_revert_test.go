@@ -11,7 +11,9 @@ import (
 func TestRevertSearch(t *testing.T) {
 	runSearches(t, map[string]searchBound{
 		"AnyVoter": {nil, actionRevert, 2, 0},
-		"Fork":     {[]string{"snapshot A, connect AB|CD", "revert, connect AC|BD" + atAnyTransition}, actionRevert | actionPartition, 1, 1},
+		// The revert can fall between a voter's acknowledgement and its arrival.
+		"Preempted": {nil, actionRevert, 2, 1},
+		"Fork":      {[]string{"snapshot A, connect AB|CD", "revert, connect AC|BD" + atAnyTransition}, actionRevert | actionPartition, 1, 1},
 	})
 }
 

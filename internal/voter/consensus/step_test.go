@@ -154,11 +154,11 @@ func (c *testCluster) publishBatch(v *testVoter, b batch.Batch) {
 	}
 }
 
-// checkDurability requires a majority of confirmed copies, counting those on disks that were lost since.
+// checkDurability requires a majority of confirmed copies, counting those on disks that were lost or reverted since.
 func (c *testCluster) checkDurability(publisher *testVoter, b batch.Batch) {
 	copyCount := 0
 	for _, v := range c.voters {
-		if v.disk.hasDurably(b) || v.hasLostDisk {
+		if v.disk.hasDurably(b) || v.hasLostDisk || slices.Contains(v.forgottenBatches, b.GetPosition()) {
 			copyCount++
 		}
 	}
