@@ -4553,7 +4553,10 @@ type WriteResultBatch struct {
 	// results[i] answers the write numbered sequences[i].
 	Results []*WriteResponse `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	// The epoch of that state, from which a client takes first_attempt_epoch.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set in the first message: the role and name to which this connection's request IDs
+	// belong. A write that is resent as another caller may be applied twice.
+	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4614,6 +4617,13 @@ func (x *WriteResultBatch) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *WriteResultBatch) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 // SubscribeRequest is a message from a mirror.
@@ -6141,12 +6151,13 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"B\n" +
 	"\n" +
 	"WriteBatch\x124\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1c.tidemark.v1.TransactRequestR\x06writes\"\xa9\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1c.tidemark.v1.TransactRequestR\x06writes\"\xc1\x01\n" +
 	"\x10WriteResultBatch\x12+\n" +
 	"\x06header\x18\x01 \x01(\v2\x13.tidemark.v1.HeaderR\x06header\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.tidemark.v1.WriteResponseR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xbc\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\"\xbc\x02\n" +
 	"\x10SubscribeRequest\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tidemark.v1.SubscribeStartR\x05start\x12*\n" +
 	"\x0eheartbeat_time\x18\x02 \x01(\x04H\x00R\rheartbeatTime\x88\x01\x01\x125\n" +

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type connection struct {
 	isStale    atomic.Bool
 	epoch      atomic.Uint64
 	startProbe sync.Once
+	// caller is the node's name for this client, or empty. It is set before the session is used.
+	caller string
 	// progressTime is when receivedSize last passed a multiple of progressSize.
 	receivedSize atomic.Int64
 	progressTime atomic.Pointer[time.Time]
@@ -71,6 +74,7 @@ func (c *connection) openStream(ctx context.Context, isAwaited func(*api.Header)
 			return nil, convertStatus(err)
 		}
 		c.epoch.Store(message.GetEpoch())
+		c.caller = cmp.Or(c.caller, message.GetCaller())
 		if c.isStale.Store(message.GetHeader().GetStale()); isAwaited(message.GetHeader()) {
 			return message.GetHeader(), nil
 		}

@@ -95,6 +95,8 @@ type fakeFaults struct {
 	// pageEndOffset and pageEndError change the answer to a List with next_key_only.
 	pageEndOffset int
 	pageEndError  error
+	// caller is the name that the node gives its clients.
+	caller string
 	// dropResults applies writes without reporting them.
 	dropResults bool
 	// result, if set, replaces the result of each applied write.
@@ -286,7 +288,7 @@ func (n *fakeNode) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		message := &api.WriteResultBatch{Header: header, Epoch: fakeEpoch}
+		message := &api.WriteResultBatch{Header: header, Epoch: fakeEpoch, Caller: faults.caller}
 		for _, write := range batch.GetWrites() {
 			if result := cmp.Or(faults.result, n.cluster.applyWrite(write)); !faults.dropResults {
 				message.Sequences = slices.Insert(message.Sequences, 0, sequence)

@@ -19,3 +19,16 @@ func TestRefusedFirstAttemptIsFinalAndHidesItsID(t *testing.T) {
 	require.Empty(t, failure.RequestID)
 	require.Len(t, cluster.getAttempts(), 1)
 }
+
+func TestWriteIsNotResentUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	first := cluster.startNode(t, fakeFaults{caller: "old", dropResults: true})
+	c := connectClient(t, first, cluster.startNode(t, fakeFaults{caller: "new"}))
+	result := startPut(newContext(t, testTimeout), c)
+	cluster.awaitAttempts(t, 1)
+	first.server.Stop()
+	require.ErrorIs(t, <-result, client.ErrUnknown)
+	require.Len(t, cluster.getAttempts(), 1)
+	putValue(t, c, "later", "value")
+}

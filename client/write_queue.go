@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -47,6 +48,8 @@ type pendingWrite struct {
 	neverSent bool
 	// firstEpoch is the epoch that the node had reported before the first attempt, or 0.
 	firstEpoch uint64
+	// firstCaller is the connection.caller of the first attempt.
+	firstCaller string
 	// unsentElement is set while the write is in writeQueue.unsent.
 	unsentElement *list.Element
 	// lastReason explains the latest attempt that ended without an outcome.
@@ -156,7 +159,7 @@ func (q *writeQueue) abandonWrite(write *pendingWrite, cause error) {
 }
 
 // takeBatch also returns an upper bound of the encoded size. clusterID, if set, is the only cluster that may save the writes.
-func (q *writeQueue) takeBatch(epoch uint64, clusterID string) (_ *api.WriteBatch, size int) {
+func (q *writeQueue) takeBatch(epoch uint64, clusterID, caller string) (_ *api.WriteBatch, size int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batch := &api.WriteBatch{}
@@ -165,9 +168,15 @@ func (q *writeQueue) takeBatch(epoch uint64, clusterID string) (_ *api.WriteBatc
 		if size+write.size > writeBatchBytes && len(batch.Writes) > 0 {
 			break
 		}
-		size += write.size
 		q.unsent.Remove(write.unsentElement)
 		write.unsentElement = nil
+		write.firstCaller = cmp.Or(write.firstCaller, caller)
+		if caller != "" && caller != write.firstCaller {
+			cause := fmt.Errorf("the write was sent as %s, and a repeat as %s could apply it twice", write.firstCaller, caller)
+			q.client.workers.Go(func() { q.abandonWrite(write, cause) })
+			continue
+		}
+		size += write.size
 
 		options := write.request.Options
 		options.ClusterId = cmp.Or(options.ClusterId, clusterID)

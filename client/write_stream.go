@@ -54,7 +54,7 @@ func (s *session) carryWrites(queue *writeQueue) {
 		clusterID = s.clusterID
 	}
 	for sequence := uint64(0); s.ctx.Err() == nil; {
-		batch, size := queue.takeBatch(c.epoch.Load(), clusterID)
+		batch, size := queue.takeBatch(c.epoch.Load(), clusterID, c.caller)
 		if len(batch.Writes) == 0 {
 			select {
 			case <-queue.hasUnsent:

@@ -20,8 +20,10 @@ import (
 // The handler submits nothing while Send blocks, so the results of a client
 // that does not read are bounded by the forwarder's queue.
 type writeStream struct {
-	service        *service.Service
-	stream         api.Tidemark_StreamWritesServer
+	service *service.Service
+	stream  api.Tidemark_StreamWritesServer
+	// caller is empty once it has been sent.
+	caller         string
 	submittedCount uint64
 	answeredCount  uint64
 	// declineError is set once a write has found the node not serving.
@@ -42,7 +44,7 @@ func (s *Server) StreamWrites(stream api.Tidemark_StreamWritesServer) error {
 	if err := s.service.CheckServing(); err != nil {
 		return server.ConvertReadError(err)
 	}
-	writes := &writeStream{service: s.service, stream: stream, resultsReady: syncutil.NewWakeup()}
+	writes := &writeStream{service: s.service, stream: stream, caller: s.service.DescribeCaller(stream.Context()), resultsReady: syncutil.NewWakeup()}
 	return server.ConvertReadError(writes.serveRequests())
 }
 
@@ -117,9 +119,11 @@ func (w *writeStream) sendResults() error {
 	response := &api.WriteResultBatch{
 		Header:    convertHeader(header),
 		Epoch:     header.Epoch,
+		Caller:    w.caller,
 		Sequences: make([]uint64, len(results)),
 		Results:   make([]*api.WriteResponse, len(results)),
 	}
+	w.caller = ""
 	for i, result := range results {
 		response.Sequences[i], response.Results[i] = result.sequence, convertResult(result.Result)
 	}

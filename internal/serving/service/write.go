@@ -83,6 +83,11 @@ func (s *Service) Write(ctx context.Context, request WriteRequest) (result forwa
 	return result
 }
 
+// DescribeCaller returns a text that differs between two callers unless they share their request IDs.
+func (s *Service) DescribeCaller(ctx context.Context) string {
+	return s.options.Permissions.GetAccess(ctx).GetClient().String()
+}
+
 // admitWrite returns the memory that request holds until it has a result.
 func (s *Service) admitWrite(ctx context.Context, request *WriteRequest, minSize int) (admission.Grant, error) {
 	if err := s.checkWrite(ctx, request); err != nil {
