@@ -26,7 +26,13 @@ var (
 	// errRecordsDiffer ends a stream, and makes the next one send every value.
 	errRecordsDiffer     = errors.New("the mirror's records differ from the node's")
 	errMalformedResponse = errors.New("malformed response")
+	errRestored          = errors.New("a restore has replaced the cluster")
 )
+
+// isWithdrawal reports whether err ends the mirror's right to answer from its records, even with Options.AllowStale.
+func isWithdrawal(err error) bool {
+	return errors.Is(err, ErrPermissionDenied) || errors.Is(err, errRestored)
+}
 
 // classifyStatus adds the matching error of this package to the gRPC status of a stream.
 func classifyStatus(err error) error {

@@ -59,7 +59,7 @@ type Machine struct {
 	hasRecords bool
 	// minIndex is the batch that has withdrawn a grant. A node that lacks it would still grant access.
 	minIndex uint64
-	// denialTime is when the mirror last heard that it lacks a grant. A node with an earlier safe time may lack that withdrawal.
+	// denialTime is when the mirror last heard that it lacks a grant, or that its cluster was replaced. A node with an earlier safe time may lack that withdrawal.
 	denialTime time.Duration
 	// orphanedLeaseEnd is the end of the leases of streams that have ended without a surrender. Their nodes still count them.
 	orphanedLeaseEnd time.Duration
@@ -160,11 +160,8 @@ func (m *Machine) findStream(id StreamID) *stream {
 func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now time.Duration) error {
 	isFirst := !s.hasResponded
 	s.hasResponded, s.responseTime = true, now
-	if clusterID := cmp.Or(response.Snapshot.GetClusterId(), response.ClusterId); clusterID != "" {
-		if expected := m.getRequiredClusterID(s); expected != "" && clusterID != expected {
-			return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, clusterID)
-		}
-		s.clusterID = clusterID
+	if err := m.identifyCluster(s, response); err != nil {
+		return err
 	}
 	if response.Denial != "" {
 		if s.clusterID == m.state.ClusterID {
@@ -200,13 +197,24 @@ func (m *Machine) applyResponse(s *stream, response *api.SubscribeResponse, now 
 	return nil
 }
 
-// getRequiredClusterID returns the only cluster that s may have, or "". Only an endpoint defines the
-// mirror's first cluster, because a node of another one may listen at the address of a crashed replica.
-func (m *Machine) getRequiredClusterID(s *stream) string {
+// identifyCluster notes the cluster that response names, unless the mirror must not follow it. Only an endpoint
+// defines the mirror's first cluster, because a node of another one may listen at the address of a crashed replica.
+func (m *Machine) identifyCluster(s *stream, response *api.SubscribeResponse) error {
+	clusterID, expected := cmp.Or(response.Snapshot.GetClusterId(), response.ClusterId), m.options.ClusterID
 	if s.address.isDiscovered && m.state.ClusterID == "" {
-		return m.addresses.discoveredClusterID
+		expected = m.addresses.discoveredClusterID
 	}
-	return m.options.ClusterID
+	switch {
+	case clusterID == "":
+	case expected == "" || clusterID == expected:
+		s.clusterID = clusterID
+	case m.state.ClusterID != "" && response.Snapshot == nil: // Only a restore that has passed the mirror's cursor sends one.
+	case m.state.ClusterID != "" && response.Snapshot.LineageId == m.lineageID:
+		return fmt.Errorf("%w from %s to %s: %w", ErrClusterChanged, expected, clusterID, errRestored)
+	default:
+		return fmt.Errorf("%w from %s to %s", ErrClusterChanged, expected, clusterID)
+	}
+	return nil
 }
 
 func (m *Machine) applyCommit(s *stream, response *api.SubscribeResponse, now time.Duration) error {
@@ -263,7 +271,10 @@ func (m *Machine) failStream(s *stream, err error, now time.Duration) {
 		m.refuseReads(err, now)
 		m.nextAttemptTime = now + memoryRetryDelay
 		return
-	case errors.Is(err, ErrPermissionDenied) && !hasOtherLiveNode: // Otherwise the node of s may lag, and the other one decides.
+	case isWithdrawal(err) && !hasOtherLiveNode: // Otherwise the node of s may lag, and the other one decides.
+		if m.state.Cursor == 0 && s.staleReason != "" && len(m.addresses.round) > 0 {
+			m.denialTime, err = now, errors.New(err.Error()) // OpenMirror waits for the next endpoint, which may have a newer grant.
+		}
 		m.refuseReads(err, now)
 		return
 	case errors.Is(err, errRecordsDiffer):
@@ -277,12 +288,11 @@ func (m *Machine) failStream(s *stream, err error, now time.Duration) {
 
 // refuseReads fails every read with err until a new stream has a commit, which after a denial must prove a later safe time.
 func (m *Machine) refuseReads(err error, now time.Duration) {
-	if errors.Is(err, ErrPermissionDenied) {
+	if isWithdrawal(err) {
 		m.denialTime = now
 	}
 	m.state.refusal, m.state.staleReason, m.orphanedLeaseEnd = err, err.Error(), never
 	m.surrenderStreams(now, func(*stream) bool { return true })
-	m.addresses.endSearch()
 	m.nextAttemptTime = now + addJitter(m.options.Random, refusalRetryDelay)
 }
 

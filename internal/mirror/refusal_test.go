@@ -64,3 +64,43 @@ func TestRefusalNamesTheLatestLastingCause(t *testing.T) {
 	restored.sendResponse(snapshot)
 	m.requireError("allow/a", ErrClusterChanged)
 }
+
+func TestPinnedStaleMirrorRefusesOnceARestoreHasReplacedItsCluster(t *testing.T) {
+	m, first := startTestMirror(t, Options{AllowStale: true, ClusterID: testCluster})
+	first.endStream(errUnavailable)
+	m.waitForStream().sendForeignSnapshot()
+	m.requireVersion("allow/a", 2)
+
+	restored := m.waitForStream()
+	restored.sendResponse(&api.SubscribeResponse{ClusterId: "restored"})
+	snapshot := restored.newSnapshot(1000)
+	snapshot.Snapshot.ClusterId = "restored"
+	restored.sendResponse(snapshot)
+	m.requireError("allow/a", ErrClusterChanged)
+
+	oldReplica := m.waitForStream()
+	snapshot = oldReplica.newSnapshot(10, newUnchanged("allow/a", 2), newUnchanged("deny/a", 3))
+	markStale(snapshot)
+	oldReplica.sendResponse(snapshot)
+	m.requireError("allow/a", ErrClusterChanged)
+}
+
+func TestDenialOfAStaleNodeLeadsToTheNextEndpoint(t *testing.T) {
+	denyAsStaleNode := func(s *testStream) {
+		s.sendResponse(&api.SubscribeResponse{ClusterId: testCluster, StaleReason: "no writer"})
+		s.endStream(status.Error(codes.PermissionDenied, "no grant for deny/"))
+	}
+	m := newTestMirror(t, Options{})
+	denyAsStaleNode(m.streams[0])
+	require.True(t, IsTemporary(m.state.GetRefusal(m.now)), "OpenMirror would fail")
+	second := m.waitForStream()
+	require.Equal(t, "r2:1", second.address)
+	denyAsStaleNode(second)
+	m.requireError("allow/a", ErrPermissionDenied)
+
+	denyAsStaleNode(m.waitForStream())
+	live := m.waitForStream()
+	require.Equal(t, "r2:1", live.address)
+	live.sendResponse(live.newSnapshot(10, newPut("allow/a", 2)))
+	m.requireVersion("allow/a", 2)
+}
