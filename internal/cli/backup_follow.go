@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -72,7 +73,8 @@ func runObjectStoreBackup(command *cobra.Command, url string, flags *clientFlags
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	if _, _, err := flags.resolveTarget(); err != nil { // This also loads the TLS configuration, which the copies of flags share.
+	_, endpoints, err := flags.resolveTarget() // This also loads the TLS configuration, which the copies of flags share.
+	if err != nil {
 		return err
 	}
 	if !strings.Contains(url, "://") {
@@ -81,7 +83,7 @@ func runObjectStoreBackup(command *cobra.Command, url string, flags *clientFlags
 		}
 	}
 	if !follow.isEnabled {
-		summary, err := continuous.AddSnapshot(command.Context(), objects, flags.useBackupSource)
+		summary, err := continuous.AddSnapshot(command.Context(), retryWithWarnings(objects, command), flags.useBackupSource)
 		if err != nil {
 			return fmt.Errorf("%s: %s", url, rpc.DescribeError(err))
 		}
@@ -89,14 +91,15 @@ func runObjectStoreBackup(command *cobra.Command, url string, flags *clientFlags
 	}
 	return follow.runProcess(command, func(logger *slog.Logger) error {
 		follower := continuous.NewFollower(continuous.Options{
-			Objects: objects, UseSource: flags.useBackupSource, Retention: follow.retention, SnapshotInterval: follow.snapshotInterval, Logger: logger,
+			Objects: objects, UseSource: flags.useBackupSource, EndpointCount: len(endpoints),
+			Retention: follow.retention, SnapshotInterval: follow.snapshotInterval, Logger: logger,
 		})
 		if follow.httpAddress != "" {
 			listener, err := net.Listen("tcp", follow.httpAddress)
 			if err != nil {
 				return fmt.Errorf("--http-listen: %w", err)
 			}
-			server := &http.Server{Handler: newFollowerHandler(follower), ReadTimeout: flags.timeout, WriteTimeout: flags.timeout}
+			server := &http.Server{Handler: newFollowerHandler(follower, follow.snapshotInterval), ReadTimeout: flags.timeout, WriteTimeout: flags.timeout}
 			defer server.Close()
 			go server.Serve(listener) //nolint:errcheck // It ends with Close.
 		}
@@ -105,6 +108,12 @@ func runObjectStoreBackup(command *cobra.Command, url string, flags *clientFlags
 		}
 		return nil
 	})
+}
+
+// retryWithWarnings is for a command that ends. A follower logs and counts its retries.
+func retryWithWarnings(objects objectstore.Store, command *cobra.Command) objectstore.Store {
+	logger := log.New(command.ErrOrStderr(), "", 0) // Requests are concurrent.
+	return objectstore.NewRetryingStore(objects, func(err error) { logger.Printf("retrying: %v", err) })
 }
 
 // useBackupSource implements continuous.SourceFunc.
@@ -121,7 +130,7 @@ func (f *clientFlags) useBackupSource(ctx context.Context, clusterID string, use
 	})
 }
 
-func newFollowerHandler(follower *continuous.Follower) http.Handler {
+func newFollowerHandler(follower *continuous.Follower, snapshotInterval time.Duration) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
@@ -129,6 +138,15 @@ func newFollowerHandler(follower *continuous.Follower) http.Handler {
 			func() float64 { return max(0, time.Since(follower.GetStatus().Time).Seconds()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_cursor", Help: "Newest cursor that a restore reaches."},
 			func() float64 { return float64(follower.GetStatus().Cursor) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_snapshot_age_seconds", Help: "Time since the newest snapshot was stored."},
+			func() float64 { return max(0, time.Since(follower.GetStatus().SnapshotTime).Seconds()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_snapshot_interval_seconds", Help: "Value of --snapshot-interval."}, snapshotInterval.Seconds),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_gaps", Help: "Ranges of cursors since the oldest snapshot that cannot be restored."},
+			func() float64 { return float64(follower.GetStatus().GapCount) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_gap_timestamp_seconds", Help: "Time of the end of the newest gap, or 0."},
+			func() float64 { return float64(max(0, follower.GetStatus().GapTime.Unix())) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_backup_damaged_objects", Help: "Snapshots and journal objects that could not be read back."},
+			func() float64 { return float64(follower.GetStatus().DamagedCount) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tidemark_backup_failures_total", Help: "Failed attempts to read the cluster or to use the object store."},
 			func() float64 { return float64(follower.GetStatus().FailureCount) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tidemark_backup_snapshots_total", Help: "Snapshots that this process has stored."},

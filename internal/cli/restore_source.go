@@ -64,10 +64,11 @@ func (s *restoreSource) parseArguments(command *cobra.Command, url string) (err 
 		}
 		return nil
 	}
-	s.objects, err = objectstore.Open(url)
+	objects, err := objectstore.Open(url)
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	s.objects = retryWithWarnings(objects, command)
 	return nil
 }
 
@@ -100,6 +101,9 @@ func (s *restoreSource) openBackup(ctx context.Context, settings *config.Voter) 
 	s.historySummary = fmt.Sprintf("the state is that of %s, with the changes after cursor %d as its history\n", result.Time.UTC().Format(time.RFC3339Nano), result.HistoryCursor)
 	if result.MissingIndex != 0 {
 		s.historySummary += fmt.Sprintf("the earlier history is omitted, because the backup lacks batch %d: no follower stored it, or its object is lost\n", result.MissingIndex)
+	}
+	for _, err := range result.SnapshotErrors {
+		s.historySummary += fmt.Sprintf("a damaged snapshot was passed over: %v\n", err)
 	}
 	return result.Backup, nil
 }

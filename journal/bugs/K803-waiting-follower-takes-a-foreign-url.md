@@ -9,7 +9,7 @@ Two followers that started together did the same in two of six runs. A follower 
 
 **Fix.** It reads the head again after the wait, and exits if that names another cluster.
 
-**Remainder.** No write is conditional, so two clusters' followers can both pass that check within one request's time. The first then exits at its next check of the head.
-If it has stored a snapshot by then, the other follower counts failures and `restore` names the foreign object.
+**Second fix.** Two clusters' followers could both pass that check within one request's time, and mix their objects. Not every store has conditional writes.
+So the first backup to a URL stores a claim with its cluster's ID, lists the other claims, reads the head, and only then writes it. Of two that start together at least one finds the other and exits. Both may.
 
-**Test.** `cli/backup/continuous.TestWaitingFollowerKeepsTheBackupOfAnotherCluster`.
+**Tests.** `cli/backup/continuous.TestWaitingFollowerKeepsTheBackupOfAnotherCluster`, and `TestTwoClustersThatStartTogetherDoNotShareAURL`, which starts the second cluster before each request of the first.

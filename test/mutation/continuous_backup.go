@@ -47,7 +47,7 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: keep purged text",
-		[]edit{{continuousPackage + "/retention.go", "return !latestPurge.isErasedIn(snapshot)", "return false"}},
+		[]edit{{continuousPackage + "/retention.go", "isErased := latestPurge.isErasedIn(snapshot)", "isErased := true; snapshot.FollowsPurge = false"}},
 		continuousPackage + ".TestPurgeErasesTheTextFromTheBackup",
 	},
 	{
@@ -57,18 +57,58 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: delete what precedes a damaged snapshot",
-		[]edit{{continuousPackage + "/retention.go", "m.verifyOnce(ctx, kept[0])", "ctx.Err()"}},
+		[]edit{{continuousPackage + "/retention.go", "a.checkSnapshot(ctx, base)", "ctx.Err()"}},
 		continuousPackage + ".TestRetentionDeletesOnlyWhatAVerifiedSnapshotReplaces",
 	},
 	{
 		"continuous backup: follow on after objects are lost",
-		[]edit{{continuousPackage + "/retention.go", " || !c.isRestorable(kept[len(kept)-1], storedIndex)", ""}},
+		[]edit{{continuousPackage + "/audit.go", "if !a.isRestorable(c, storedIndex) {", "if false {"}},
 		continuousPackage + ".TestFollowerReplacesLostObjects",
 	},
 	{
 		"continuous backup: ignore another follower",
-		[]edit{{continuousPackage + "/follower.go", "current.FollowerID != f.id &&", "false &&"}},
+		[]edit{{continuousPackage + "/ownership.go", "current.compareTo(f.owner) > 0", "false"}},
 		continuousPackage + ".TestSecondFollowerTakesOver",
+	},
+	{
+		"continuous backup: take the 404 of a proxy for an absent object",
+		[]edit{{"cli/backup/objectstore/s3.go", `case isFromS3(response) && response.Code == minio.NoSuchKey:`, `case response.Code == minio.NoSuchKey:`}},
+		"cli/backup/objectstore.TestOnlyAnS3ErrorProvesThatAnObjectIsAbsent",
+	},
+	{
+		"continuous backup: resume a download in another version",
+		[]edit{{"cli/backup/objectstore/s3.go", `, options.SetMatchETag(received.entityTag))`, `)`}},
+		"cli/backup/objectstore.TestResumedDownloadDoesNotMixVersions",
+	},
+	{
+		"continuous backup: delete what precedes the oldest manifest that was read",
+		[]edit{{continuousPackage + "/retention.go", `(needsBase || snapshot.UploadTime.Before(expiry))`, `(needsBase || base.UploadID == 0 || snapshot.UploadTime.Before(expiry))`}},
+		continuousPackage + ".TestUnreadableManifestDeletesNothing",
+	},
+	{
+		"continuous backup: delete the parts of a manifest that the listing omits",
+		[]edit{{continuousPackage + "/retention.go", `case precedesBase(parts[0]):`, `case precedesBase(parts[0]) || true:`}},
+		continuousPackage + ".TestUnreadableManifestDeletesNothing",
+	},
+	{
+		"continuous backup: forget a purge whose deletion was interrupted",
+		[]edit{{continuousPackage + "/retention.go", `needsBase || snapshot.FollowsPurge ||`, `needsBase ||`}},
+		continuousPackage + ".TestInterruptedPurgeContinuesAfterARestart",
+	},
+	{
+		"continuous backup: trust a listing that lacks a stored object",
+		[]edit{{continuousPackage + "/catalog.go", `if err != nil || expectedName == ""`, `if true || expectedName == ""`}},
+		continuousPackage + ".TestStoreThatListsNothingIsRefused",
+	},
+	{
+		"continuous backup: give up a gap that one endpoint lacks",
+		[]edit{{continuousPackage + "/gaps.go", `result.trimmedCount >= a.options.EndpointCount`, `result.trimmedCount > 0`}},
+		continuousPackage + ".TestGapIsFilledFromAnEndpointThatReturns",
+	},
+	{
+		"continuous backup: share a URL with a cluster that starts at the same time",
+		[]edit{{continuousPackage + "/ownership.go", `isClaim && otherID != clusterID`, `isClaim && false`}},
+		continuousPackage + ".TestTwoClustersThatStartTogetherDoNotShareAURL",
 	},
 	{
 		"continuous backup: stream the journal without a grant",

@@ -26,6 +26,15 @@ func (s Source) CheckAccess(ctx context.Context) (clusterID string, err error) {
 	return cmp.Or(s.ClusterID, nodeStatus.GetClusterId()), err
 }
 
+// FetchSavedCursor returns a cursor that covers every write that was saved before the call.
+func (s Source) FetchSavedCursor(ctx context.Context) (uint64, error) {
+	if _, err := s.fetchRequestIDs(ctx, s.Node, &api.ExportRequestIDsRequest{Options: s.newReadOptions(s.ClusterID, true)}); err != nil {
+		return 0, err
+	}
+	nodeStatus, err := s.Node.GetStatus(ctx, &api.GetStatusRequest{})
+	return nodeStatus.GetCursor(), err
+}
+
 // StreamJournal passes the batches after position to receive, until either side fails.
 // A live node applies a batch several times a second, so s.Timeout also bounds the wait for each response.
 func (s Source) StreamJournal(ctx context.Context, position batch.Position, receive func(*api.StreamJournalResponse) error) error {

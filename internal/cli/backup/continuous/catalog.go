@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,8 +24,8 @@ type catalog struct {
 	// snapshots and journal are in index order.
 	snapshots []manifest
 	journal   []journalObject
-	// corruptManifests maps a name to its error.
-	corruptManifests map[string]error
+	// damagedManifests has the error of each listed manifest that is corrupt or absent, by index.
+	damagedManifests map[uint64]error
 	// uploads has the parts of each upload ID. Temporary files have the ID 0.
 	uploads map[uint64][]objectstore.Object
 	// newestTime is the latest modification time, which stands for the store's clock.
@@ -47,20 +48,47 @@ func parseName(name, format string, numbers ...*uint64) bool {
 // isDamage distinguishes a bad object from an outage of the store.
 func isDamage(err error) bool { return errors.Is(err, errCorrupt) || errors.Is(err, fs.ErrNotExist) }
 
+// listObjectsWith returns a listing, in name order, that has the existing object expectedName unless that is empty.
+// Any other listing may lack more objects, so nothing follows from it.
+func (r repository) listObjectsWith(ctx context.Context, expectedName string) ([]objectstore.Object, error) {
+	for range readAttemptCount {
+		objects, err := r.ListObjects(ctx)
+		if err != nil || expectedName == "" || slices.ContainsFunc(objects, func(object objectstore.Object) bool { return object.Name == expectedName }) {
+			slices.SortFunc(objects, func(a, b objectstore.Object) int { return strings.Compare(a.Name, b.Name) })
+			return objects, err
+		}
+	}
+	return nil, fmt.Errorf(`the store has the object %s but does not list it, so a restore would find no backup; some servers do that if the URL has "//", "/./" or "/../" in its prefix`, expectedName)
+}
+
 // loadCatalog ignores the objects whose names are not those of a backup. It fails if the objects name several clusters.
-func (r repository) loadCatalog(ctx context.Context) (*catalog, error) {
-	c := &catalog{corruptManifests: map[string]error{}, uploads: map[uint64][]objectstore.Object{}}
+func (r repository) loadCatalog(ctx context.Context) (c *catalog, err error) {
+	isAbsent := func(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+	for range readAttemptCount {
+		// The retention may have deleted a manifest since the listing. Only the next listing shows that.
+		if c, err = r.loadCatalogOnce(ctx); err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(c.damagedManifests)), isAbsent) {
+			break
+		}
+	}
+	return c, err
+}
+
+func (r repository) loadCatalogOnce(ctx context.Context) (*catalog, error) {
+	c := &catalog{damagedManifests: map[uint64]error{}, uploads: map[uint64][]objectstore.Object{}}
 	// The head is read first, so that the listing has every object that it counts.
 	c.headError = r.readJSON(ctx, headName, &c.head)
 	if c.headError != nil && !isDamage(c.headError) {
 		return nil, c.headError
 	}
 	c.clusterID = c.head.ClusterID
-	objects, err := r.ListObjects(ctx)
+	expectedName := ""
+	if c.headError == nil {
+		expectedName = headName
+	}
+	objects, err := r.listObjectsWith(ctx, expectedName)
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(objects, func(a, b objectstore.Object) int { return strings.Compare(a.Name, b.Name) })
 	for _, object := range objects {
 		var first, second uint64
 		switch {
@@ -71,7 +99,7 @@ func (r repository) loadCatalog(ctx context.Context) (*catalog, error) {
 		case strings.HasPrefix(object.Name, objectstore.TemporaryPrefix):
 			c.uploads[0] = append(c.uploads[0], object)
 		case parseName(object.Name, manifestNameFormat, &first):
-			if err := c.loadManifest(ctx, r, object.Name); err != nil {
+			if err := c.loadManifest(ctx, r, first); err != nil {
 				return nil, err
 			}
 		default:
@@ -84,12 +112,12 @@ func (r repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	return c, nil
 }
 
-func (c *catalog) loadManifest(ctx context.Context, r repository, name string) error {
+func (c *catalog) loadManifest(ctx context.Context, r repository, index uint64) error {
 	var snapshot manifest
+	name := fmt.Sprintf(manifestNameFormat, index)
 	switch err := r.readJSON(ctx, name, &snapshot); {
-	case errors.Is(err, fs.ErrNotExist): // The retention has deleted it since the listing.
-	case errors.Is(err, errCorrupt):
-		c.corruptManifests[name] = err
+	case isDamage(err):
+		c.damagedManifests[index] = err
 	case err != nil:
 		return err
 	case c.clusterID != "" && snapshot.ClusterID != c.clusterID:
@@ -98,6 +126,11 @@ func (c *catalog) loadManifest(ctx context.Context, r repository, name string) e
 		c.clusterID, c.snapshots = snapshot.ClusterID, append(c.snapshots, snapshot)
 	}
 	return nil
+}
+
+// isWhole reports whether the listing has every part of snapshot, and no follower has found one damaged.
+func (c *catalog) isWhole(snapshot manifest) bool {
+	return !snapshot.IsDamaged && int64(len(c.uploads[snapshot.UploadID]))*partSize >= snapshot.Size
 }
 
 // findChain returns the objects that hold the batches after index without a gap, and the index at which they end.

@@ -45,15 +45,16 @@ type fixture struct {
 	directory string
 	objects   *faultyStore
 	options   Options
+	skipDelay time.Duration
 }
 
 func newFixture(t *testing.T, nodeOptions testnode.Options) *fixture {
-	f := &fixture{t: t, node: testnode.Start(t, nodeOptions), directory: t.TempDir()}
+	f := &fixture{t: t, node: testnode.Start(t, nodeOptions), directory: t.TempDir(), skipDelay: skipDelay}
 	f.client = api.NewTidemarkClient(f.node.Connect(t, nil))
 	objects, err := objectstore.Open(f.directory)
 	require.NoError(t, err)
 	f.objects = &faultyStore{Store: objects}
-	f.options = Options{Objects: f.objects, UseSource: f.useSource, Retention: time.Hour, SnapshotInterval: time.Hour, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	f.options = Options{Objects: f.objects, UseSource: f.useSource, EndpointCount: 1, Retention: time.Hour, SnapshotInterval: time.Hour, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	return f
 }
 
@@ -67,13 +68,18 @@ type runningFollower struct {
 	t           *testing.T
 	cancel      context.CancelFunc
 	waitForExit func() error
+	hasExited   *atomic.Bool
 }
 
 func (f *fixture) startFollower() runningFollower {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*testnode.Timeout)
 	follower, result := NewFollower(f.options), make(chan error, 1)
-	go func() { result <- follower.Run(ctx) }()
-	running := runningFollower{follower, f.t, cancel, sync.OnceValue(func() error { return <-result })}
+	follower.skipDelay = f.skipDelay
+	running := runningFollower{follower, f.t, cancel, sync.OnceValue(func() error { return <-result }), new(atomic.Bool)}
+	go func() {
+		result <- follower.Run(ctx)
+		running.hasExited.Store(true)
+	}()
 	f.t.Cleanup(func() { _ = running.waitForExit() }) // The end of the test's context has stopped it.
 	return running
 }

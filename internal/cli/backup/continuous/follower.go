@@ -1,11 +1,13 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +28,20 @@ const (
 	// A failed snapshot has cost a copy of the data, so its retries become rarer than those of the journal.
 	maxJournalRetryDelay  = 2 * time.Second
 	maxSnapshotRetryDelay = time.Minute
+	// catchUpTimeout and finalFlushTimeout end a follower within the 30 s that Kubernetes allows by default.
+	catchUpTimeout = 20 * time.Second
+	// catchUpQueryTimeout keeps the stop short if the cluster is down.
+	catchUpQueryTimeout = 5 * time.Second
+	// maxResumeObjectCount bounds the search for the last intact object.
+	maxResumeObjectCount = 8
 )
 
 // Options configures a Follower. Every field is required.
 type Options struct {
 	Objects   objectstore.Store
 	UseSource SourceFunc
+	// EndpointCount is the number of nodes that UseSource tries.
+	EndpointCount int
 	// Retention is the time for which every cursor stays restorable.
 	Retention time.Duration
 	// SnapshotInterval is the longest time between two snapshots.
@@ -46,6 +56,15 @@ type Status struct {
 	Cursor uint64
 	Time   time.Time
 
+	// SnapshotTime is when the newest snapshot was stored, or the follower's start if it knows none.
+	SnapshotTime time.Time
+	// GapCount is the number of ranges of batches that the latest listing lacks. GapTime is when the newest was closed
+	// by a snapshot, or else was last found.
+	GapCount int
+	GapTime  time.Time
+	// DamagedCount is the number of snapshots and journal objects that are known to be damaged.
+	DamagedCount int
+
 	FailureCount, SnapshotCount, StoredSize int64
 }
 
@@ -53,14 +72,14 @@ type Status struct {
 type Follower struct {
 	options    Options
 	repository repository
-	id         string
-	// clusterID is constant after resumeBackup.
+	// skipDelay is the constant of that name, except in tests.
+	skipDelay time.Duration
+	// owner and clusterID are constant after resumeBackup.
+	owner     owner
 	clusterID string
 
-	// needsListing is set if the head was damaged, because other objects may be too.
+	// needsListing is set if the head was damaged, because other objects may be too, and when a gap opens or closes.
 	needsListing atomic.Bool
-	// snapshotMutex is held while a snapshot is taken.
-	snapshotMutex sync.Mutex
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -72,6 +91,8 @@ type Follower struct {
 	// journalSize is that of the objects since snapshot.
 	journalSize int64
 	purge       purge
+	// requestedSnapshotReason is empty unless a snapshot is due for a reason that the other fields do not show.
+	requestedSnapshotReason string
 }
 
 // permanentError is one that no retry cures.
@@ -89,30 +110,71 @@ func explainRefusal(err error) error {
 
 // NewFollower sends no request.
 func NewFollower(options Options) *Follower {
-	return &Follower{options: options, repository: repository{options.Objects}, id: rand.Text(), status: Status{Time: time.Now()}}
+	now := time.Now()
+	f := &Follower{options: options, skipDelay: skipDelay, owner: owner{FollowerID: rand.Text()}, status: Status{Time: now, SnapshotTime: now}}
+	f.repository = repository{objectstore.NewRetryingStore(options.Objects, func(err error) { f.reportFailure("a request to the store", err) })}
+	return f
 }
 
 // GetStatus may be called at any time.
 func (f *Follower) GetStatus() Status {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.status
+	current := f.status
+	if f.snapshot.UploadID != 0 {
+		current.SnapshotTime = f.snapshot.UploadTime
+	}
+	return current
 }
 
-// Run follows the journal until ctx ends, and then returns nil. It outlasts any outage of the cluster, and one of the
-// store that begins after its start. It fails if the store holds another cluster's backup, or another follower takes over.
+// Run follows the journal until ctx ends, stores the writes that were saved by then, and returns nil. It outlasts any outage of the cluster,
+// and one of the store that begins after its start. It fails if the store holds another cluster's backup, or another follower takes over.
 func (f *Follower) Run(ctx context.Context) error {
 	err := f.resumeBackup(ctx)
 	if err == nil {
-		tasks, ctx := errgroup.WithContext(ctx)
-		tasks.Go(func() error { return f.copyJournal(ctx) })
-		tasks.Go(func() error { return f.maintainSnapshots(ctx) })
+		workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		tasks, workContext := errgroup.WithContext(workContext)
+		for _, task := range []func(context.Context) error{f.copyJournal, f.maintainSnapshots, f.auditObjects, f.watchOwnership} {
+			tasks.Go(func() error { return task(workContext) })
+		}
+		select {
+		case <-ctx.Done():
+			if err := f.waitForSavedWrites(workContext); err != nil {
+				f.options.Logger.Warn("the follower stops, and the backup may lack the newest writes", "error", rpc.DescribeError(err))
+			}
+			cancel()
+		case <-workContext.Done():
+		}
 		err = tasks.Wait()
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+// waitForSavedWrites returns once the backup has every write that was saved before the call.
+func (f *Follower) waitForSavedWrites(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	queryContext, cancelQuery := context.WithTimeout(ctx, catchUpQueryTimeout)
+	defer cancelQuery()
+	var cursor uint64
+	err := f.options.UseSource(queryContext, f.clusterID, func(source backup.Source) (err error) {
+		cursor, err = source.FetchSavedCursor(queryContext)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The first sleep outlasts the node's poll, so a current stream also delivers the changes that have no cursor.
+	for clock.Sleep(ctx, maintenanceInterval) {
+		if f.GetStatus().Cursor >= cursor {
+			return nil
+		}
+	}
+	return fmt.Errorf("the backup has cursor %d, expected cursor %d", f.GetStatus().Cursor, cursor)
 }
 
 // resumeBackup finds the end of the backup or takes its first snapshot, and replaces any other follower.
@@ -123,41 +185,57 @@ func (f *Follower) resumeBackup(ctx context.Context) error {
 	}
 	// A follower that cannot read the right cluster must not replace one that can.
 	err = f.retryTask(ctx, "reading the cluster", maxJournalRetryDelay, func() error { return f.identifyCluster(ctx, c.clusterID) })
+	if err == nil && c.clusterID == "" {
+		err = f.repository.claimURL(ctx, f.clusterID)
+	}
 	if err != nil {
 		return err
 	}
-	// The wait for the cluster has no limit, so another follower may have started since the listing.
-	switch err := f.repository.readJSON(ctx, headName, &c.head); {
-	case err != nil && !isDamage(err):
-		return err
-	case err == nil && c.head.ClusterID != f.clusterID:
-		return newForeignError(headName, c.head.ClusterID, f.clusterID)
-	}
-	c.head.ClusterID, c.head.FollowerID = f.clusterID, f.id
-	if err := f.repository.writeJSON(ctx, headName, c.head); err != nil {
+	// The wait for the cluster has no limit, so the head may have changed since the listing.
+	current, err := f.repository.readHead(ctx, f.clusterID)
+	if err != nil {
 		return err
 	}
-	if len(c.snapshots) == 0 {
-		return f.skipToSnapshot(ctx, "the backup has no snapshot")
+	current.ClusterID, current.FollowerID, current.Index = f.clusterID, f.owner.FollowerID, max(current.Index, c.getEndIndex())
+	if err := f.takeOwnership(ctx); err != nil {
+		return err
 	}
-	f.snapshot = c.snapshots[len(c.snapshots)-1]
-	f.recordProgress(f.snapshot.Position, f.snapshot.Time)
-	chain, _ := c.findChain(f.position.Index)
-	f.journalSize = sumSizes(chain)
-	if count := len(c.journal); len(chain) == 0 && count > 0 && c.journal[count-1].lastIndex < f.position.Index {
+	if err := f.repository.writeJSON(ctx, headName, current); err != nil {
+		return err
+	}
+	if len(c.snapshots) > 0 {
+		return f.resumeJournal(ctx, c)
+	}
+	if err := f.retryTask(ctx, "taking a snapshot", maxSnapshotRetryDelay/4, func() error { return f.takeSnapshot(ctx, "the backup has no snapshot") }); err != nil {
+		return err
+	}
+	return f.skipToSnapshot(ctx, f.getSnapshot())
+}
+
+// resumeJournal continues after the last intact object, since a node may still have the batches of a damaged one.
+func (f *Follower) resumeJournal(ctx context.Context, c *catalog) error {
+	snapshot := c.snapshots[len(c.snapshots)-1]
+	chain, _ := c.findChain(snapshot.Position.Index)
+	f.mutex.Lock()
+	f.snapshot, f.journalSize = snapshot, sumSizes(chain)
+	f.mutex.Unlock()
+	if count := len(c.journal); len(chain) == 0 && count > 0 && c.journal[count-1].lastIndex < snapshot.Position.Index {
 		chain = c.journal[count-1:] // The journal has yet to reach the snapshot, and the history needs the batches between them.
 	}
-	if len(chain) > 0 {
-		batches, err := f.repository.readBatches(ctx, chain[len(chain)-1], f.clusterID)
-		if isDamage(err) {
-			return f.skipToSnapshot(ctx, err.Error())
-		} else if err != nil {
+	position, writerTime := snapshot.Position, snapshot.Time
+	for _, object := range slices.Backward(chain[max(0, len(chain)-maxResumeObjectCount):]) {
+		batches, err := f.repository.readBatches(ctx, object, f.clusterID)
+		if err == nil {
+			last := batches[len(batches)-1]
+			position, writerTime = last.GetPosition(), cmp.Or(last.GetTime(), writerTime)
+			break
+		} else if !isDamage(err) {
 			return err
 		}
-		last := batches[len(batches)-1]
-		f.recordProgress(last.GetPosition(), last.GetTime())
+		f.reportFailure("reading back the journal", err)
 	}
-	f.options.Logger.Info("resuming the backup", "cluster_id", f.clusterID, "index", f.position.Index, "cursor", f.position.Cursor)
+	f.recordProgress(position, writerTime)
+	f.options.Logger.Info("resuming the backup", "cluster_id", f.clusterID, "index", position.Index, "cursor", position.Cursor)
 	return nil
 }
 
@@ -204,25 +282,18 @@ func (f *Follower) reportFailure(description string, err error) {
 	f.status.FailureCount++
 }
 
-// checkOwnership returns a permanent error if another follower has replaced the head.
-// Until that is noticed both write, which is harmless for one cluster, since they copy the same journal.
-func (f *Follower) checkOwnership(ctx context.Context) error {
-	var current head
-	switch err := f.repository.readJSON(ctx, headName, &current); {
-	case isDamage(err): // The next write of the head repairs it.
+// checkHead returns a permanent error if the head belongs to another cluster.
+func (f *Follower) checkHead(ctx context.Context) error {
+	current, err := f.repository.readHead(ctx, f.clusterID)
+	if err == nil && current.ClusterID == "" { // The next write of the head repairs it.
 		f.needsListing.Store(true)
-		return nil
-	case err != nil:
-		return err
-	case current.ClusterID != f.clusterID || current.FollowerID != f.id && current.FollowerID != "":
-		return permanentError{fmt.Errorf("another follower, of cluster %s, has taken over this URL; run only one for each URL", current.ClusterID)}
 	}
-	return nil
+	return err
 }
 
 func (f *Follower) writeHead(ctx context.Context, position batch.Position) error {
-	if err := f.checkOwnership(ctx); err != nil {
+	if err := f.checkHead(ctx); err != nil {
 		return err
 	}
-	return f.repository.writeJSON(ctx, headName, head{ClusterID: f.clusterID, FollowerID: f.id, Index: position.Index, Cursor: position.Cursor})
+	return f.repository.writeJSON(ctx, headName, head{ClusterID: f.clusterID, FollowerID: f.owner.FollowerID, Index: position.Index, Cursor: position.Cursor})
 }

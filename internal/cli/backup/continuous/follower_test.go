@@ -191,8 +191,9 @@ func TestRetentionDeletesOnlyWhatAVerifiedSnapshotReplaces(t *testing.T) {
 	unrelatedPath := filepath.Join(f.directory, "journal-of-another-program")
 	require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
 	follower = f.startFollower()
-	testnode.WaitUntil(t, "a snapshot is deleted", func() bool { return len(f.listPaths("snapshot-*")) < 3 })
+	testnode.WaitUntil(t, "the damage is found", func() bool { return follower.GetStatus().DamagedCount > 0 || len(f.listPaths("snapshot-*")) < 3 })
 	follower.stopGracefully()
+	require.Len(t, f.listPaths("snapshot-*"), 3)
 	f.requireRestored(Target{Cursor: expiredCursor}, expiredCursor)
 
 	abandonedTime := time.Now().Add(-2 * abandonedUploadAge)

@@ -26,6 +26,8 @@ const (
 	maxObjectSize = 32 << 20
 	// responseQueueLength bounds the responses, of about 1 MiB at most, that are received during an upload (I10).
 	responseQueueLength = 32
+	// skipDelay lets an endpoint restart before the follower pays for a snapshot.
+	skipDelay = 15 * time.Second
 	// finalFlushTimeout bounds the last upload of a follower that is stopping.
 	finalFlushTimeout = 5 * time.Second
 )
@@ -70,33 +72,58 @@ func (p *pendingObject) isDue() bool {
 	return len(p.content) > 0 && (age >= idleFlushInterval || p.hasChanges && age >= flushInterval)
 }
 
-// copyJournal returns only a permanent error, or that of ctx.
-func (f *Follower) copyJournal(ctx context.Context) error {
-	for {
-		startIndex := f.position.Index
-		var trimmedError error
-		err := f.options.UseSource(ctx, f.clusterID, func(source backup.Source) error {
-			err := f.copyFromNode(ctx, source)
-			switch status.Code(err) {
-			case codes.OutOfRange:
-				trimmedError = err
-				fallthrough
-			case codes.ResourceExhausted: // Another node may have the batches, or capacity.
-				return status.Error(codes.Unavailable, rpc.DescribeError(err))
-			}
-			return err
-		})
-		switch err = explainRefusal(err); {
-		case errors.As(err, new(permanentError)) || ctx.Err() != nil:
-			return errors.Join(err, ctx.Err())
-		case trimmedError != nil && f.position.Index == startIndex:
-			if err := f.skipToSnapshot(ctx, fmt.Sprintf("no node has the batches after index %d: %s", startIndex, rpc.DescribeError(trimmedError))); err != nil {
-				return err
-			}
-		default:
-			f.reportFailure("reading the journal", err)
-			clock.Sleep(ctx, flushInterval)
+// roundResult is what the endpoints have answered to one request for batches.
+type roundResult struct {
+	// err is that of the last endpoint.
+	err error
+	// trimmedCount is the number of endpoints that have said that they lack the batches. One that is unreachable may have them.
+	trimmedCount int
+}
+
+// callEndpoints calls copyBatches with each endpoint until one is available, and has both the batches and capacity.
+func (f *Follower) callEndpoints(ctx context.Context, copyBatches func(backup.Source) error) (result roundResult) {
+	result.err = f.options.UseSource(ctx, f.clusterID, func(source backup.Source) error {
+		err := copyBatches(source)
+		switch status.Code(err) {
+		case codes.OutOfRange:
+			result.trimmedCount++
+			fallthrough
+		case codes.ResourceExhausted:
+			return status.Error(codes.Unavailable, rpc.DescribeError(err))
 		}
+		return err
+	})
+	return result
+}
+
+// copyJournal returns only a permanent error, or that of ctx.
+//
+// If the endpoints that answer lack the next batch, it asks for a snapshot, and keeps asking for the batch until that is stored.
+// The auditor then asks for the skipped batches.
+func (f *Follower) copyJournal(ctx context.Context) error {
+	for progressTime := time.Now(); ; {
+		startIndex := f.position.Index
+		result := f.callEndpoints(ctx, func(source backup.Source) error { return f.copyFromNode(ctx, source) })
+		err := explainRefusal(result.err)
+		if errors.As(err, new(permanentError)) || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		if f.position.Index != startIndex {
+			progressTime = time.Now()
+		} else if result.trimmedCount >= f.options.EndpointCount || result.trimmedCount > 0 && time.Since(progressTime) >= f.skipDelay {
+			snapshot := f.getSnapshot()
+			if snapshot.Position.Index > startIndex {
+				f.options.Logger.Warn("no endpoint has supplied the next batch, so the journal continues after a gap",
+					"last_cursor", f.position.Cursor, "next_cursor", snapshot.Position.Cursor, "error", rpc.DescribeError(err))
+				if err := f.skipToSnapshot(ctx, snapshot); err != nil {
+					return err
+				}
+				continue
+			}
+			f.requestSnapshot(snapshot, fmt.Sprintf("no endpoint has supplied the batches after index %d", startIndex))
+		}
+		f.reportFailure("reading the journal", err)
+		clock.Sleep(ctx, flushInterval)
 	}
 }
 
@@ -205,9 +232,8 @@ func (f *Follower) storeObject(ctx context.Context, pending *pendingObject) erro
 	if len(pending.content) == 0 {
 		return nil
 	}
-	name := journalObject{firstIndex: f.position.Index + 1, lastIndex: pending.last.Index}.getName()
 	err := f.retryTask(ctx, "storing the journal", maxJournalRetryDelay, func() error {
-		if err := f.repository.writeObject(ctx, name, pending.content); err != nil {
+		if err := f.repository.writeJournalObject(ctx, f.position.Index+1, pending); err != nil {
 			return err
 		}
 		return f.writeHead(ctx, pending.last)

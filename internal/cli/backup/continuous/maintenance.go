@@ -2,7 +2,6 @@ package continuous
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -10,8 +9,6 @@ import (
 
 const (
 	maintenanceInterval = 250 * time.Millisecond
-	// maxDeletionInterval is the longest time between two listings for the retention.
-	maxDeletionInterval = time.Hour
 	// minReplaySize spares a small data set a snapshot every few seconds.
 	minReplaySize = 4 << 30
 )
@@ -28,79 +25,48 @@ func (p purge) isErasedIn(snapshot manifest) bool {
 	return snapshot.PurgeCursor >= p.cursor && snapshot.Position.Index >= p.lastIndex
 }
 
-// maintenance is the state of the goroutine that takes the later snapshots and deletes objects.
-type maintenance struct {
-	*Follower
-	// verifiedUploads has the upload ID of each snapshot that this process has read back.
-	verifiedUploads map[uint64]bool
-	// These describe the latest deletion.
-	deletionTime     time.Time
-	deletionUploadID uint64
-	deletionPurge    purge
-}
-
-// maintainSnapshots returns only a permanent error, or that of ctx.
+// maintainSnapshots returns only a permanent error, or that of ctx. It neither lists nor deletes, so no failure of those delays it.
 func (f *Follower) maintainSnapshots(ctx context.Context) error {
-	m := maintenance{Follower: f, verifiedUploads: map[uint64]bool{}}
 	for clock.Sleep(ctx, maintenanceInterval) {
-		if err := f.retryTask(ctx, "maintaining the snapshots", maxSnapshotRetryDelay, func() error { return m.runStep(ctx) }); err != nil {
+		err := f.retryTask(ctx, "taking a snapshot", maxSnapshotRetryDelay, func() error {
+			if reason := f.getSnapshotReason(); reason != "" {
+				return f.takeSnapshot(ctx, reason)
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (m *maintenance) runStep(ctx context.Context) error {
-	m.mutex.Lock()
-	snapshot, latestPurge, journalSize, storedIndex := m.snapshot, m.purge, m.journalSize, m.position.Index
-	m.mutex.Unlock()
+// getSnapshotReason returns the empty string unless a snapshot is due.
+func (f *Follower) getSnapshotReason() string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	switch {
-	case !latestPurge.isErasedIn(snapshot):
-		return m.takeSnapshot(ctx, snapshot, "the history was purged")
-	case !m.verifiedUploads[snapshot.UploadID]:
-		err := m.verifyOnce(ctx, snapshot)
-		if !isDamage(err) {
-			return err
-		}
-		// The error remains, so that a cause that damages every snapshot is counted, and delays the next.
-		return errors.Join(err, m.takeSnapshot(ctx, snapshot, "the newest snapshot is damaged"))
-	// A journal that is behind the snapshot would store objects that the deletion has passed.
-	case storedIndex >= snapshot.Position.Index && (snapshot.UploadID != m.deletionUploadID || latestPurge != m.deletionPurge ||
-		m.needsListing.Swap(false) || time.Since(m.deletionTime) >= min(maxDeletionInterval, m.options.Retention)):
-		m.deletionTime = time.Time{} // A failed attempt stays due.
-		if err := m.deleteExpiredObjects(ctx, latestPurge, storedIndex); err != nil {
-			return err
-		}
-		m.deletionTime, m.deletionUploadID, m.deletionPurge = time.Now(), snapshot.UploadID, latestPurge
-	case time.Since(snapshot.UploadTime) >= m.options.SnapshotInterval:
-		return m.takeSnapshot(ctx, snapshot, "the snapshot interval has passed")
-	case journalSize >= max(snapshot.Size, minReplaySize):
-		return m.takeSnapshot(ctx, snapshot, "the journal is larger than the newest snapshot")
+	case !f.purge.isErasedIn(f.snapshot):
+		return "the history was purged"
+	case time.Since(f.snapshot.UploadTime) >= f.options.SnapshotInterval:
+		return "the snapshot interval has passed"
+	case f.journalSize >= max(f.snapshot.Size, minReplaySize):
+		return "the journal is larger than the newest snapshot"
 	}
-	return nil
+	return f.requestedSnapshotReason
 }
 
-// verifyOnce deletes the manifest of a damaged snapshot, so that a restore uses an earlier one.
-func (m *maintenance) verifyOnce(ctx context.Context, snapshot manifest) error {
-	if m.verifiedUploads[snapshot.UploadID] {
-		return nil
+// requestSnapshot does nothing if the newest snapshot is no longer previous.
+func (f *Follower) requestSnapshot(previous manifest, reason string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.snapshot.UploadID == previous.UploadID {
+		f.requestedSnapshotReason = reason
 	}
-	err := m.repository.verifySnapshot(ctx, snapshot)
-	if err == nil {
-		m.verifiedUploads[snapshot.UploadID] = true
-	} else if isDamage(err) {
-		return errors.Join(err, m.repository.DeleteObject(ctx, snapshot.getName()))
-	}
-	return err
 }
 
-// takeSnapshot does nothing if the newest snapshot is no longer previous.
-func (f *Follower) takeSnapshot(ctx context.Context, previous manifest, reason string) error {
-	f.snapshotMutex.Lock()
-	defer f.snapshotMutex.Unlock()
-	if f.getSnapshot().UploadID != previous.UploadID {
-		return nil
-	}
+// takeSnapshot is called by one goroutine at a time.
+func (f *Follower) takeSnapshot(ctx context.Context, reason string) error {
 	if err := f.checkOwnership(ctx); err != nil { // This also spares the node a copy while the store is down.
 		return err
 	}
@@ -112,6 +78,8 @@ func (f *Follower) takeSnapshot(ctx context.Context, previous manifest, reason s
 	if err := f.checkOwnership(ctx); err != nil {
 		return err
 	}
+	previous := f.getSnapshot()
+	snapshot.FollowsPurge = previous.UploadID != 0 && snapshot.PurgeCursor > previous.PurgeCursor
 	if err := f.repository.writeJSON(ctx, snapshot.getName(), snapshot); err != nil {
 		return err
 	}
@@ -119,7 +87,7 @@ func (f *Follower) takeSnapshot(ctx context.Context, previous manifest, reason s
 		"records", summary.RecordCount, "bytes", snapshot.Size)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.snapshot, f.journalSize = snapshot, 0
+	f.snapshot, f.journalSize, f.requestedSnapshotReason = snapshot, 0, ""
 	f.status.SnapshotCount++
 	f.status.StoredSize += snapshot.Size
 	return nil
@@ -131,19 +99,12 @@ func (f *Follower) getSnapshot() manifest {
 	return f.snapshot
 }
 
-// skipToSnapshot continues the journal after a snapshot that is ahead of it.
-func (f *Follower) skipToSnapshot(ctx context.Context, reason string) error {
-	return f.retryTask(ctx, "taking a snapshot", maxSnapshotRetryDelay/4, func() error {
-		if previous := f.getSnapshot(); previous.Position.Index <= f.position.Index {
-			if err := f.takeSnapshot(ctx, previous, reason); err != nil {
-				return err
-			}
-		}
-		snapshot := f.getSnapshot()
-		if err := f.writeHead(ctx, snapshot.Position); err != nil {
-			return err
-		}
+// skipToSnapshot continues the journal after snapshot, which is ahead of it.
+func (f *Follower) skipToSnapshot(ctx context.Context, snapshot manifest) error {
+	err := f.retryTask(ctx, "storing the head", maxJournalRetryDelay, func() error { return f.writeHead(ctx, snapshot.Position) })
+	if err == nil {
 		f.recordProgress(snapshot.Position, snapshot.Time)
-		return nil
-	})
+		f.needsListing.Store(true)
+	}
+	return err
 }

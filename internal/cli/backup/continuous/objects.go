@@ -6,7 +6,9 @@
 //	journal-FIRST-LAST  the packed batches FIRST through LAST, each after its size
 //	snapshot-INDEX      a manifest, in JSON. It is stored after its parts
 //	part-UPLOAD-NUMBER  the next partSize bytes of a backup file; see package backup
-//	head                a lower bound of the backup's end, and the ID of its follower, in JSON
+//	head                a lower bound of the backup's end, in JSON
+//	follower            the follower that has started last, in JSON
+//	claim-CLUSTER       empty. It precedes the first head, and is then deleted
 //
 // Each object ends with the XXH3-64 of its content, little-endian, and seeded with the XXH3 of formatName and its name.
 // Journal objects may overlap. Two with the same name have the same batches, so no write needs a condition.
@@ -33,14 +35,16 @@ const (
 	checksumSize = 8
 
 	headName           = "head"
+	ownerName          = "follower"
+	claimPrefix        = "claim-"
 	journalNameFormat  = "journal-%020d-%020d"
 	manifestNameFormat = "snapshot-%020d"
 	partNameFormat     = "part-%016x-%08d"
 
 	// transferCount is the number of concurrent requests of an upload or a deletion.
 	transferCount = 4
-	// smallObjectTimeout keeps one dead connection from delaying the journal for the timeout of a large download.
-	smallObjectTimeout = 15 * time.Second
+	// readAttemptCount is the number of reads that must find an object absent or corrupt, or a listing inconsistent.
+	readAttemptCount = 3
 )
 
 var errCorrupt = errors.New("is corrupt or truncated")
@@ -48,7 +52,7 @@ var errCorrupt = errors.New("is corrupt or truncated")
 // head is the content of the object headName. It makes the loss of the newest objects evident.
 type head struct {
 	ClusterID string `json:"cluster_id"`
-	// FollowerID is random for each process, and empty until a follower has run.
+	// FollowerID makes a follower of an earlier release exit, which does not read the object ownerName.
 	FollowerID string `json:"follower_id"`
 	Index      uint64 `json:"index"`
 	Cursor     uint64 `json:"cursor"`
@@ -65,6 +69,10 @@ type manifest struct {
 	PurgeCursor uint64 `json:"purge_cursor"`
 	UploadID    uint64 `json:"upload_id"`
 	Size        int64  `json:"size"`
+	// FollowsPurge means that the objects before this snapshot may hold purged text.
+	FollowsPurge bool `json:"follows_purge,omitempty"`
+	// IsDamaged means that a follower could not read the parts back. If a restore cannot either, it uses another snapshot.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 func (m manifest) getName() string { return fmt.Sprintf(manifestNameFormat, m.Position.Index) }
@@ -91,7 +99,27 @@ func (r repository) writeObject(ctx context.Context, name string, content []byte
 	return r.PutObject(ctx, name, binary.LittleEndian.AppendUint64(content, computeChecksum(name, content)))
 }
 
-func (r repository) readObject(ctx context.Context, name string) ([]byte, error) {
+// writeJournalObject stores pending, and reads it back while its batches are still at hand.
+func (r repository) writeJournalObject(ctx context.Context, firstIndex uint64, pending *pendingObject) error {
+	name := journalObject{firstIndex: firstIndex, lastIndex: pending.last.Index}.getName()
+	if err := r.writeObject(ctx, name, pending.content); err != nil {
+		return err
+	}
+	_, err := r.readObject(ctx, name)
+	return err
+}
+
+// readObject does not take one bad read for a damaged object.
+func (r repository) readObject(ctx context.Context, name string) (content []byte, err error) {
+	for range readAttemptCount {
+		if content, err = r.readObjectOnce(ctx, name); !isDamage(err) {
+			break
+		}
+	}
+	return content, err
+}
+
+func (r repository) readObjectOnce(ctx context.Context, name string) ([]byte, error) {
 	data, err := r.GetObject(ctx, name)
 	if err != nil {
 		return nil, err
@@ -112,8 +140,6 @@ func (r repository) writeJSON(ctx context.Context, name string, value any) error
 }
 
 func (r repository) readJSON(ctx context.Context, name string, value any) error {
-	ctx, cancel := context.WithTimeout(ctx, smallObjectTimeout)
-	defer cancel()
 	content, err := r.readObject(ctx, name)
 	if err != nil {
 		return err

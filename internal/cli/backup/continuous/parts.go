@@ -62,11 +62,15 @@ func (w *partWriter) finishUpload() error {
 	return w.uploads.Wait()
 }
 
-// abortUpload deletes the parts, as far as the store answers. The retention deletes the others.
 func (w *partWriter) abortUpload(ctx context.Context) {
 	_ = w.uploads.Wait() // The caller reports the cause.
-	for number := range w.partCount {
-		if w.repository.DeleteObject(ctx, fmt.Sprintf(partNameFormat, w.uploadID, number)) != nil {
+	w.repository.deleteParts(ctx, w.uploadID, w.partCount)
+}
+
+// deleteParts ends at the first failure. The retention deletes the other parts, which lack the last one.
+func (r repository) deleteParts(ctx context.Context, uploadID uint64, partCount int) {
+	for number := partCount - 1; number >= 0; number-- {
+		if r.DeleteObject(ctx, fmt.Sprintf(partNameFormat, uploadID, number)) != nil {
 			return
 		}
 	}

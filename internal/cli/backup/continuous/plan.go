@@ -50,8 +50,8 @@ type plan struct {
 // journal between them is complete, has at most historySize bytes, and is needed for historyAge.
 func (c *catalog) planRestore(target Target, historySize int64, historyAge time.Duration) (plan, error) {
 	switch {
-	case len(c.corruptManifests) > 0:
-		return plan{}, fmt.Errorf("%w; delete it to restore from the other snapshots", c.corruptManifests[slices.Min(slices.Collect(maps.Keys(c.corruptManifests)))])
+	case len(c.damagedManifests) > 0:
+		return plan{}, fmt.Errorf("%w; delete it to restore from the other snapshots", c.damagedManifests[slices.Min(slices.Collect(maps.Keys(c.damagedManifests)))])
 	case len(c.snapshots) == 0:
 		return plan{}, errors.New("it holds no complete snapshot")
 	case c.headError != nil && target.isNewest():

@@ -49,6 +49,8 @@ type Result struct {
 	HistoryCursor uint64
 	// MissingIndex, if not 0, is that of an absent batch before HistoryCursor, with which the history would be longer.
 	MissingIndex uint64
+	// SnapshotErrors describes the damaged snapshots that the restore has passed over.
+	SnapshotErrors []error
 }
 
 // replayer applies a backup to a store, as a voter would. So the store verifies the hash chain and each digest (I8).
@@ -66,17 +68,10 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	historySize := cmp.Or(options.History.MaxBytes, archive.DefaultMaxBytes)
-	if options.UsesNewestSnapshot {
-		historySize = -1
-	}
-	p, err := c.planRestore(options.Target, historySize, cmp.Or(options.History.MaxAge, archive.DefaultMaxAge))
+	replay := &replayer{options: options}
+	p, err := replay.loadPlannedSnapshot(ctx, r, c)
 	if err != nil {
 		return Result{}, err
-	}
-	replay := &replayer{options: options}
-	if err := replay.loadSnapshot(ctx, r, p.snapshot); err != nil {
-		return Result{}, fmt.Errorf("%s: %w", p.snapshot.getName(), err)
 	}
 	err = replay.applyJournal(ctx, r, p)
 	if err == nil && !options.Target.Time.IsZero() {
@@ -87,6 +82,32 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 	}
 	replay.result.MissingIndex = p.missingIndex
 	return replay.completeResult(ctx)
+}
+
+// loadPlannedSnapshot passes over a snapshot only if a follower has reported it damaged, and it still is.
+func (r *replayer) loadPlannedSnapshot(ctx context.Context, objects repository, c *catalog) (plan, error) {
+	historySize := cmp.Or(r.options.History.MaxBytes, archive.DefaultMaxBytes)
+	if r.options.UsesNewestSnapshot {
+		historySize = -1
+	}
+	for {
+		p, err := c.planRestore(r.options.Target, historySize, cmp.Or(r.options.History.MaxAge, archive.DefaultMaxAge))
+		if err != nil {
+			return p, errors.Join(append([]error{err}, r.result.SnapshotErrors...)...)
+		}
+		if p.snapshot.IsDamaged {
+			if err := objects.verifySnapshot(ctx, p.snapshot); isDamage(err) {
+				r.result.SnapshotErrors = append(r.result.SnapshotErrors, err)
+				c.head.Index = c.getEndIndex()
+				c.snapshots = slices.DeleteFunc(c.snapshots, func(snapshot manifest) bool { return snapshot == p.snapshot })
+				continue
+			}
+		}
+		if err := r.loadSnapshot(ctx, objects, p.snapshot); err != nil {
+			return p, fmt.Errorf("%s: %w", p.snapshot.getName(), err)
+		}
+		return p, nil
+	}
 }
 
 func (r *replayer) loadSnapshot(ctx context.Context, objects repository, snapshot manifest) error {
@@ -112,7 +133,7 @@ func (r *replayer) loadSnapshot(ctx context.Context, objects repository, snapsho
 	if err != nil {
 		return err
 	}
-	r.result = Result{Backup: opened, Time: snapshot.Time, HistoryCursor: snapshot.Position.Cursor}
+	r.result.Backup, r.result.Time, r.result.HistoryCursor = opened, snapshot.Time, snapshot.Position.Cursor
 	r.result.Header = &api.Header{ClusterId: snapshot.ClusterID, Cursor: snapshot.Position.Cursor}
 	historyOptions := r.options.History
 	historyOptions.Store, historyOptions.LastCursor = r.store, r.options.Target.Cursor
@@ -120,17 +141,20 @@ func (r *replayer) loadSnapshot(ctx context.Context, objects repository, snapsho
 	return err
 }
 
-// readJournal yields the batches of each object of journal, in order. The caller cancels ctx to end the downloads.
-func (r repository) readJournal(ctx context.Context, journal []journalObject, clusterID string) iter.Seq2[[]batch.Batch, error] {
-	listObjects := func(yield func(journalObject, error) bool) {
+func listJournalObjects(journal []journalObject) iter.Seq2[journalObject, error] {
+	return func(yield func(journalObject, error) bool) {
 		for _, object := range journal {
 			if !yield(object, nil) {
 				return
 			}
 		}
 	}
+}
+
+// readJournal yields the batches of each object of journal, in order. The caller cancels ctx to end the downloads.
+func (r repository) readJournal(ctx context.Context, journal []journalObject, clusterID string) iter.Seq2[[]batch.Batch, error] {
 	download := func(object journalObject) ([]batch.Batch, error) { return r.readBatches(ctx, object, clusterID) }
-	return syncutil.MapInOrder(listObjects, journalDownloadCount, download)
+	return syncutil.MapInOrder(listJournalObjects(journal), journalDownloadCount, download)
 }
 
 func (r *replayer) applyJournal(ctx context.Context, objects repository, p plan) error {

@@ -31,17 +31,25 @@ func AddSnapshot(ctx context.Context, objects objectstore.Store, useSource Sourc
 	if err := r.verifySnapshot(ctx, snapshot); err != nil {
 		return summary, err
 	}
+	if c.clusterID == "" {
+		if err := r.claimURL(ctx, snapshot.ClusterID); err != nil {
+			r.deleteParts(ctx, snapshot.UploadID, int((snapshot.Size+partSize-1)/partSize))
+			return summary, err
+		}
+	}
 	if err := r.writeJSON(ctx, snapshot.getName(), snapshot); err != nil {
 		return summary, err
 	}
-	var current head
-	switch err := r.readJSON(ctx, headName, &current); {
-	case err != nil && !isDamage(err):
+	// A restore finds a snapshot only in the listing.
+	if _, err := r.listObjectsWith(ctx, snapshot.getName()); err != nil {
 		return summary, err
-	case err == nil && current.ClusterID != snapshot.ClusterID:
-		return summary, errors.Join(newForeignError(headName, current.ClusterID, snapshot.ClusterID), r.DeleteObject(ctx, snapshot.getName()))
-	case current.Index >= snapshot.Position.Index:
-		return summary, nil
+	}
+	current, err := r.readHead(ctx, snapshot.ClusterID)
+	switch {
+	case errors.As(err, new(permanentError)):
+		return summary, errors.Join(err, r.DeleteObject(ctx, snapshot.getName()))
+	case err != nil || current.Index >= snapshot.Position.Index:
+		return summary, err
 	}
 	current.ClusterID, current.Index, current.Cursor = snapshot.ClusterID, snapshot.Position.Index, snapshot.Position.Cursor
 	return summary, r.writeJSON(ctx, headName, current)
