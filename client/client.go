@@ -65,6 +65,9 @@ type Client struct {
 	cursor atomic.Uint64
 	// session is the session in use, or nil between sessions. Stores hold mutex.
 	session atomic.Pointer[session]
+	// readDialTimeout is the time.Duration for which a session dials a read connection before it ends. It doubles
+	// with each consecutive such end, so that the Client keeps the connections that an overloaded node has admitted.
+	readDialTimeout atomic.Int64
 
 	mutex sync.Mutex
 	// sessionOpened is closed and replaced whenever session or clusterError is set.
@@ -97,6 +100,7 @@ func New(options Options) (*Client, error) {
 	if options.ClusterID != "" {
 		c.clusterID.Store(&options.ClusterID)
 	}
+	c.readDialTimeout.Store(int64(readSilenceTimeout))
 	c.lifetime, c.terminate = context.WithCancelCause(context.Background())
 	dialer.StartLookups(c.lifetime, options.Endpoints) // Otherwise a slow name server would delay each endpoint in turn.
 	c.writes = newWriteQueue(c)

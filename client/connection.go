@@ -47,11 +47,11 @@ func (c *connection) recordRead(size int) {
 }
 
 // newConnection returns a connection that opens on first use, and closes when ctx ends.
-func (c *Client) newConnection(ctx context.Context, endpoint string) (*connection, error) {
+func (c *Client) newConnection(ctx context.Context, endpoint string, options ...grpc.DialOption) (*connection, error) {
 	opened := new(connection)
 	opened.progressTime.Store(new(time.Time))
 	security := rpc.ObserveReads(rpc.NewCredentials(c.options.TLS), opened.recordRead)
-	channel, err := c.dialEndpoint(endpoint, security)
+	channel, err := c.dialEndpoint(endpoint, security, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,19 @@ func (c *Client) newConnection(ctx context.Context, endpoint string) (*connectio
 	})
 	opened.channel, opened.stub = channel, api.NewTidemarkClient(channel)
 	return opened, nil
+}
+
+// waitUntilReady dials until the handshakes have succeeded. It returns false if they have not within timeout, or ctx ends.
+func (c *connection) waitUntilReady(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for state := c.channel.GetState(); state != connectivity.Ready; state = c.channel.GetState() {
+		c.channel.Connect()
+		if !c.channel.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+	return true
 }
 
 // openStream returns the first header that satisfies isAwaited.

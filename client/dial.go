@@ -13,6 +13,7 @@ import (
 var dialer rpc.Dialer
 
 // dialEndpoint returns a connection that opens on first use. The node limits the size of a response.
-func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials) (*grpc.ClientConn, error) {
-	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, grpc.WithTransportCredentials(security), rpc.WithSilenceTimeout(readSilenceTimeout))
+func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options = append(options, grpc.WithTransportCredentials(security), rpc.WithSilenceTimeout(readSilenceTimeout))
+	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, options...)
 }

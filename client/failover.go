@@ -36,6 +36,11 @@ func (c *Client) maintainSession() {
 		c.observeCursor(s.openingCursor)
 		c.publishSession(s, nil)
 		successor := c.runSession(s)
+		if errors.Is(context.Cause(s.ctx), errReadDialTimeout) {
+			c.readDialTimeout.Store(min(2*c.readDialTimeout.Load(), int64(maxReadDialTimeout)))
+		} else {
+			c.readDialTimeout.Store(int64(readSilenceTimeout))
+		}
 		switch {
 		case successor != nil:
 		case s.isRenewed():

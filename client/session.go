@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
@@ -21,6 +22,8 @@ const (
 	readSilenceTimeout = 4 * time.Second
 	// connectTimeout bounds the handshakes of a session, and its wait for the node to reach the Client's cursor.
 	connectTimeout = 3 * time.Second
+	// maxReadDialTimeout caps Client.readDialTimeout.
+	maxReadDialTimeout = 8 * readSilenceTimeout
 	// maxDialCount is how often one read connection is dialed to pass a load balancer's stale nodes.
 	maxDialCount = 16
 )
@@ -28,6 +31,7 @@ const (
 var (
 	errMalformedResponse = errors.New("the node's response does not match the request")
 	errStale             = errors.New("the node is stale")
+	errReadDialTimeout   = errors.New("a connection for reads did not open in time")
 	errGoAway            = errors.New("the node asked for a new connection")
 )
 
@@ -122,13 +126,16 @@ func (s *session) addReadConnections(mustBeLive bool) error {
 
 func (s *session) dialReadConnection(mustBeLive bool) (*connection, error) {
 	for range maxDialCount {
-		candidate, err := s.client.newConnection(s.ctx, s.endpoint)
+		// A call that failed with the first dial would make the Client open further sessions, while the node is short of handshakes.
+		candidate, err := s.client.newConnection(s.ctx, s.endpoint, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 		if err != nil || !mustBeLive {
 			return candidate, err
 		}
-		if header, err := candidate.openStream(s.ctx, acceptAnyHeader); err == nil && !header.GetStale() {
-			s.probeConnection(candidate)
-			return candidate, nil
+		if candidate.waitUntilReady(s.ctx, connectTimeout/2) { // The other half remains if a load balancer's backend is silent.
+			if header, err := candidate.openStream(s.ctx, acceptAnyHeader); err == nil && !header.GetStale() {
+				s.probeConnection(candidate)
+				return candidate, nil
+			}
 		}
 		candidate.channel.Close()
 	}
@@ -146,6 +153,10 @@ func (s *session) useReadConnection(index int) api.TidemarkClient {
 func (s *session) probeConnection(c *connection) {
 	c.startProbe.Do(func() {
 		go func() {
+			if c.stream == nil && !c.waitUntilReady(s.ctx, time.Duration(s.client.readDialTimeout.Load())) {
+				s.endSession(errReadDialTimeout)
+				return
+			}
 			s.endSession(s.receiveMessages(c, c.stream, readSilenceTimeout, func(*api.WriteResultBatch) error {
 				if !c.isStale.Load() {
 					s.liveHeartbeat.Broadcast()

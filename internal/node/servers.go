@@ -132,7 +132,7 @@ func (n *Node) newServers() (*servers, error) {
 	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
 	limiter.Permissions, limiter.CheckDirectCall = n.permissions, n.checkMethod
 	if n.credentials != nil {
-		n.credentials.AdmitHandshake = n.admission.AdmitHandshake
+		n.credentials.AdmitHandshake = limiter.AdmitHandshake
 	}
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
 	if n.voter == nil {

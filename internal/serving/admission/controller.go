@@ -87,6 +87,7 @@ func newController(limits Limits, memoryLimit int64, logger *slog.Logger) *Contr
 	c.GRPCConnections, c.HTTPConnections = c.addPool("client connections", 0), c.addPool("HTTP connections", 0)
 	c.StartingCalls, c.bulkSlots = c.addPool("starting calls", 0), c.addPool("steps of bulk work", 0)
 	c.handshakes = c.addPool("TLS handshakes", 0)
+	c.handshakes.isNewestFirst = true // In a long queue, the client of the oldest handshake is about to time out.
 	if memoryLimit != 0 {
 		shared := &budget{limit: memoryLimit / 16 * 9} // One client can then use half of the memory.
 		c.GRPCConnections.shareBudget(shared, connectionSize)

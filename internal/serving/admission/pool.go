@@ -36,6 +36,8 @@ type Pool struct {
 	// budget, if set, is charged unitSize bytes for each unit.
 	budget   *budget
 	unitSize int64
+	// isNewestFirst serves the waiters of each client in reverse order. It is set before the first use.
+	isNewestFirst bool
 
 	mutex    sync.Mutex
 	capacity int64
@@ -51,7 +53,7 @@ type Pool struct {
 type account struct {
 	Usage
 	pool *Pool
-	// waiters holds *waiter values, oldest first.
+	// waiters holds *waiter values, in the order of service.
 	waiters list.List
 	// demand and turn are the account's key in Pool.queue. demand is what it
 	// would hold with its first waiter, and turn rotates the accounts of equal demand.
@@ -137,6 +139,9 @@ func (p *Pool) Acquire(ctx context.Context, client Client, cost int64) (Grant, e
 	}
 	w := &waiter{cost: cost, granted: make(chan struct{})}
 	element := a.waiters.PushBack(w)
+	if p.isNewestFirst {
+		a.waiters.MoveToFront(element)
+	}
 	p.updateQueue(a)
 	p.grantWaiters()
 	p.mutex.Unlock()

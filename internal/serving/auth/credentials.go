@@ -25,7 +25,7 @@ import (
 // A nil *Credentials means plaintext, and its TLS configurations are nil.
 type Credentials struct {
 	// AdmitHandshake, if set before a listener starts, precedes the cryptography of each of its handshakes. An error ends the handshake.
-	AdmitHandshake func(ctx context.Context, clientAddress net.Addr) error
+	AdmitHandshake func(ctx context.Context, socket net.Conn) error
 
 	files   config.TLS
 	current atomic.Pointer[keyMaterial]
@@ -229,7 +229,7 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 	}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if c.AdmitHandshake != nil {
-			if err := c.AdmitHandshake(hello.Context(), hello.Conn.RemoteAddr()); err != nil {
+			if err := c.AdmitHandshake(hello.Context(), hello.Conn); err != nil {
 				return nil, err
 			}
 		}

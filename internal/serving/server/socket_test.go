@@ -86,3 +86,22 @@ func TestWriteToAFullSocketHoldsNoSlotOfBulkWork(t *testing.T) {
 		})
 	}
 }
+
+func TestHandshakeOfAClosedSocketIsNotAdmitted(t *testing.T) {
+	listener, err := net.Listen("unix", "@"+rand.Text())
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("unix", listener.Addr().String())
+	require.NoError(t, err)
+	socket, err := transport.NewListener(listener, nil).Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	logger := slog.New(slog.DiscardHandler)
+	limiter := NewLimiter(admission.NewController(admission.Limits{}, logger), 0, logger)
+
+	_, err = dialed.Write([]byte("unread data"))
+	require.NoError(t, err)
+	require.NoError(t, limiter.AdmitHandshake(t.Context(), socket))
+	require.NoError(t, dialed.Close())
+	require.ErrorIs(t, limiter.AdmitHandshake(t.Context(), socket), net.ErrClosed)
+}
