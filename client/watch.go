@@ -153,6 +153,8 @@ type watcher struct {
 	startCursor atomic.Uint64
 	// cursor is the cursor of the last update, from which a new stream resumes.
 	cursor uint64
+	// hasOpened is true once a node has accepted the watch.
+	hasOpened bool
 	// extendedTimeout replaces readSilenceTimeout until extensionEndTime.
 	extendedTimeout  time.Duration
 	extensionEndTime time.Time
@@ -186,6 +188,9 @@ func (w *watcher) followSessions(ctx context.Context) error {
 	_, err := callWithRetry(ctx, w.client, func(s *session) (_ struct{}, err error) {
 		for err == nil {
 			err = w.followStream(ctx, s, math.MaxUint64)
+			if w.hasOpened && status.Code(err) == codes.ResourceExhausted { // The node may still count the watch's earlier stream.
+				err = status.Error(codes.Unavailable, status.Convert(err).Message())
+			}
 			s.recordIfUnavailable(err, newWatchProbe(w.newRequest(s)))
 			lastCursor := max(w.client.GetCursor(), w.cursor+1)
 			err = w.client.retryIfTrimmed(ctx, s, err, lastCursor, func(other *session) error { return w.followStream(ctx, other, lastCursor) })
@@ -241,6 +246,7 @@ func (w *watcher) followStream(ctx context.Context, s *session, lastCursor uint6
 		} else if err != nil {
 			return err
 		}
+		w.hasOpened = true
 		events = slices.Grow(events, len(response.Events))
 		for _, event := range response.Events {
 			events = append(events, decodeEvent(event))

@@ -21,7 +21,10 @@ var servingStateMutations = []mutation{
 	},
 	{
 		"serving state: resume a watch past its trimmed events",
-		[]edit{{"serving/service/watch_resume.go", " || len(page.Changes) > 0", ""}},
+		[]edit{
+			{"serving/service/watch_resume.go", " || len(page.Changes) > 0 && page.Changes[0].Cursor <= trimCursor", ""},
+			{"serving/service/watch_resume.go", "page.Changes[0].Cursor - 1", "page.Changes[0].Cursor"},
+		},
 		"serving/etcd.TestIdleWatchResumesFromBeforeTheHistoryOfANode",
 	},
 	{

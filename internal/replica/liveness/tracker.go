@@ -53,14 +53,17 @@ type Tracker struct {
 	proofExpiryTime atomic.Int64
 	// safeTime is the result of GetSafeTime. It is written before the state that depends on it.
 	safeTime atomic.Int64
+	// recoveryCursor is the result of GetRecoveryCursor. It is written before the live state.
+	recoveryCursor atomic.Uint64
 
 	mutex  sync.Mutex
 	faults map[string]string
 	// The batches allow the node to be live from recoveredAt until silentAt.
 	recoveredAt, silentAt time.Duration
 	// lag is the latest measurement of a replica. A voter keeps the initial one, which never expires.
-	lag     Lag
-	history applyHistory
+	lag           Lag
+	history       applyHistory
+	appliedCursor uint64
 	// failover is the latest one among the applied batches.
 	failover Failover
 }
@@ -99,7 +102,7 @@ func (t *Tracker) ObserveBatch(applied batch.Batch) {
 		t.recoveredAt = now + recoveryDelay
 	}
 	t.history.recordIndex(applied.GetIndex(), now)
-	t.silentAt = now + SilenceTimeout
+	t.silentAt, t.appliedCursor = now+SilenceTimeout, applied.GetPosition().Cursor
 	t.publishState(t.findStaleReason(now))
 }
 
@@ -128,6 +131,9 @@ func (t *Tracker) GetLiveDuration() time.Duration {
 	staleTime := min(t.staleAt.Load(), cmp.Or(t.proofExpiryTime.Load(), math.MaxInt64))
 	return max(time.Duration(staleTime)-t.clock.GetElapsed(), 0)
 }
+
+// GetRecoveryCursor returns the cursor at which the node last became live. An earlier state may have any age, however recently it was applied.
+func (t *Tracker) GetRecoveryCursor() uint64 { return t.recoveryCursor.Load() }
 
 // GetNoticeTimeout returns the time after which the watcher of a live node must take silence for staleness
 // to keep the bound of I9, since a paused node sends no notice. It returns 0 without a proof.
@@ -225,6 +231,9 @@ func (t *Tracker) publishStateSince(reason string, faultTime time.Duration) {
 	}
 	next := *previous
 	next.Live, next.Reason = reason == "", reason
+	if next.Live {
+		t.recoveryCursor.Store(t.appliedCursor)
+	}
 	if previous.Live {
 		next.StaleCount++
 		next.LastStaleReason, next.LastLiveTime = reason, min(t.silentAt-SilenceTimeout, faultTime)

@@ -44,8 +44,21 @@ func (w *BulkWork) AddCost(cost int) {
 	}
 }
 
+// TryAddCost is AddCost that waits no longer than until deadline, or the end of the call. After false the work must end.
+func (w *BulkWork) TryAddCost(cost int, deadline time.Time) bool {
+	if w.cost += cost; w.cost <= exemptBulkCost {
+		return true
+	}
+	ctx, cancel := context.WithDeadline(w.ctx, deadline)
+	defer cancel()
+	return w.waitForSlot(ctx)
+}
+
 // BeginStep waits for the client's next turn.
-func (w *BulkWork) BeginStep() {
+func (w *BulkWork) BeginStep() { w.waitForSlot(context.Background()) }
+
+// waitForSlot returns false if ctx ends first.
+func (w *BulkWork) waitForSlot(ctx context.Context) bool {
 	w.Finish()
 	w.cost = exemptBulkCost - bulkStepCost
 	if w.account != nil {
@@ -53,12 +66,14 @@ func (w *BulkWork) BeginStep() {
 	} else if w.slots == nil {
 		call := GetCall(w.ctx)
 		if call == nil {
-			return
+			return true
 		}
 		w.slots, w.client = call.controller.bulkSlots, call.client
 	}
-	w.slot, _ = w.slots.Acquire(context.Background(), w.client, 1) // Only the end of its context refuses.
+	var err error
+	w.slot, err = w.slots.Acquire(ctx, w.client, 1)
 	w.expiry = time.AfterFunc(bulkStepTimeout, w.slot.Release)
+	return err == nil
 }
 
 // Finish releases the slot of the current step.

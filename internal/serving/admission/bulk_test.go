@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -51,4 +52,24 @@ func TestFanOutLeavesOtherSendsFrequentTurns(t *testing.T) {
 			require.False(t, slices.Contains(turns[stepCount*(fanOutGroupCount+1):], other), name)
 		})
 	}
+}
+
+func TestWaitForASlotEndsAtItsDeadlineOrWithItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController(Limits{}, 0, slog.New(slog.DiscardHandler))
+		c.bulkSlots.SetCapacity(0)
+		call, err := c.BeginCall(c.StreamingCalls, "client")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(WithCall(t.Context(), call), time.Minute)
+		defer cancel()
+		startTime := time.Now()
+		for _, delays := range [][2]time.Duration{{time.Second, time.Second}, {time.Hour, time.Minute}} {
+			work := StartBulkWork(ctx)
+			require.True(t, work.TryAddCost(exemptBulkCost, startTime))
+			require.False(t, work.TryAddCost(1, startTime.Add(delays[0])))
+			work.Finish()
+			require.Equal(t, delays[1], time.Since(startTime))
+		}
+		require.Zero(t, c.bulkSlots.queue.Len())
+	})
 }

@@ -83,9 +83,9 @@ type replayedPage struct {
 	err  error
 }
 
-// replayArchive sends the changes through lastCursor from the voters' archives.
+// replayArchive sends at least one page of changes from the voters' archives, and further ones until the store has the rest.
 // If none supplies them, the watch fails as trimmed, so that its client reloads from this node.
-func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error {
+func (w *Watch) replayArchive(send func(Update) error) error {
 	if head := w.service.options.Store.GetHead(); w.cursor < archive.GetRestoreGap(head).LastCursor {
 		return &store.TrimmedError{TrimCursor: getTrimCursor(head)} // The client may have received changes that the restore has lost.
 	}
@@ -94,39 +94,44 @@ func (w *Watch) replayArchive(lastCursor uint64, send func(Update) error) error 
 	heartbeats := time.NewTicker(HeartbeatInterval)
 	defer heartbeats.Stop()
 	pages := make(chan replayedPage, 1)
-	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(w.cursor), End: archive.NewPositionAfter(lastCursor)}
-	for isReading := false; !query.IsFinished(); {
+	start := archive.NewPositionAfter(w.cursor)
+	for isReading := false; ; {
 		if !isReading {
 			isReading = true
-			go func(query archive.Query) { pages <- w.readArchivePage(ctx, query) }(query)
+			go func(start archive.Position) { pages <- w.readArchivePage(ctx, start) }(start)
 		}
 		var page replayedPage
 		select {
 		case <-heartbeats.C:
 		case page = <-pages:
-			isReading, query.Start = false, page.next
+			isReading, start = false, page.next
 		}
 		if err := cmp.Or(ctx.Err(), w.checkAllowed(), page.err); err != nil {
 			return err
 		}
-		w.cursor = query.Start.Cursor - 1
-		page.Header, page.IsPartial = w.getHeader(), query.Start.Index > 0
+		w.cursor = start.Cursor - 1
+		page.Header, page.IsPartial = w.getHeader(), start.Index > 0
 		w.markIfBehind(&page.Update, kv.StalledReplayReason)
-		if err := send(page.Update); err != nil {
+		if err := send(page.Update); err != nil || !isReading && !page.IsPartial && w.cursor >= getTrimCursor(w.service.options.Store.GetHead()) {
 			return err
 		}
 	}
-	return nil
+}
+
+// newArchiveQuery selects the changes from start through the store's head. Call it after any
+// wait for memory: the store may have trimmed an earlier end by the time that the page arrives.
+func (w *Watch) newArchiveQuery(start archive.Position) archive.Query {
+	return archive.Query{Keys: w.keys, Start: start, End: archive.NewPositionAfter(w.service.options.Store.GetHead().Cursor)}
 }
 
 // readArchivePage uses no field of w that changes.
-func (w *Watch) readArchivePage(ctx context.Context, query archive.Query) replayedPage {
+func (w *Watch) readArchivePage(ctx context.Context, start archive.Position) replayedPage {
 	grant, err := admission.GetCall(ctx).BeginArchiveRead(ctx, archive.PageMemorySize)
 	if err != nil {
 		return replayedPage{err: err}
 	}
 	defer grant.Release()
-	archived, err := w.service.options.ReadArchive(ctx, query)
+	archived, err := w.service.options.ReadArchive(ctx, w.newArchiveQuery(start))
 	if err != nil {
 		trimmed := &store.TrimmedError{TrimCursor: getTrimCursor(w.service.options.Store.GetHead())}
 		return replayedPage{err: fmt.Errorf("%w, and %w", trimmed, err)}

@@ -154,7 +154,7 @@ func TestReplayOvertakesATrimCursorThatAdvances(t *testing.T) {
 	}
 	node = testnode.Start(t, testnode.Options{Service: service.Options{ReadArchive: func(_ context.Context, query archive.Query) (archive.Page, error) {
 		if lastCursors = append(lastCursors, query.End.Cursor-1); len(lastCursors) == 1 {
-			trimStore(query.End.Cursor + cursorsPerTrim)
+			trimStore(node.Store.GetHead().CompactCursor + 2*cursorsPerTrim)
 		}
 		return archive.Page{Next: query.End}, nil
 	}}})
@@ -172,5 +172,5 @@ func TestReplayOvertakesATrimCursorThatAdvances(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, err, errComplete)
-	require.Equal(t, []uint64{firstCursor + cursorsPerTrim, headCursor}, lastCursors)
+	require.Equal(t, []uint64{headCursor}, lastCursors)
 }

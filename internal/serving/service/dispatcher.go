@@ -99,7 +99,8 @@ func (d *dispatcher) dispatchBatches() (hasWatches bool) {
 	var err error
 	for chunkCount := 0; cursor < headCursor && chunkCount < maxDispatchChunkCount; {
 		var block *changeBlock
-		if block, err = d.events.getBlockAfter(cursor); err != nil {
+		const isSequential = true
+		if block, err = d.events.getBlockAfter(cursor, isSequential); err != nil {
 			break
 		}
 		d.events.newest.Store(block)

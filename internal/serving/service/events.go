@@ -82,8 +82,8 @@ func (c *eventCache) expireEntries() {
 	c.runs.expireEntries()
 }
 
-// getBlockAfter returns the block that holds cursor + 1, which the store must have reached.
-func (c *eventCache) getBlockAfter(cursor uint64) (*changeBlock, error) {
+// getBlockAfter returns the block that holds cursor + 1, which the store must have reached. isSequential is as in readBatch.
+func (c *eventCache) getBlockAfter(cursor uint64, isSequential bool) (*changeBlock, error) {
 	if block := c.newest.Load(); block != nil && block.afterCursor <= cursor && cursor < block.lastCursor {
 		return block, nil
 	}
@@ -91,12 +91,12 @@ func (c *eventCache) getBlockAfter(cursor uint64) (*changeBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.getBlock(index + 1)
+	return c.getBlock(index+1, isSequential)
 }
 
-func (c *eventCache) getBlock(batchIndex uint64) (*changeBlock, error) {
+func (c *eventCache) getBlock(batchIndex uint64, isSequential bool) (*changeBlock, error) {
 	return c.blocks.getValue(batchIndex, func() (*changeBlock, int, error) {
-		source, err := c.history.readBatch(batchIndex)
+		source, err := c.history.readBatch(batchIndex, isSequential)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -117,7 +117,8 @@ func (s EventSource) LoadBuffer() (*admission.SharedBuffer, error) {
 func (s EventSource) getEncodedRun() (*encodedRun, error) {
 	events := s.watch.service.events
 	return events.runs.getValue(s.run, func() (*encodedRun, int, error) {
-		block, err := events.getBlock(s.run.batchIndex)
+		const isSequential = false
+		block, err := events.getBlock(s.run.batchIndex, isSequential)
 		if err != nil {
 			return nil, 0, err
 		}

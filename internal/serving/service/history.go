@@ -36,15 +36,17 @@ func newHistoryReader(reader *store.Reader) *historyReader {
 }
 
 // readBatch returns the batch at index, which the store must have reached. A batch from disk keeps no other alive.
-func (h *historyReader) readBatch(index uint64) (batch.Batch, error) {
+// If isSequential, the caller will need the next batches too.
+func (h *historyReader) readBatch(index uint64, isSequential bool) (batch.Batch, error) {
 	if h.store.IsInMemory(index - 1) {
-		batches, err := h.store.ReadBatches(index-1, 0)
-		if err != nil {
-			return batch.Batch{}, err
-		}
-		return batches[0], nil
+		return h.readSingleBatch(index)
 	}
 	batches := h.findCachedBatches(index)
+	if batches == nil && !isSequential {
+		h.diskMutex.Lock()
+		defer h.diskMutex.Unlock()
+		return h.readSingleBatch(index)
+	}
 	if batches == nil {
 		var err error
 		h.diskMutex.Lock()
@@ -57,11 +59,21 @@ func (h *historyReader) readBatch(index uint64) (batch.Batch, error) {
 	if batches[0].GetSize() > maxCachedBatchSize {
 		return batches[0], nil
 	}
-	select {
-	case h.readAheadIndexes <- index + uint64(len(batches)):
-	default:
+	if isSequential {
+		select {
+		case h.readAheadIndexes <- index + uint64(len(batches)):
+		default:
+		}
 	}
 	return batches[0].Clone(), nil
+}
+
+func (h *historyReader) readSingleBatch(index uint64) (batch.Batch, error) {
+	batches, err := h.store.ReadBatches(index-1, 0)
+	if err != nil {
+		return batch.Batch{}, err
+	}
+	return batches[0], nil
 }
 
 // runReadAhead reads the next batches while a watch sends the previous ones, unless another watch is using the disk.

@@ -14,9 +14,15 @@ const (
 	maxUpdateSize   = 240 << 10
 	// maxUpdateStepCount ends an update whose changes are far apart.
 	maxUpdateStepCount = 256
-	// stepCost and matchCost are the bulk work of finding a run, and of each change that is passed on the way.
-	stepCost  = 1 << 10
-	matchCost = 16
+	// maxEmptyStepCount consecutive steps without an event start a search of the index. Scanning the changes of
+	// all other keys would make a watch that is behind more expensive than a current one, so thousands would never catch up.
+	maxEmptyStepCount = 2
+	// stepCost, matchCost and searchCost are the bulk work of finding a run, of each change that is passed on the way, and of each key of a search.
+	stepCost   = 1 << 10
+	matchCost  = 16
+	searchCost = 32
+	// maxSlotDelay ends an update that waits for a slot of bulk work, so that the watch sends its heartbeats.
+	maxSlotDelay = HeartbeatInterval / 2
 )
 
 // Update is the next part of a watch.
@@ -40,38 +46,72 @@ func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
 	if w.isPartial {
 		lastCursor = w.cursor + 1
 	}
-	work := admission.StartBulkWork(w.ctx)
+	work, deadline := admission.StartBulkWork(w.ctx), time.Now().Add(maxSlotDelay)
 	defer work.Finish()
 	remainingSize := min(max(totalUpdateSize/int(w.service.dispatcher.watchCount.Load()), minUpdateSize), maxUpdateSize)
 	var block *changeBlock
-	for stepCount := 0; w.cursor < lastCursor && remainingSize > 0 && stepCount < maxUpdateStepCount; stepCount++ {
-		if block == nil || w.cursor == block.lastCursor {
-			var err error
-			if block, err = w.service.events.getBlockAfter(w.cursor); err != nil {
+	// A full update must not wait, since its memory counts only once it is sent.
+	for stepCount, cost := 0, 0; w.cursor < lastCursor && remainingSize > 0 && stepCount < maxUpdateStepCount && work.TryAddCost(cost, deadline); stepCount++ {
+		if w.updateSearch(lastCursor); w.search != nil && !w.search.IsFinished() {
+			keyCount, err := w.search.RunStep()
+			if err != nil {
 				return err
 			}
-			if !w.isPartial {
-				w.position = block.findPosition(w.cursor)
+			cost = stepCost + searchCost*keyCount
+			continue
+		}
+		stepLastCursor := w.skipUnchanged(lastCursor)
+		if cost = stepCost; w.cursor == stepLastCursor {
+			continue
+		}
+		if block == nil || w.cursor >= block.lastCursor {
+			var err error
+			if block, err = w.service.events.getBlockAfter(w.cursor, w.search == nil); err != nil {
+				return err
 			}
 			w.fetchPreviousValues(block)
 			if w.IsFetching() {
 				return nil
 			}
 		}
+		if !w.isPartial {
+			w.position = block.findPosition(w.cursor)
+		}
 		chunk := &block.chunks[w.position.chunkIndex]
-		start, end := chunk.findRun(w.keys, w.position.changeIndex, chunk.countThrough(lastCursor))
-		work.AddCost(stepCost + matchCost*(start-w.position.changeIndex))
+		start, end := chunk.findRun(w.keys, w.position.changeIndex, chunk.countThrough(stepLastCursor))
 		changeCount, size, err := w.appendRun(update, block, start, end)
 		if err != nil {
 			return err
 		}
-		remainingSize -= size
-		if remainingSize > 0 { // A full update must not wait, since its memory counts only once it is sent.
-			work.AddCost(size)
+		if w.emptyStepCount++; changeCount > 0 {
+			w.emptyStepCount = 0
 		}
+		remainingSize, cost = remainingSize-size, cost+matchCost*(start-w.position.changeIndex)+size
 		w.moveTo(block, start+changeCount)
 	}
 	return nil
+}
+
+// updateSearch ends a search that the watch has passed, and starts one if the watch finds its changes far apart.
+func (w *Watch) updateSearch(lastCursor uint64) {
+	if w.search != nil && w.cursor >= w.search.GetLastCursor() {
+		w.search = nil
+	}
+	if w.search == nil && !w.isPartial && w.emptyStepCount >= maxEmptyStepCount {
+		w.search, w.emptyStepCount = w.service.options.Store.StartChangeSearch(w.keys, w.cursor, lastCursor), 0
+	}
+}
+
+// skipUnchanged advances the watch toward lastCursor, up to the next change that its search has found. It returns the last cursor to read next.
+func (w *Watch) skipUnchanged(lastCursor uint64) uint64 {
+	if w.search == nil {
+		return lastCursor
+	}
+	lastCursor = min(lastCursor, w.search.GetLastCursor())
+	if !w.isPartial {
+		w.cursor = min(w.search.FindChangeAfter(w.cursor)-1, lastCursor)
+	}
+	return min(w.cursor+1, lastCursor)
 }
 
 // appendRun appends a prefix of the changes from start to end in the current chunk, and returns its length and size.

@@ -53,6 +53,9 @@ type Watch struct {
 	// isPartial is true if the transaction at cursor + 1 is delivered up to position.
 	isPartial bool
 	position  changePosition
+	// search, if not nil, covers the cursors after cursor. emptyStepCount counts the latest steps of readEvents without an event.
+	search         *store.ChangeSearch
+	emptyStepCount int
 	// staleCount is the liveness.State.StaleCount that has been reported.
 	staleCount uint64
 	fetch      *watchFetch
@@ -87,24 +90,19 @@ func (s *Service) RunWatch(ctx context.Context, options WatchOptions, send func(
 		return err
 	}
 	defer watch.Close()
-	for hasReplayed := false; ; {
+	for {
 		sentCursor, wasPartial := watch.cursor, watch.isPartial
 		update, err := watch.Poll()
 		switch isArchived := errors.Is(err, store.ErrTrimmed) && s.hasArchives(); {
 		case isArchived && wasPartial: // An archive orders a transaction's changes differently, so the client must drop the part.
 			err = fmt.Errorf("%w; resume the watch after cursor %d", ErrTransactionTrimmed, sentCursor)
 		case isArchived:
-			watch.cursor, watch.isPartial = sentCursor, false
-			head := s.options.Store.GetHead()
-			lastCursor := getTrimCursor(head)
-			if hasReplayed || lastCursor <= sentCursor { // The trim cursor has overtaken the last replay, or the store lacks a value.
-				lastCursor = head.Cursor
-			}
-			hasReplayed, err = true, watch.replayArchive(lastCursor, send)
+			watch.cursor, watch.isPartial, watch.search = sentCursor, false, nil
+			err = watch.replayArchive(send)
 			ready.Notify()
 		case err == nil:
 			watch.markIfBehind(&update, kv.LaggingWatchReason)
-			hasReplayed, err = false, send(update)
+			err = send(update)
 		}
 		if err != nil {
 			return err
@@ -164,7 +162,7 @@ func (s *Service) openWatch(ctx context.Context, options WatchOptions, onReady f
 			return watch.fetchTrimmedEvents(ctx, options.FirstCursor)
 		})
 	} else if mayBeIdle && watch.cursor < head.TrimCursor {
-		watch.skipIfUnchanged(head.TrimCursor)
+		watch.skipIfUnchanged()
 	}
 	return watch, nil
 }

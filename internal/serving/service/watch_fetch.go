@@ -22,8 +22,8 @@ const maxLookaheadBatchCount = 512
 // watchFetch is the one fetch of a watch that runs, or whose result is not delivered yet.
 type watchFetch struct {
 	cancel context.CancelFunc
-	// skippedCursor, if not 0, is the cursor through which the watch has no events if the fetch succeeds.
-	skippedCursor uint64
+	// skippedCursor, if not nil, is the cursor through which the watch has no events once the fetch has succeeded.
+	skippedCursor *uint64
 	// done is closed after the fields below are set.
 	done chan struct{}
 	// encoded, if not nil, holds the events at the watch's next cursor.
@@ -60,8 +60,8 @@ func (w *Watch) collectFetch(update *Update) error {
 		w.cursor++
 		update.Encoded = fetch.encoded
 	}
-	if fetch.err == nil {
-		w.cursor = max(w.cursor, fetch.skippedCursor)
+	if fetch.err == nil && fetch.skippedCursor != nil {
+		w.cursor = max(w.cursor, *fetch.skippedCursor)
 	}
 	return fetch.err
 }
@@ -134,7 +134,8 @@ func (w *Watch) appendMissingPrevious(references []replacedValue, block *changeB
 func (w *Watch) includePendingBatches(references []replacedValue) []replacedValue {
 	lastIndex := min(w.service.options.Store.GetHead().Index, w.fetchedIndex+maxLookaheadBatchCount)
 	for ; w.fetchedIndex < lastIndex && len(references) < fetchWindow; w.fetchedIndex++ {
-		block, err := w.service.events.getBlock(w.fetchedIndex + 1)
+		const isSequential = true
+		block, err := w.service.events.getBlock(w.fetchedIndex+1, isSequential)
 		if err != nil {
 			break // The poll that reaches this batch reads it again.
 		}

@@ -52,3 +52,13 @@ func TestWatchIsStaleWhileItIsBehindItsNodesStore(t *testing.T) {
 	node := testnode.Start(t, testnode.Options{})
 	checkWatchIsStaleUntilCurrent(t, node, kv.LaggingWatchReason, func(cursor uint64) bool { return node.Store.HasOlderChange(cursor-1, time.Second) })
 }
+
+func TestWatchIsStaleUntilItHasTheChangesOfItsNodesOutage(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	node.Liveness.SetFault("test", "the node applies a backlog")
+	checkWatchIsStaleUntilCurrent(t, node, kv.LaggingWatchReason, func(uint64) bool {
+		node.Liveness.ClearFault("test")
+		return true
+	})
+}

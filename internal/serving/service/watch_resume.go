@@ -13,10 +13,10 @@ import (
 // idleCheckTimeout bounds the wait for an archive, after which a watch from a trimmed cursor fails.
 const idleCheckTimeout = 5 * time.Second
 
-// skipIfUnchanged advances the watch to trimCursor if a voter's archive shows that
+// skipIfUnchanged advances the watch into the store's history if a voter's archive shows that
 // none of its keys has changed until then. Otherwise the watch fails as trimmed.
-func (w *Watch) skipIfUnchanged(trimCursor uint64) {
-	query := archive.Query{Keys: w.keys, Start: archive.NewPositionAfter(w.cursor), End: archive.NewPositionAfter(trimCursor), Limit: 1}
+func (w *Watch) skipIfUnchanged() {
+	skippedCursor := w.cursor
 	w.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
 		grant, err := admission.GetCall(ctx).BeginArchiveRead(ctx, archive.PageMemorySize)
 		if err != nil {
@@ -25,14 +25,18 @@ func (w *Watch) skipIfUnchanged(trimCursor uint64) {
 		defer grant.Release()
 		ctx, cancel := context.WithTimeout(ctx, idleCheckTimeout)
 		defer cancel()
-		for !query.IsFinished() {
+		for skippedCursor < w.service.options.Store.GetHead().TrimCursor {
+			query := w.newArchiveQuery(archive.NewPositionAfter(skippedCursor))
+			query.Limit = 1
 			page, err := w.service.options.ReadArchive(ctx, query)
-			if err != nil || len(page.Changes) > 0 {
+			if trimCursor := w.service.options.Store.GetHead().TrimCursor; err != nil || len(page.Changes) > 0 && page.Changes[0].Cursor <= trimCursor {
 				return nil, &store.TrimmedError{TrimCursor: trimCursor}
 			}
-			query.Advance(page)
+			if skippedCursor = page.Next.Cursor - 1; len(page.Changes) > 0 {
+				skippedCursor = page.Changes[0].Cursor - 1
+			}
 		}
 		return nil, nil
 	})
-	w.fetch.skippedCursor = trimCursor
+	w.fetch.skippedCursor = &skippedCursor
 }

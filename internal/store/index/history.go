@@ -80,11 +80,19 @@ func (x *Index) appendHistory(id itemID, s *item) historyID {
 // findLiveRevision returns the revision of item s at cursor, or nil if the key
 // does not exist at cursor.
 func (x *Index) findLiveRevision(s *item, cursor uint64) *Revision {
+	if revision, _ := x.findRevision(s, cursor); revision != nil && revision.IsLive() {
+		return revision
+	}
+	return nil
+}
+
+// findRevision returns the revision of item s at cursor, which may be a tombstone, or nil. It also returns the entry before that one.
+func (x *Index) findRevision(s *item, cursor uint64) (*Revision, historyID) {
 	revision, id := &s.revision, s.previous
 	for revision.Version > cursor {
 		entry := x.getHistoryEntry(id)
 		if entry == nil {
-			return nil
+			return nil, 0
 		}
 		revision = &entry.revision
 		jump := id.followLink(entry.jumpDistance)
@@ -94,8 +102,5 @@ func (x *Index) findLiveRevision(s *item, cursor uint64) *Revision {
 			id = id.followLink(entry.previousDistance)
 		}
 	}
-	if !revision.IsLive() {
-		return nil
-	}
-	return revision
+	return revision, id
 }

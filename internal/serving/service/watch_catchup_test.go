@@ -1,0 +1,112 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/serving/service"
+	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/store/archive"
+	"github.com/dosmark/tidemark/internal/testing/testnode"
+)
+
+// An update has at most 256 steps, and a scan of the journal takes one for each batch.
+func TestLaggingWatchSkipsTheChangesOfOtherKeys(t *testing.T) {
+	t.Parallel()
+	node := testnode.Start(t, testnode.Options{})
+	firstCursor := node.Put(t, "other", "")
+	var expected []string
+	for _, operation := range []*txn.Operation{txn.NewPut([]byte("watched/a"), nil), txn.NewDelete(kv.Range{Key: []byte("watched/a")}), txn.NewPut([]byte("watched/b"), nil)} {
+		for range 300 {
+			node.Put(t, "other", "")
+		}
+		expected = append(expected, describeEvent(string(operation.Key), node.Write(t, operation)))
+	}
+	lastCursor := node.Put(t, "other", "")
+	for _, keys := range []kv.Range{kv.NewPrefixRange([]byte("watched/")), {Key: []byte("p"), End: []byte{0}}} {
+		update, err := openWatch(t, node, service.WatchOptions{Keys: keys, FirstCursor: firstCursor}).PollThrough(lastCursor)
+		require.NoError(t, err)
+		var delivered []string
+		for _, event := range update.Events {
+			delivered = append(delivered, describeEvent(string(event.Key), event.Cursor))
+		}
+		require.Equal(t, expected, delivered)
+		require.Equal(t, lastCursor, update.Cursor)
+	}
+}
+
+// queuedArchive is a node that retains no change, with an empty archive. The reads of the call in ctx queue until resumeReads.
+type queuedArchive struct {
+	*testnode.Instance
+	ctx       context.Context
+	grant     admission.Grant
+	readCount atomic.Int64
+	// options selects a watch from a trimmed cursor.
+	options service.WatchOptions
+}
+
+func startQueuedArchive(t *testing.T) *queuedArchive {
+	a := new(queuedArchive)
+	options := testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}}
+	options.Service.ReadArchive = func(_ context.Context, query archive.Query) (archive.Page, error) {
+		a.readCount.Add(1)
+		return archive.Page{Next: query.End}, nil
+	}
+	a.Instance = testnode.Start(t, options)
+	a.options = service.WatchOptions{Keys: kv.Range{Key: []byte("key")}, FirstCursor: a.saveTrimmedChange(t), Format: new(service.EventFormat)}
+	a.saveTrimmedChange(t)
+	controller := admission.NewController(admission.Limits{ResponseMemorySize: archive.PageMemorySize}, slog.New(slog.DiscardHandler))
+	call, err := controller.BeginCall(controller.StreamingCalls, "client")
+	require.NoError(t, err)
+	a.ctx = admission.WithCall(testnode.NewContext(t), call)
+	a.grant, err = call.BeginArchiveRead(a.ctx, archive.PageMemorySize)
+	require.NoError(t, err)
+	return a
+}
+
+func (a *queuedArchive) saveTrimmedChange(t *testing.T) uint64 {
+	cursor := a.Put(t, "other", "")
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return a.Store.GetHead().TrimCursor == cursor })
+	return cursor
+}
+
+// resumeReads first advances the trim cursor, which it returns.
+func (a *queuedArchive) resumeReads(t *testing.T) uint64 {
+	defer a.grant.Release()
+	return a.saveTrimmedChange(t)
+}
+
+func TestReplayThatQueuesForLongerThanTheRetentionReadsOnePage(t *testing.T) {
+	t.Parallel()
+	node, errCurrent := startQueuedArchive(t), errors.New("the watch is current")
+	var lastCursor uint64
+	err := node.Service.RunWatch(node.ctx, node.options, func(update service.Update) error {
+		if lastCursor == 0 {
+			lastCursor = node.resumeReads(t)
+		} else if update.Cursor == lastCursor {
+			return errCurrent
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errCurrent)
+	require.EqualValues(t, 1, node.readCount.Load())
+}
+
+func TestIdleWatchResumesAfterQueueingForLongerThanTheRetention(t *testing.T) {
+	t.Parallel()
+	node, ready := startQueuedArchive(t), syncutil.NewWakeup()
+	watch, err := node.Service.OpenWatch(node.ctx, node.options, ready.Notify)
+	require.NoError(t, err)
+	defer watch.Close()
+	testWatch{watch, node.ctx, ready}.collectThrough(t, node.resumeReads(t))
+}
