@@ -102,6 +102,17 @@ func (m *Mirror) GetRegisteredConsumerCount() int {
 	return int(m.machine.GetRegisteredConsumerCount())
 }
 
+// GetRegistration returns the MirrorPosition.Index at which the journal has saved the agent's latest registration, or 0.
+// refusalReason is set while the latest attempt has been refused, which the Mirror repeats.
+func (m *Mirror) GetRegistration() (index uint64, refusalReason string) {
+	if !m.isAgent {
+		return 0, ""
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.machine.GetRegistration()
+}
+
 // Deregister removes the agent from the journal. Call it only once no consumer enforces anything that the agent has delivered.
 // It closes the Mirror in any case. After an error the entry may remain, and then expires.
 func (m *Mirror) Deregister(ctx context.Context) error {

@@ -27,7 +27,7 @@ A poll has no identity, `labels.id` changes with each start, and an OPA that is 
 | A required `--opa-count` | Forgetting it would give false confirmations. It remains as an override |
 | Forget a missing OPA after its validity time | That is true only if each rule uses `data.tidemark.valid` |
 | The count in the data directory | A container that restarts has none |
-| **An ID in the ETag and the revision, and the count in the agent's row** | Chosen. A new OPA gets its first bundle once the journal counts it, and replaces only one whose connection has closed |
+| **An ID in the ETag and the revision, and the count in the agent's row** | Chosen. A new OPA gets its first bundle once the journal counts it. [A later decision](agent-proofs.md) says when it replaces another |
 
 The price is that a replacement which overlaps the old OPA raises the count for good, until `--opa-count` sets it. The reason in each failed confirmation names that flag.
 

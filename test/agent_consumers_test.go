@@ -119,7 +119,7 @@ func TestConfirmedRevocationIsDeniedByTheNextRequest(t *testing.T) {
 // The second hazard of I19, in which two OPAs use one agent.
 func TestFaultOfOneOfTwoOPAsFailsTheConfirmation(t *testing.T) {
 	c := startSecuredCluster(t)
-	agent, link := c.startAgent("opa-agent", "--prefix", opaPrefix), netfault.NewLink(0)
+	agent, link := c.startAgent("opa-agent", "--prefix", opaPrefix, "--opa-count", "2"), netfault.NewLink(0)
 	c.startAgent("bystander", "--prefix", "policy/other/")
 	healthy, faulty := startOPA(t, agent.url), startOPA(t, startLinkProxy(t, agent.url, link))
 	healthy.waitUntilReady()
@@ -196,7 +196,8 @@ func TestFaultOfAnAgentFailsTheConfirmation(t *testing.T) {
 
 	opa.stopProcess(syscall.SIGTERM)
 	require.Equal(t, exitSuccess, agent.stopProcess(syscall.SIGTERM))
-	c.runScript(exitSuccess, "tidemark delete "+moduleKey+" --wait-fleet")
+	c.requireUnconfirmed("delete "+moduleKey, "opa-agent") // K830 and K831: the OPA may return with a persisted bundle.
+	c.runScript(exitSuccess, "for attempt in $(seq 10); do tidemark fleet remove opa-agent && break; done; tidemark fleet wait")
 }
 
 func TestFaultOfTraefikFailsTheConfirmation(t *testing.T) {

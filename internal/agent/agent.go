@@ -25,8 +25,7 @@ import (
 const (
 	// After firstOpenTimeout, an agent that cannot start logs the cause. Each further attempt has twice as long, so that any copy can finish.
 	firstOpenTimeout = 10 * time.Second
-	// consumerExitTimeout is how long a stopping agent waits for OPAs that are stopped with it.
-	consumerExitTimeout   = time.Second
+	// deregistrationTimeout is how long a stopping agent waits for a registration that is in flight, and then for its removal.
 	deregistrationTimeout = 5 * time.Second
 	// minExpiryDelay bounds the rate at which the end of a TTL is checked.
 	minExpiryDelay = 20 * time.Millisecond
@@ -67,11 +66,15 @@ func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error
 	if lock != nil {
 		defer func() { err = errors.Join(err, vfs.CloseLockedFile(lock)) }()
 	}
-	a := &Agent{settings: &settings, logger: logger, localAPI: &localapi.Server{Name: settings.Name}, activationChanged: syncutil.NewWakeup()}
+	a := &Agent{settings: &settings, logger: logger, localAPI: &localapi.Server{Name: settings.Name, Prefixes: settings.Prefixes}, activationChanged: syncutil.NewWakeup()}
 	a.progress.Store(new(progress))
 	a.opa = opa.NewServer(opa.Options{
 		Prefixes: settings.Prefixes, Validity: settings.OPAValidity, FixedCount: settings.OPACount,
 		AllowStale: settings.AllowStale, Changed: a.activationChanged,
+		IsReadRefused: func() bool {
+			_, err := a.localAPI.GetView()
+			return err != nil
+		},
 	})
 	if settings.OutputDirectory != "" {
 		a.files, err = files.Open(files.Options{
@@ -94,12 +97,14 @@ func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) 
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, listeners.stopServing()) }()
+	stopServing := sync.OnceValue(listeners.stopServing)
+	defer func() { err = errors.Join(err, stopServing()) }()
 	if err := listeners.startServers(a.settings, fail); err != nil {
 		return err
 	}
 	mirror, err := a.openMirror(ctx, directoryID)
 	if err != nil && stopContext.Err() != nil {
+		a.logger.Warn("the agent has stopped before it had records; if `tidemark fleet` lists it, confirmations of its keys fail until it returns or is removed", "error", err)
 		return nil
 	} else if err != nil {
 		return err
@@ -119,18 +124,23 @@ func (a *Agent) serveConsumers(stopContext context.Context, directoryID uint64) 
 	if stopContext.Err() == nil {
 		return errors.Join(context.Cause(ctx), mirror.Close())
 	}
+	_ = stopServing() // No consumer may get records after the decision of closeMirror. The deferred call reports the error.
 	return a.closeMirror(mirror)
 }
 
 // openMirror waits for the cluster for as long as ctx lasts, unless the cause needs an operator.
+// An attempt outlasts ctx by deregistrationTimeout, because only an open mirror can remove the entry that it may have added.
 func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mirror, error) {
 	settings := a.settings
 	options := client.MirrorOptions{
 		Endpoints: settings.Endpoints, TLS: settings.TLS, Prefixes: settings.Prefixes, AllowStale: settings.AllowStale,
 		MaxMemory: settings.MaxMemory, ClusterID: settings.ClusterID, Agent: &client.AgentOptions{Name: settings.Name, DirectoryID: directoryID},
 	}
+	extended, cancelExtended := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelExtended()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(deregistrationTimeout, cancelExtended) })()
 	for timeout := firstOpenTimeout; ; timeout *= 2 {
-		attempt, cancel := context.WithTimeout(ctx, timeout)
+		attempt, cancel := context.WithTimeout(extended, timeout)
 		mirror, err := client.OpenMirror(attempt, options)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
@@ -146,7 +156,7 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	if a.files != nil {
 		tracker.WasRemoved = a.files.WasRemoved
 	}
-	isRefusing := true
+	isRefusing, isRegistered, lastRefusalReason := true, false, ""
 	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.
 	_, _ = mirror.WaitForChange(ctx, client.View{})
 	for ctx.Err() == nil {
@@ -160,8 +170,17 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 		} else {
 			snapshot, expiry = tracker.OmitExpiredKeys(startTime)
 		}
+		registrationIndex, refusalReason := mirror.GetRegistration()
+		isRegistered = isRegistered || registrationIndex != 0 && view.GetPosition().Index >= registrationIndex
 		if snapshot != nil {
+			snapshot.IsRegistered = isRegistered
 			a.publishSnapshot(snapshot, mirror)
+		}
+		if refusalReason != "" && refusalReason != lastRefusalReason {
+			a.logger.Warn("the cluster refuses the agent's registration, so confirmations may not cover it", "reason", refusalReason)
+		}
+		if lastRefusalReason = refusalReason; err == nil {
+			err = a.localAPI.CheckBounds(view)
 		}
 		if err != nil && !isRefusing {
 			a.logger.Warn("the agent refuses reads, and its consumers keep what they have", "error", err)
@@ -210,9 +229,12 @@ func (a *Agent) reportActivation(mirror *client.Mirror) {
 	}
 }
 
-// closeMirror leaves the agent's entry in the journal unless no consumer can enforce what it has delivered.
+// closeMirror leaves the agent's entry in the journal, unless the operator attests that the consumers have ended or the agent has had none.
+// The end of a consumer cannot be observed: it may be paused, or restart with what it has stored.
 func (a *Agent) closeMirror(mirror *client.Mirror) error {
-	if !a.settings.DeregistersOnStop && !a.waitForConsumerExit() {
+	registrationIndex, _ := mirror.GetRegistration()
+	mayHaveConsumer := a.files != nil || a.opa.MayHaveOPA() || registrationIndex == 0 || mirror.GetRegisteredConsumerCount() > 0
+	if !a.settings.DeregistersOnStop && mayHaveConsumer {
 		a.logger.Warn("a consumer may outlast the agent, so confirmations of its keys fail until it returns or `tidemark fleet remove` removes it")
 		return mirror.Close()
 	}
@@ -222,18 +244,4 @@ func (a *Agent) closeMirror(mirror *client.Mirror) error {
 		return fmt.Errorf("deregister the agent: %w", err)
 	}
 	return nil
-}
-
-func (a *Agent) waitForConsumerExit() bool {
-	if a.files != nil || a.snapshot == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), consumerExitTimeout)
-	defer cancel()
-	for !a.opa.StopIfAllHaveLeft() {
-		if !a.activationChanged.Wait(ctx) {
-			return false
-		}
-	}
-	return true
 }

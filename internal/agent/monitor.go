@@ -22,7 +22,7 @@ type progress struct {
 
 // checkReady does not depend on the consumers, which may start only once the agent is ready.
 func (a *Agent) checkReady() error {
-	if _, err := a.localAPI.GetView(); err != nil {
+	if _, err := a.localAPI.GetServingView(); err != nil {
 		return err
 	}
 	if a.progress.Load().current.Cursor == 0 || a.files != nil && !a.files.HasFiles() {
@@ -67,7 +67,7 @@ func (a *Agent) newRegistry() *prometheus.Registry {
 	addFlag("rejected", "1 while a consumer or the agent rejects the records.", func(p *progress) bool { return p.RejectedPosition.Cursor != 0 })
 	addFlag("ready", "1 while /readyz succeeds.", func(*progress) bool { return a.checkReady() == nil })
 	addFlag("stale", "1 while reads are marked stale, or refused.", func(*progress) bool {
-		view, err := a.localAPI.GetView()
+		view, err := a.localAPI.GetServingView()
 		return err != nil || view.Stale
 	})
 	return registry

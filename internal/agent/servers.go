@@ -50,7 +50,7 @@ func (a *Agent) newServers(controller *admission.Controller) (*servers, error) {
 	mux, monitorMux := http.NewServeMux(), a.newMonitorMux()
 	mux.Handle("/", monitorMux)
 	mux.Handle(httpapi.PathPrefix, gateway)
-	// The server closes no idle connection, because a closed one means that an OPA may have been replaced.
+	// The server has no idle timeout, because an open connection shows that an OPA runs.
 	httpServer := a.newHTTPServer(httpapi.RejectBrowserRequests(mux))
 	needsSlot := func(request *http.Request) bool {
 		_, pattern := monitorMux.Handler(request)

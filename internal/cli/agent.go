@@ -66,7 +66,7 @@ func addAgentFlags(command *cobra.Command) *agent.Settings {
 	flags.BoolVar(&settings.AllowStale, "allow-stale", false, "keep answering and renewing OPA's bundle while cut off, and start in a region that is cut off")
 	flags.Int64Var(&settings.MaxMemory, "max-memory", client.DefaultMirrorMemory, "most `bytes` of records")
 	flags.DurationVar(&settings.OPAValidity, "opa-validity", 30*time.Second, "`duration` after which the rule data.tidemark.valid fails in an OPA that has lost the cluster")
-	flags.IntVar(&settings.OPACount, "opa-count", 0, "`number` of OPAs to wait for when they are not connected (default: the most that have been connected at once)")
+	flags.IntVar(&settings.OPACount, "opa-count", 0, "`number` of OPAs that run at once, so that a new one replaces a missing one immediately (default: the most so far, and a replacement waits for --opa-validity)")
 	flags.StringVar(&settings.OutputDirectory, "output-dir", "", "keep each key in the file `DIR`/current/KEY")
 	flags.StringVar(&settings.ReloadCommand, "reload-command", "", "shell `command` that succeeds once the consumer enforces the current files")
 	flags.DurationVar(&settings.ReloadTimeout, "reload-timeout", 30*time.Second, "time limit of the reload command")

@@ -68,6 +68,9 @@ type agent struct {
 	registrationIndex uint64
 	staleStartTime    time.Duration
 
+	// refusalReason is that of the latest registration, if a node has refused it.
+	refusalReason string
+
 	// activation is nil until the first ReportActivation.
 	activation *Activation
 	// registeredConsumerCount is the number in the row.
@@ -124,6 +127,11 @@ func (m *Machine) GetRegisteredConsumerCount() uint32 {
 	return m.agent.registeredConsumerCount
 }
 
+// GetRegistration is client.Mirror.GetRegistration.
+func (m *Machine) GetRegistration() (index uint64, refusalReason string) {
+	return m.agent.registrationIndex, m.agent.refusalReason
+}
+
 // observeAgentCommit precedes the replacement of the State by the commit of s.
 func (m *Machine) observeAgentCommit(s *stream, response *api.SubscribeResponse, now time.Duration) {
 	a, state := m.agent, &m.state
@@ -157,7 +165,7 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 			a.activation, a.hasUnreadCount = nil, true
 		}
 		a.isRegistered, a.registrationIndex, a.hasNews = true, status.Index, true
-		a.registeredConsumerCount, m.isChanged = status.ConsumerCount, true
+		a.registeredConsumerCount, a.refusalReason, m.isChanged = status.ConsumerCount, "", true
 	case api.AgentState_AGENT_STATE_DEREGISTERED:
 		a.stream, a.isDeregistered = nil, true
 		m.Close(now)
@@ -168,6 +176,7 @@ func (m *Machine) applyAgentStatus(s *stream, status *api.AgentStatus, now time.
 		a.stream, a.rivalID, a.attemptTime = nil, cmp.Or(status.OtherProcessId, a.rivalID), now
 	default:
 		a.stream, a.attemptTime, s.isMoving = nil, now+addJitter(m.options.Random, registrationRetryDelay), true
+		a.refusalReason = status.Reason
 		if a.refusal != nil {
 			a.refusal, m.isChanged = fmt.Errorf("%w: %s", ErrNotRegistered, status.Reason), true
 		}

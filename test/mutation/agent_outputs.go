@@ -4,6 +4,7 @@ func init() { mutations = append(mutations, agentOutputMutations...) }
 
 const (
 	opaMachineFile     = "agent/opa/machine.go"
+	opaConsumersFile   = "agent/opa/consumers.go"
 	opaBundleFile      = "agent/opa/bundle.go"
 	filesOutputFile    = "agent/files/output.go"
 	filesDirectoryFile = "agent/files/directory.go"
@@ -28,7 +29,7 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: forget the OPAs in a restart",
-		[]edit{{opaMachineFile, "expectedCount = registeredCount", "expectedCount = 0"}},
+		[]edit{{opaMachineFile, "m.inheritConsumers(registeredCount)", "m.inheritConsumers(0)"}},
 		"agent/opa.TestRestartedAgentWaitsForEachOfItsOPAs",
 	},
 	{
@@ -38,8 +39,23 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: replace a paused OPA",
-		[]edit{{opaMachineFile, "other.isEstablished && other.connectionID == 0", "other.isEstablished"}},
-		"agent/opa.TestNewOPAReplacesOnlyOneThatHasDisconnected",
+		[]edit{{opaConsumersFile, "case c.connectionID != 0:", "case c.connectionID != 0 && !c.isEstablished:"}},
+		"agent/opa.TestFixedCountForgetsAnOPAThatWasReplacedWhileItRan",
+	},
+	{
+		"agent output: count an OPA and its successor as two",
+		[]edit{{opaConsumersFile, " && c.activatedSequence >= s.newestSequence", ""}},
+		"agent/opa.TestRestartedOPADoesNotStandInForAnother",
+	},
+	{
+		"agent output: forget an OPA whose bundle is valid",
+		[]edit{{opaConsumersFile, "s.fixedCount >= 0 || now.After(validUntil)", "true"}},
+		"agent/opa.TestUncountedOPAReplacesNoneWhoseBundleIsValid",
+	},
+	{
+		"agent output: serve an OPA whose persisted bundle is unknown",
+		[]edit{{opaMachineFile, "m.needsProbe(p) && !m.prober.isAnswered[p.probeID]", "false"}},
+		"agent/opa.TestUnregisteredAgentServesOnlyOPAsThatHaveReported",
 	},
 	{
 		"agent output: count the validity time from the response",

@@ -22,6 +22,8 @@ type Snapshot struct {
 	StalenessBound time.Duration
 	// HasUnknownTTL is true if the TTL of some key may or may not have passed, as while TTLs are suspended.
 	HasUnknownTTL bool
+	// IsRegistered is true once the records have reached the registration of this process. No earlier process can then have delivered newer ones.
+	IsRegistered bool
 }
 
 // IsBefore reports whether a consumer that has cursor of the cluster clusterID would go back if it received s.

@@ -21,8 +21,9 @@ var errStarting = errors.New("the agent has no records yet")
 // Server implements api.TidemarkServer and httpapi.Backend.
 type Server struct {
 	api.UnimplementedTidemarkServer
-	// Name is that of the agent.
-	Name string
+	// Name and Prefixes are those of the agent.
+	Name     string
+	Prefixes []string
 
 	mirror atomic.Pointer[client.Mirror]
 	lists  listViews
@@ -40,9 +41,28 @@ func (s *Server) GetView() (client.View, error) {
 	return mirror.GetView()
 }
 
+// CheckBounds returns an error if exceeded staleness bounds refuse every read of view.
+func (s *Server) CheckBounds(view client.View) (err error) {
+	for _, prefix := range s.Prefixes { // A bound that covers the key prefix also covers every key under it.
+		if _, err = view.Get(prefix); !errors.Is(err, client.ErrStalenessBound) {
+			return nil
+		}
+	}
+	return err
+}
+
+// GetServingView is GetView with CheckBounds.
+func (s *Server) GetServingView() (client.View, error) {
+	view, err := s.GetView()
+	if err != nil {
+		return view, err
+	}
+	return view, s.CheckBounds(view)
+}
+
 // GetStatus implements api.TidemarkServer.
 func (s *Server) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
-	view, err := s.GetView()
+	view, err := s.GetServingView()
 	response := &api.NodeStatus{
 		Name: s.Name, Role: "agent", Version: version.Get(), State: "live", Reason: view.StaleReason,
 		Serving: err == nil, Complete: err == nil, ClusterId: view.ClusterID, Cursor: view.Cursor, TrimCursor: view.Cursor,

@@ -22,8 +22,8 @@ const (
 	renewalsPerValidity = 3
 	// maxValidityJitter is how far the validity time may move back without a new bundle.
 	maxValidityJitter = 500 * time.Millisecond
-	// maxConsumerCount bounds the memory that callers can take. maxOfferCount does so for one OPA that sends no reports.
-	maxConsumerCount, maxOfferCount = 1000, 64
+	// maxOfferCount bounds the memory of one OPA that sends no reports.
+	maxOfferCount = 64
 
 	encodingFailurePrefix = "the keys form no bundle for OPA: "
 )
@@ -37,61 +37,37 @@ type offer struct {
 	base *offer
 }
 
-// consumer is one OPA. It gets its ID with its first poll, and carries it in each later ETag and report.
-type consumer struct {
-	id uint64
-	// label is the id label of its reports.
-	label string
-	// connectionID is that of its latest poll, or 0 once that connection has closed.
-	connectionID uint64
-	// isEstablished is false until it has activated a bundle. Then it counts among the expected consumers.
-	isEstablished bool
-	// isAnonymous is true for a caller without OPA's User-Agent, such as curl, until it reports. Nothing waits for it.
-	isAnonymous bool
-	// hasLeft is true if it has closed its connection during a poll, as a process does that ends.
-	hasLeft bool
-	// offers holds, oldest first, the bundles that it may still report.
-	offers []*offer
-	// activated is the snapshot of its latest report.
-	activated         *delivery.Snapshot
-	activatedSequence uint64
-	offerTime         time.Time
-	// rejected is the latest snapshot that it has not activated, or that has no bundle. It is nil after a later activation.
-	rejected  *delivery.Snapshot
-	retryTime time.Time
-	failure   string
-}
-
 // machine decides what each OPA receives, and what the agent may acknowledge. It has no I/O, and is not safe for concurrent use.
-//
-// An OPA that is missing may still enforce an old bundle. So the machine expects as many as it has ever had at once,
-// and a new one takes the place only of one whose connection has closed.
+// Only a status report with the revision of an offer proves an activation.
 type machine struct {
-	runID    uint64
+	consumerSet
+	prober   prober
 	validity time.Duration
-	// fixedCount, unless negative, is the number of OPAs to expect in place of that rule.
-	fixedCount int
-	// allowStale lets a new OPA have a bundle before the journal counts it.
-	allowStale bool
 
 	// registeredCount is the number of OPAs that the journal has for the agent. No count above maxReportedCount is from this process.
 	registeredCount, maxReportedCount int
 
-	current   *delivery.Snapshot
-	consumers []*consumer
-	// lastID numbers both the consumers and the offers.
-	lastID uint64
+	current      *delivery.Snapshot
+	lastSequence uint64
+	hasServedOPA bool
 	// foreign is the newest revision that an OPA has reported from before this process. With persist, it sends no ETag for that.
 	foreign revision
+	// allowStale lets a new OPA have a bundle before the journal counts it.
+	allowStale bool
 }
 
 // poll is a request for a bundle.
 type poll struct {
 	connectionID uint64
-	active       revision
-	isAnonymous  bool
-	startTime    time.Time
-	consumer     *consumer
+	// At most one of active and probeID is set, from the ETag.
+	active      revision
+	probeID     uint64
+	isAnonymous bool
+	startTime   time.Time
+	// isReadRefused is true while the agent refuses local reads.
+	isReadRefused bool
+	// consumer is nil until answerPoll has selected it.
+	consumer *consumer
 }
 
 // report is the part of a status report that concerns the agent's bundle.
@@ -99,103 +75,66 @@ type report struct {
 	label   string
 	active  revision
 	failure string
+	// responseTime is when the OPA has handled its latest response. isUnmodified is true if that had status 304, and failure is then of an earlier one.
+	responseTime time.Time
+	isUnmodified bool
 }
 
-// setSnapshot also adds a placeholder for each expected OPA that is not known yet.
+func newMachine(options Options, runID uint64, now time.Time) *machine {
+	m := &machine{validity: options.Validity, allowStale: options.AllowStale}
+	m.consumerSet = consumerSet{runID: runID, fixedCount: options.FixedCount, inheritedValidUntil: now.Add(options.Validity).Round(0)}
+	m.inheritConsumers(max(options.FixedCount, 0))
+	return m
+}
+
 func (m *machine) setSnapshot(snapshot *delivery.Snapshot, registeredCount int) {
+	isFirstRegistered := snapshot.IsRegistered && (m.current == nil || !m.current.IsRegistered)
+	if m.fixedCount < 0 && (isFirstRegistered || registeredCount > m.maxReportedCount) {
+		m.inheritConsumers(registeredCount)
+	}
 	m.current, m.registeredCount = snapshot, registeredCount
-	expectedCount := m.fixedCount
-	if m.fixedCount < 0 && registeredCount > m.maxReportedCount {
-		expectedCount = registeredCount
-	}
-	for range min(expectedCount, maxConsumerCount) - m.countMatching(func(c *consumer) bool { return c.isEstablished }) {
-		m.consumers = append(m.consumers, &consumer{isEstablished: true})
-	}
 }
 
-func (m *machine) countMatching(isMatch func(*consumer) bool) (count int) {
-	for _, c := range m.consumers {
-		if isMatch(c) {
-			count++
-		}
-	}
-	return count
-}
-
-// countConsumers returns the number of OPAs that the agent must expect after a restart.
-func (m *machine) countConsumers() int {
-	establishedCount := m.countMatching(func(c *consumer) bool { return c.isEstablished })
-	return max(establishedCount, m.countMatching(func(c *consumer) bool { return c.connectionID != 0 && !c.isAnonymous }))
-}
-
-// haveAllLeft reports whether every OPA is known to have ended.
-func (m *machine) haveAllLeft() bool {
-	return m.findConsumer(func(c *consumer) bool { return !c.hasLeft && !c.isAnonymous }) == nil
-}
-
-func (m *machine) findConsumer(isMatch func(*consumer) bool) *consumer {
-	if index := slices.IndexFunc(m.consumers, isMatch); index >= 0 {
-		return m.consumers[index]
-	}
-	return nil
-}
-
-func (m *machine) findOwner(r revision) *consumer {
-	return m.findConsumer(func(c *consumer) bool { return r.runID == m.runID && c.id == r.consumerID })
-}
-
-// beginPoll sets p.consumer, or returns false if there are too many.
+// beginPoll returns false if there are too many consumers.
 func (m *machine) beginPoll(p *poll) bool {
-	c := m.findOwner(p.active)
-	if c == nil { // An OPA that has rejected its first bundle of this process comes again on the same connection.
-		c = m.findConsumer(func(c *consumer) bool { return c.connectionID == p.connectionID && c.activated == nil })
+	if m.findOwner(p.active) == nil && !m.makeRoom() {
+		return false
 	}
-	if c == nil {
-		if len(m.consumers) >= maxConsumerCount {
-			m.consumers = slices.DeleteFunc(m.consumers, func(other *consumer) bool { return other.isAnonymous })
-		}
-		if len(m.consumers) >= maxConsumerCount {
-			return false
-		}
-		m.lastID++
-		c = &consumer{id: m.lastID, isAnonymous: p.isAnonymous}
-		m.consumers = append(m.consumers, c)
-	}
-	p.consumer, c.connectionID, c.hasLeft = c, p.connectionID, false
-	if p.active != (revision{}) && !c.isAnonymous {
-		m.establishConsumer(c)
+	m.reuseConnection(p.connectionID, p.startTime)
+	m.assignConsumer(p, p.startTime)
+	return true
+}
+
+func (m *machine) assignConsumer(p *poll, now time.Time) {
+	c := m.selectConsumer(p, now)
+	if p.consumer = c; c == nil {
+		return
 	}
 	if last := c.getLastOffer(); last != nil && last.revision != p.active {
 		c.offers = c.offers[:len(c.offers)-1]
 		c.rejected, c.retryTime = last.snapshot, p.startTime.Add(retryDelay)
 	}
-	return true
 }
 
-func (c *consumer) getLastOffer() *offer {
-	if len(c.offers) == 0 {
-		return nil
-	}
-	return c.offers[len(c.offers)-1]
-}
-
-// establishConsumer lets c take the place of an OPA that is missing, preferably of one that is known to have ended.
-func (m *machine) establishConsumer(c *consumer) {
-	if c.isEstablished {
-		return
-	}
-	replaced := cmp.Or(
-		m.findConsumer(func(other *consumer) bool { return other.isEstablished && other.hasLeft }),
-		m.findConsumer(func(other *consumer) bool { return other.isEstablished && other.connectionID == 0 }))
-	m.consumers = slices.DeleteFunc(m.consumers, func(other *consumer) bool { return other == replaced })
-	c.isEstablished, c.isAnonymous = true, false
+// needsProbe reports whether the OPA of p may have a newer bundle than the agent, without saying so.
+func (m *machine) needsProbe(p *poll) bool {
+	return m.current != nil && !m.current.IsRegistered && p.active == (revision{}) && !p.isAnonymous
 }
 
 // answerPoll returns the bundle for p, or else when to ask again. isUnmodified means that p should get status 304 now.
 func (m *machine) answerPoll(p *poll, now time.Time) (_ *offer, isUnmodified bool, retryTime time.Time) {
+	if p.consumer == nil {
+		if m.assignConsumer(p, now); p.consumer == nil {
+			return nil, false, p.startTime.Add(rejectionTimeout)
+		}
+	}
 	c, active := p.consumer, p.consumer.getLastOffer()
 	if c.connectionID != p.connectionID { // The OPA has given p up.
 		return nil, true, now
+	}
+	timeout := p.startTime.Add(unsettledPollTimeout)
+	if m.needsProbe(p) && !m.prober.isAnswered[p.probeID] {
+		return nil, p.probeID == 0 || !now.Before(timeout), timeout
 	}
 	if active != nil && active.revision != p.active {
 		active = nil
@@ -205,10 +144,21 @@ func (m *machine) answerPoll(p *poll, now time.Time) (_ *offer, isUnmodified boo
 	if isDue && !now.Before(offerTime) {
 		return m.addOffer(p, active, now), false, time.Time{}
 	}
-	if timeout := p.startTime.Add(unsettledPollTimeout); isUnsettled && (!isDue || timeout.Before(offerTime)) {
+	if isUnsettled && (!isDue || timeout.Before(offerTime)) {
 		return nil, !now.Before(timeout), timeout
 	}
 	return nil, false, offerTime
+}
+
+// endPoll records that p gets status 304, and returns the probe ID for its ETag, or 0.
+func (m *machine) endPoll(p *poll, now time.Time) (probeID uint64) {
+	if p.consumer != nil && p.consumer.connectionID == p.connectionID {
+		p.consumer.pollEndTime = now
+	}
+	if !m.needsProbe(p) {
+		return 0
+	}
+	return m.prober.addProbe(p.probeID, now)
 }
 
 // getOfferTime returns false if p needs no bundle before the snapshot changes.
@@ -219,9 +169,11 @@ func (m *machine) getOfferTime(p *poll, active *offer) (_ time.Time, isDue bool)
 		return time.Time{}, false
 	case c.activated == nil && !c.isAnonymous && !m.allowStale && m.registeredCount < m.countConsumers(): // The next process would not expect this OPA.
 		return time.Time{}, false
+	case c.activated == nil && p.isReadRefused: // The agent's grant may have been withdrawn.
+		return time.Time{}, false
 	case c.rejected != nil && c.rejected.Generation == m.current.Generation:
 		return c.retryTime, true
-	case active != nil && active.snapshot.Generation == m.current.Generation:
+	case active != nil && active.snapshot.Generation == m.current.Generation && !m.needsOverlapProof(active):
 		extension := m.getValidUntil().Sub(active.validUntil)
 		if extension > -maxValidityJitter && extension < m.getValidity()/renewalsPerValidity {
 			return time.Time{}, false
@@ -239,13 +191,17 @@ func (m *machine) getValidUntil() time.Time { return m.current.SafeTime.Add(m.ge
 
 func (m *machine) addOffer(p *poll, active *offer, now time.Time) *offer {
 	c := p.consumer
-	m.lastID++
+	m.lastSequence++
+	m.hasServedOPA = m.hasServedOPA || !c.isAnonymous
 	position := m.current.Position
-	added := &offer{revision: revision{position.Cursor, m.runID, c.id, m.lastID, position.ClusterID}, snapshot: m.current, validUntil: m.getValidUntil()}
+	added := &offer{revision: revision{position.Cursor, m.runID, c.id, m.lastSequence, position.ClusterID}, snapshot: m.current, validUntil: m.getValidUntil()}
 	if active != nil && active.revision.clusterID == position.ClusterID {
 		added.base = active
 	}
 	c.offers, c.offerTime = append(c.offers[max(0, len(c.offers)-maxOfferCount):], added), now
+	if c.pollEndTime = now; added.validUntil.After(c.validUntil) {
+		c.validUntil = added.validUntil
+	}
 	return added
 }
 
@@ -254,68 +210,49 @@ func (m *machine) finishOffer(p *poll, finished *offer, err error, now time.Time
 	c := p.consumer
 	finished.base = nil
 	if err != nil {
-		c.offers = slices.DeleteFunc(c.offers, func(other *offer) bool { return other == finished })
+		c.offers, c.pollEndTime = slices.DeleteFunc(c.offers, func(other *offer) bool { return other == finished }), time.Time{}
 		c.rejected, c.retryTime, c.failure = finished.snapshot, now.Add(retryDelay), encodingFailurePrefix+err.Error()
 	}
 }
 
-// abandonPoll records that the OPA has closed its connection while p was waiting.
-func (m *machine) abandonPoll(p *poll) {
-	if p.consumer.connectionID == p.connectionID {
-		p.consumer.hasLeft = true
-	}
-}
-
-func (m *machine) closeConnection(connectionID uint64) {
-	for _, c := range m.consumers {
-		if c.connectionID == connectionID {
-			c.connectionID = 0
-		}
-	}
-}
-
-// removeMissing forgets the OPAs that the agent need not wait for.
-func (m *machine) removeMissing(now time.Time) {
-	excessCount := 0
-	if m.fixedCount >= 0 {
-		excessCount = m.countConsumers() - m.fixedCount
-	}
-	m.consumers = slices.DeleteFunc(m.consumers, func(c *consumer) bool {
-		switch last := c.getLastOffer(); {
-		case c.connectionID != 0:
-			return false
-		case !c.isEstablished: // It may yet activate its first bundle.
-			return last == nil || now.After(last.validUntil)
-		default:
-			excessCount--
-			return excessCount >= 0
-		}
-	})
-}
-
 func (m *machine) receiveReport(r report) {
 	c := m.findOwner(r.active)
-	if c == nil {
-		if r.active.clusterID != m.foreign.clusterID && r.active.clusterID != "" || r.active.cursor > m.foreign.cursor {
-			m.foreign = r.active
+	if r.active.runID != m.runID && (r.active.clusterID != m.foreign.clusterID && r.active.clusterID != "" || r.active.cursor > m.foreign.cursor) {
+		m.foreign = r.active
+	}
+	if c != nil {
+		m.recordActivation(c, r)
+		if c.label = cmp.Or(c.label, r.label); c.label == r.label { // Otherwise a later process has loaded the persisted bundle of c.
+			c.recordFailure(r.failure)
+			return
 		}
-		for _, other := range m.consumers { // The report may be that of any OPA which has activated nothing of this process.
-			if other.activated == nil && (len(other.offers) > 0 || other.rejected != nil) {
-				other.recordFailure(r.failure)
-			}
+	}
+	if r.isUnmodified {
+		m.prober.receiveAnswer(r.label, r.responseTime)
+	} else if r.failure != "" {
+		m.vacateRejected(r.responseTime)
+	}
+	for _, other := range m.consumers { // The report may be that of any OPA which has activated nothing of this process.
+		if other.activated == nil && (len(other.offers) > 0 || other.rejected != nil) {
+			other.recordFailure(r.failure)
 		}
+	}
+}
+
+func (m *machine) recordActivation(c *consumer, r report) {
+	index := slices.IndexFunc(c.offers, func(o *offer) bool { return o.revision == r.active })
+	if index < 0 || r.active.sequence <= c.activatedSequence {
 		return
 	}
-	c.label = r.label
-	if index := slices.IndexFunc(c.offers, func(o *offer) bool { return o.revision == r.active }); index >= 0 && r.active.sequence > c.activatedSequence {
-		c.offers = c.offers[index:]
-		c.activated, c.activatedSequence = c.offers[0].snapshot, r.active.sequence
-		if c.rejected == nil || c.rejected.Generation <= c.activated.Generation {
-			c.rejected, c.failure = nil, ""
-		}
-		m.establishConsumer(c)
+	if c.activated == nil {
+		m.newestSequence = max(m.newestSequence, r.active.sequence)
 	}
-	c.recordFailure(r.failure)
+	c.offers = c.offers[index:]
+	c.activated, c.activatedSequence = c.offers[0].snapshot, r.active.sequence
+	if c.rejected == nil || c.rejected.Generation <= c.activated.Generation {
+		c.rejected, c.failure = nil, ""
+	}
+	m.establishConsumer(c)
 }
 
 func (c *consumer) recordFailure(failure string) {
@@ -334,6 +271,9 @@ func (m *machine) takeActivation(now time.Time) client.Activation {
 			merged = delivery.MergeActivations(merged, m.getConsumerActivation(c))
 		}
 	}
+	if m.absentCount > 0 {
+		merged = delivery.MergeActivations(merged, client.Activation{Problem: m.describeMissing(m.inheritedValidUntil)})
+	}
 	return merged
 }
 
@@ -342,7 +282,7 @@ func (m *machine) getConsumerActivation(c *consumer) client.Activation {
 	switch {
 	case activation.Position == m.current.Position:
 	case c.connectionID == 0:
-		activation.Problem = fmt.Sprintf("an OPA is not connected; the agent expects %d, which --opa-count changes", m.countConsumers())
+		activation.Problem = m.describeMissing(c.validUntil)
 	case c.rejected != nil && c.failure != "":
 		activation.RejectedPosition, activation.Problem = m.current.GetPositionOf(c.rejected), c.failure
 	case c.activated == nil:

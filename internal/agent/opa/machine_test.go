@@ -1,6 +1,7 @@
 package opa
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,20 +21,21 @@ const testValidity = 30 * time.Second
 // host runs a machine on a manual clock, beside a journal that saves each count at once.
 type host struct {
 	*machine
-	now              time.Time
-	snapshot         *delivery.Snapshot
-	journalCount     int
-	lastConnectionID uint64
+	now                        time.Time
+	snapshot                   *delivery.Snapshot
+	journalCount               int
+	lastConnectionID, runCount uint64
 }
 
 func newHost() *host {
-	h := &host{now: time.Unix(1_000_000, 0), machine: new(machine), snapshot: deliverytest.ApplyWrite(nil, nil)}
+	h := &host{now: time.Unix(1_000_000, 0), snapshot: deliverytest.ApplyWrite(nil, nil)}
 	h.restartAgent(-1)
 	return h
 }
 
 func (h *host) restartAgent(fixedCount int) {
-	h.machine = &machine{runID: h.runID + 1, validity: testValidity, fixedCount: fixedCount}
+	h.runCount++
+	h.machine = newMachine(Options{Validity: testValidity, FixedCount: fixedCount, AllowStale: !h.snapshot.IsRegistered}, h.runCount, h.now)
 	h.advanceTime(0)
 }
 
@@ -67,6 +69,13 @@ type modelOPA struct {
 	received *offer
 	active   revision
 	failure  string
+	// persisted is active, and absent from the ETag. probeID is the ETag of the latest status 304.
+	persisted revision
+	probeID   uint64
+	// label is the ID of its first connection.
+	label        string
+	responseTime time.Time
+	isUnmodified bool
 }
 
 func (o *modelOPA) beginPoll() {
@@ -74,7 +83,8 @@ func (o *modelOPA) beginPoll() {
 		o.host.lastConnectionID++
 		o.connectionID = o.host.lastConnectionID
 	}
-	o.poll = &poll{connectionID: o.connectionID, active: o.active, startTime: o.host.now}
+	o.label = cmp.Or(o.label, fmt.Sprint(o.connectionID))
+	o.poll = &poll{connectionID: o.connectionID, active: o.active, probeID: o.probeID, startTime: o.host.now}
 	o.host.beginPoll(o.poll)
 }
 
@@ -87,16 +97,21 @@ func (o *modelOPA) receiveResponse() bool {
 	target, isUnmodified, _ := o.host.answerPoll(o.poll, o.host.now)
 	if target != nil {
 		o.host.finishOffer(o.poll, target, nil, o.host.now)
+		o.probeID = 0
+	} else if isUnmodified {
+		o.probeID = o.host.endPoll(o.poll, o.host.now)
 	}
 	if o.received = target; target != nil || isUnmodified {
-		o.poll = nil
+		o.poll, o.responseTime, o.isUnmodified = nil, o.host.now, isUnmodified
 	}
 	return target != nil
 }
 
 func (o *modelOPA) activateBundle() { o.active, o.received, o.failure = o.received.revision, nil, "" }
 
-func (o *modelOPA) sendReport() { o.host.receiveReport(report{active: o.active, failure: o.failure}) }
+func (o *modelOPA) sendReport() {
+	o.host.receiveReport(report{label: o.label, active: cmp.Or(o.active, o.persisted), failure: o.failure, responseTime: o.responseTime, isUnmodified: o.isUnmodified})
+}
 
 func (o *modelOPA) catchUp(t require.TestingT) {
 	require.True(t, o.receiveResponse())
@@ -105,14 +120,12 @@ func (o *modelOPA) catchUp(t require.TestingT) {
 }
 
 func (o *modelOPA) rejectBundle(failure string) {
-	o.received, o.failure = nil, failure
+	o.host.advanceTime(time.Nanosecond) // The time tells two rejections apart.
+	o.received, o.failure, o.responseTime, o.isUnmodified = nil, failure, o.host.now, false
 	o.sendReport()
 }
 
 func (o *modelOPA) closeConnection() {
-	if o.poll != nil {
-		o.host.abandonPoll(o.poll)
-	}
 	o.host.closeConnection(o.connectionID)
 	o.connectionID, o.poll = 0, nil
 }
@@ -195,16 +208,10 @@ func TestNewOPAReplacesOnlyOneThatHasDisconnected(t *testing.T) {
 	paused.closeConnection()
 	h.advanceTime(time.Hour)
 	require.Contains(t, h.reportActivation().Problem, "expects 2")
-	third := h.startOPA(t)
-	require.True(t, h.isConfirmed())
-
+	h.startOPA(t)
+	require.False(t, h.isConfirmed(), "nothing shows that the second OPA has run beside the third")
 	second.catchUp(t)
-	for _, opa := range []*modelOPA{second, third} {
-		require.False(t, h.haveAllLeft())
-		opa.beginPoll()
-		opa.closeConnection()
-	}
-	require.True(t, h.haveAllLeft())
+	require.True(t, h.isConfirmed())
 }
 
 func TestFixedCountForgetsAnOPAThatWasReplacedWhileItRan(t *testing.T) {
@@ -274,7 +281,7 @@ func TestNothingWaitsForACallerThatIsNoOPA(t *testing.T) {
 	require.False(t, h.isConfirmed(), "a caller that reports is an OPA")
 }
 
-// Processes restart, pause and reject in any order. A connection closes only when one of its two processes ends.
+// Processes restart, pause, disconnect and reject in any order.
 func TestNoOPAEverEnforcesLessThanTheAgentHasAcknowledged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHost()
@@ -282,6 +289,7 @@ func TestNoOPAEverEnforcesLessThanTheAgentHasAcknowledged(t *testing.T) {
 		for range rapid.IntRange(1, 3).Draw(t, "opaCount") {
 			opas = append(opas, h.startOPA(t))
 		}
+		fixedCount := rapid.SampledFrom([]int{-1, len(opas)}).Draw(t, "fixedCount")
 		var confirmedCursor uint64
 		drawOPA := func() *modelOPA { return opas[rapid.IntRange(0, len(opas)-1).Draw(t, "opaIndex")] }
 		runStep := func(t *rapid.T) {
@@ -298,13 +306,15 @@ func TestNoOPAEverEnforcesLessThanTheAgentHasAcknowledged(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write": func(*rapid.T) { h.saveWrite() }, "wait": func(*rapid.T) { h.advanceTime(time.Second) },
 			"step": runStep, "another step": runStep, "report": func(*rapid.T) { drawOPA().sendReport() },
+			"outlast the validity": func(*rapid.T) { h.advanceTime(2 * testValidity) },
+			"close connection":     func(*rapid.T) { drawOPA().closeConnection() },
 			"restart OPA": func(*rapid.T) {
 				opa := drawOPA()
 				opa.closeConnection()
 				*opa = modelOPA{host: h}
 			},
 			"restart agent": func(*rapid.T) {
-				h.restartAgent(-1)
+				h.restartAgent(fixedCount)
 				for _, opa := range opas {
 					opa.connectionID, opa.poll = 0, nil
 				}

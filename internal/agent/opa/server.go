@@ -44,6 +44,8 @@ type Options struct {
 	FixedCount int
 	// AllowStale is as in client.MirrorOptions.
 	AllowStale bool
+	// IsReadRefused reports whether the agent refuses local reads.
+	IsReadRefused func() bool
 	// Changed is notified when the result of TakeActivation may have changed.
 	Changed syncutil.Wakeup
 }
@@ -56,18 +58,19 @@ type Server struct {
 	pollsChanged syncutil.Signal
 
 	mutex            sync.Mutex
-	machine          machine
-	connectionIDs    map[net.Conn]uint64
+	machine          *machine
+	connections      map[net.Conn]*connection
 	lastConnectionID uint64
+	// idleConnections holds those of OPAs, the longest idle first.
+	idleConnections []*connection
 }
-
-type connectionKey struct{}
 
 // NewServer returns a server that holds every poll until SetSnapshot.
 func NewServer(options Options) *Server {
-	s := &Server{options: options, encoderSlots: make(chan struct{}, maxEncoderCount), connectionIDs: map[net.Conn]uint64{}}
-	s.machine = machine{runID: rand.Uint64()>>1 + 1, validity: options.Validity, fixedCount: options.FixedCount, allowStale: options.AllowStale}
-	return s
+	return &Server{
+		options: options, encoderSlots: make(chan struct{}, maxEncoderCount), connections: map[net.Conn]*connection{},
+		machine: newMachine(options, rand.Uint64()>>1+1, time.Now()),
+	}
 }
 
 // Register adds the routes to mux, and follows the connections of httpServer, whose ConnContext and ConnState must be set.
@@ -75,29 +78,13 @@ func (s *Server) Register(mux *http.ServeMux, httpServer *http.Server) {
 	mux.HandleFunc("GET /opa/bundles/tidemark", s.serveBundle)
 	mux.HandleFunc("POST /opa/status", s.serveStatus)
 	mux.HandleFunc("POST /opa/status/", s.serveStatus)
-	newContext, changeState := httpServer.ConnContext, httpServer.ConnState
-	httpServer.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.lastConnectionID++
-		s.connectionIDs[connection] = s.lastConnectionID
-		return context.WithValue(newContext(ctx, connection), connectionKey{}, s.lastConnectionID)
-	}
-	httpServer.ConnState = func(connection net.Conn, state http.ConnState) {
-		changeState(connection, state)
-		if state == http.StateClosed {
-			s.runStep(func(m *machine) {
-				m.closeConnection(s.connectionIDs[connection])
-				delete(s.connectionIDs, connection)
-			})
-		}
-	}
+	s.followConnections(httpServer)
 }
 
 func (s *Server) runStep(step func(*machine)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	step(&s.machine)
+	step(s.machine)
 	s.options.Changed.Notify()
 }
 
@@ -114,22 +101,17 @@ func (s *Server) TakeActivation() client.Activation {
 	return s.machine.takeActivation(time.Now())
 }
 
-// StopIfAllHaveLeft reports whether every OPA has closed its connection during a poll, as a process does that ends.
-// If so, no OPA gets a bundle until the next SetSnapshot.
-func (s *Server) StopIfAllHaveLeft() bool {
+// MayHaveOPA reports whether an OPA is expected, or has received a bundle from this process.
+func (s *Server) MayHaveOPA() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.machine.haveAllLeft() {
-		return false
-	}
-	s.machine.current = nil
-	return true
+	return s.machine.expectedCount > 0 || s.machine.hasServedOPA
 }
 
 func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) {
-	preferences := request.Header.Get("Prefer")
+	preferences, etags := request.Header.Get("Prefer"), request.Header.Get("If-None-Match")
 	p := &poll{
-		connectionID: request.Context().Value(connectionKey{}).(uint64), active: parseIfNoneMatch(request.Header.Get("If-None-Match")),
+		connectionID: s.markConnection(request), active: parseIfNoneMatch(etags), probeID: parseProbeID(etags),
 		isAnonymous: !userAgentPattern.MatchString(request.UserAgent()), startTime: time.Now(),
 	}
 	var isAccepted bool
@@ -142,6 +124,11 @@ func (s *Server) serveBundle(writer http.ResponseWriter, request *http.Request) 
 	for {
 		target := s.waitForOffer(request.Context(), p, deadline)
 		if target == nil {
+			s.runStep(func(m *machine) {
+				if probeID := m.endPoll(p, time.Now()); probeID != 0 {
+					writer.Header().Set("ETag", fmt.Sprintf(probeFormat, probeID))
+				}
+			})
 			writer.WriteHeader(http.StatusNotModified) // After any error status, OPA would back off for up to 2 minutes.
 			return
 		}
@@ -174,9 +161,14 @@ func getPollTimeout(p *poll, preferences string) time.Duration {
 func (s *Server) waitForOffer(ctx context.Context, p *poll, deadline time.Time) *offer {
 	for ctx.Err() == nil {
 		changed, now := s.pollsChanged.GetChannel(), time.Now()
+		wasAssigned := p.consumer != nil
+		p.isReadRefused = s.options.IsReadRefused()
 		s.mutex.Lock()
 		target, isUnmodified, retryTime := s.machine.answerPoll(p, now)
 		s.mutex.Unlock()
+		if !wasAssigned { // The journal may have to count another OPA.
+			s.options.Changed.Notify()
+		}
 		if target != nil || isUnmodified || !now.Before(deadline) {
 			return target
 		}
@@ -185,7 +177,6 @@ func (s *Server) waitForOffer(ctx context.Context, p *poll, deadline time.Time) 
 		}
 		syncutil.Wait(ctx, changed, retryTime.Sub(now))
 	}
-	s.runStep(func(m *machine) { m.abandonPoll(p) })
 	return nil
 }
 
@@ -210,8 +201,12 @@ type statusRequest struct {
 
 type bundleStatus struct {
 	ActiveRevision string `json:"active_revision"`
-	Message        string
-	Errors         []struct {
+	// Each response sets LastRequest. One without an error copies it to LastSuccessfulRequest, and one with a bundle also to LastSuccessfulDownload.
+	LastRequest            time.Time `json:"last_request"`
+	LastSuccessfulRequest  time.Time `json:"last_successful_request"`
+	LastSuccessfulDownload time.Time `json:"last_successful_download"`
+	Message                string
+	Errors                 []struct {
 		Message  string
 		Location struct {
 			File string
@@ -227,11 +222,16 @@ func (s *Server) serveStatus(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	for name, state := range status.Bundles {
-		received := report{label: fmt.Sprintf("%.40s", status.Labels.ID), active: parseRevision(state.ActiveRevision), failure: state.describeFailure()}
+		received := report{
+			label: fmt.Sprintf("%.40s", status.Labels.ID), active: parseRevision(state.ActiveRevision), failure: state.describeFailure(),
+			responseTime: state.LastRequest, isUnmodified: state.LastRequest.Equal(state.LastSuccessfulRequest) && !state.LastRequest.Equal(state.LastSuccessfulDownload),
+		}
 		if received.active != (revision{}) || state.ActiveRevision == "" && (name == "tidemark" || len(status.Bundles) == 1) {
 			s.runStep(func(m *machine) { m.receiveReport(received) })
 		}
 	}
+	connectionID := s.markConnection(request)
+	s.runStep(func(m *machine) { m.reuseConnection(connectionID, time.Now()) })
 	s.pollsChanged.Broadcast()
 }
 

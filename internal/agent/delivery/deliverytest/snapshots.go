@@ -12,7 +12,7 @@ const Deleted = "\x00deleted"
 
 // ApplyWrite returns the snapshot after one transaction. previous may be nil.
 func ApplyWrite(previous *delivery.Snapshot, values map[string]string) *delivery.Snapshot {
-	next := delivery.Snapshot{Position: client.MirrorPosition{ClusterID: "cluster"}}
+	next := delivery.Snapshot{Position: client.MirrorPosition{ClusterID: "cluster"}, IsRegistered: true}
 	if previous != nil {
 		next = *previous
 	}

@@ -1,0 +1,12 @@
+# K943: a local process can acknowledge for a paused OPA
+
+**Found by** reading the manual's warning that the agent does not authenticate callers.
+
+**Cause.** A revision consisted of the ID of the agent's process and two counters. A caller could download a bundle, derive the revision of another OPA's offer, and report it.
+
+**Fix.** Each OPA's ID is a random number of 64 bits. Only a process that can query that OPA's API can learn it.
+
+**What remains.** On a TCP port, any local process can read the prefixes, and can pose as another OPA. It can thereby fail confirmations, or replace an OPA that is disconnected.
+Loopback carries no identity that separates OPA from other processes: in a pod they have other users and PID namespaces. The Unix socket is the listener with access control, and the operator selects one of the two, since neither is a default.
+
+**Test.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`.
