@@ -97,7 +97,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk, which may be full."
-          runbook: Failed disk
+          runbook: Full disk, Failed disk
+      - alert: TidemarkArchiveLacksSpace
+        expr: tidemark_archive_lacks_space == 1 or increase(tidemark_archive_evicted_cursors_total[30m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} drops history before its retention ends, because its disk is nearly full."
+          runbook: Full disk
+      - alert: TidemarkHistoryCopySlow
+        expr: tidemark_archive_pending_cursors > 0
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has yet to copy {{ $value }} cursors of the history. `tidemark status` gives the reason."
       - alert: TidemarkHistoryGap
         expr: tidemark_archive_gap_cursors > 0
         for: 5m
@@ -110,7 +123,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write or repair its history files."
-          runbook: Failed disk
+          runbook: Full disk, Failed disk
       - alert: TidemarkArchiveBehind
         expr: tidemark_archive_backlog_ratio > 0.25
         for: 5m

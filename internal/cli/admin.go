@@ -63,9 +63,7 @@ func printVoters(output io.Writer, isJSON bool, response *peerpb.ListVotersRespo
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tREGION\tADDRESS\tSTATE")
 	for _, voter := range response.Voters {
-		if voter.Transition != "" {
-			voter.State += ", " + voter.Transition
-		}
+		voter.State = describeVoterState(voter)
 		if voter.Name == response.Writer {
 			voter.State += fmt.Sprintf(", writer of epoch %d", response.Epoch)
 		}
@@ -110,11 +108,13 @@ func newReplaceVoterCommand() *cobra.Command {
 
 OLD_NAME stops counting at once. Start NEW_NAME with an empty data directory,
 before or after this command, and do not run tidemark init on it. It is admitted
-when it has caught up. Then stop OLD_NAME and wipe its data directory.`,
+when it has caught up. Then stop OLD_NAME and wipe its data directory.
+
+The command is refused while the other voters are still copying the history.`,
 		Example: "  tidemark admin replace-voter eu-west-voter-1 sa-east-voter-1 sa-east 10.4.0.7:7400",
 		Args:    cobra.ExactArgs(4),
 	}
-	flags := addClientFlags(command)
+	flags, abandonsHistory := addClientFlags(command), addAbandonHistoryFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		oldName, replacement := arguments[0], &peerpb.VoterSlot{Name: arguments[1], Region: arguments[2], Address: arguments[3]}
 		var unresolvedVersion *peerpb.MembershipVersion // That of the first attempt with an unknown outcome.
@@ -124,7 +124,7 @@ when it has caught up. Then stop OLD_NAME and wipe its data directory.`,
 				return fmt.Errorf("%w: another administrator has replaced a voter since", admin.ErrUnknownOutcome)
 			}
 			var server peer.Peer
-			request := &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version}
+			request := &peerpb.ReplaceVoterRequest{OldName: oldName, Replacement: replacement, ExpectedVersion: version, AbandonsHistory: *abandonsHistory}
 			if _, err := voters.ReplaceVoter(ctx, request, grpc.Peer(&server)); err != nil {
 				if admin.HasUnknownOutcome(err, server) {
 					unresolvedVersion = cmp.Or(unresolvedVersion, version)

@@ -29,7 +29,8 @@ const (
 const voterChangeHelp = `
 
 Start each new voter first, with an empty data directory, and do not run
-tidemark init on it. It counts once it has caught up. A removed voter exits.
+tidemark init on it. It counts once it has caught up. A removed voter exits
+once the others have copied the history.
 
 The command returns when the change is complete. Without --timeout it waits for
 as long as every new voter is running. The change continues after a timeout.
@@ -72,7 +73,7 @@ func newSetVotersCommand() *cobra.Command {
 
 func defineVoterChange(command *cobra.Command, buildRequest func(arguments []string) (*peerpb.ChangeVotersRequest, error)) *cobra.Command {
 	command.Long = command.Short + "." + voterChangeHelp
-	flags, getTolerance := addClientFlags(command), addRollbackToleranceFlag(command)
+	flags, getTolerance, abandonsHistory := addClientFlags(command), addRollbackToleranceFlag(command), addAbandonHistoryFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		tolerance, err := getTolerance()
 		if err != nil {
@@ -82,7 +83,7 @@ func defineVoterChange(command *cobra.Command, buildRequest func(arguments []str
 		if err != nil {
 			return err
 		}
-		request.WaivesRollbackTolerance = tolerance == 0
+		request.WaivesRollbackTolerance, request.AbandonsHistory = tolerance == 0, *abandonsHistory
 		accepted, err := startVoterChange(command.Context(), flags, request)
 		if err != nil {
 			return err
@@ -97,6 +98,10 @@ func defineVoterChange(command *cobra.Command, buildRequest func(arguments []str
 		return printVoters(command.OutOrStdout(), flags.isJSON(), view)
 	}
 	return command
+}
+
+func addAbandonHistoryFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("abandon-history", false, "retire a voter's disk at once, and lose any history that the remaining voters have not copied")
 }
 
 // startVoterChange keeps the change count of the first attempt with an unknown outcome, so that no repeat undoes a later change.
@@ -160,17 +165,38 @@ func buildTimeoutAdvice(view *peerpb.ListVotersResponse) string {
 	if isJoint {
 		return "it is in the joint stage, which cannot be abandoned; make sure that a majority of the old voters and of the new voters run, and repeat the command to wait for it"
 	}
+	if slices.ContainsFunc(view.Voters, hasIncompleteHistory) {
+		return "repeat the command to wait for the copy of the history, add --abandon-history to lose what is not copied, or abandon the change with remove-voter or set-voters"
+	}
 	return "repeat the command to wait for it, or abandon it with remove-voter or set-voters"
 }
 
 func describeTransitions(view *peerpb.ListVotersResponse) string {
 	var descriptions []string
 	for _, slot := range view.Voters {
-		if slot.Transition != "" {
-			descriptions = append(descriptions, fmt.Sprintf("%s: %s, %s", quoteUnprintable(slot.Name), slot.State, slot.Transition))
+		if slot.Transition != "" || hasIncompleteHistory(slot) {
+			descriptions = append(descriptions, quoteUnprintable(slot.Name)+": "+describeVoterState(slot))
 		}
 	}
 	return strings.Join(descriptions, "; ")
+}
+
+func hasIncompleteHistory(slot *peerpb.VoterSlot) bool {
+	return slot.CopiesHistory || slot.LacksHistorySpace
+}
+
+func describeVoterState(slot *peerpb.VoterSlot) string {
+	parts := []string{slot.State}
+	if slot.Transition != "" {
+		parts = append(parts, slot.Transition)
+	}
+	if slot.CopiesHistory {
+		parts = append(parts, "copying history")
+	}
+	if slot.LacksHistorySpace {
+		parts = append(parts, "lacks space for history")
+	}
+	return strings.Join(parts, ", ")
 }
 
 func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting bool) {
@@ -180,7 +206,7 @@ func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting boo
 		}
 		switch consensus.VoterState(slot.State) {
 		case consensus.StateCatchingUp, consensus.StateJoining, consensus.StateAdmitted:
-			isWaiting = true
+			isWaiting = isWaiting || slot.CopiesHistory || !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetLacksHistorySpace)
 		default:
 			return false
 		}

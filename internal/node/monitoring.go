@@ -21,7 +21,8 @@ func (n *Node) registerMonitoring(mux *http.ServeMux) {
 	}
 	readiness := monitoring.NewReadinessHandler(n.service.GetStatus, n.settings.ReadyWhen == config.ReadyWhenComplete)
 	if n.voter != nil {
-		readiness = monitoring.RequireAllVoters(readiness, n.voter.ListMissingVoters)
+		readiness = monitoring.RequireHistory(readiness, n.checkHistoryCopies)
+		readiness = monitoring.RequireAllVoters(readiness, n.voter.ListUnreadyVoters)
 		sources.ListMembers, sources.GetArchive = n.roster.ListMembers, n.archive.GetStats
 		sources.ListAgents = n.roster.ListAgents
 		sources.GetMissingVoters, sources.GetFlow = n.voter.ListMissingVoters, n.voter.GetFlowStatus

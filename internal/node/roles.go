@@ -33,7 +33,9 @@ func OpenVoter(settings *config.Voter, environment Environment, openRole func(Vo
 	n := &Node{settings: settings.Common, identity: service.NodeInfo{Name: slot.Name, Region: slot.Region, Address: slot.Address, IsVoter: true}}
 	n.configuredPath = configuredPath
 	n.minFreeBytes = settings.History.MinFreeBytes
-	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{ClusterName: settings.Cluster, VerifyArchive: n.verifyArchive, GetVoterSafeTime: n.getSafeTime})
+	err := n.acquireResources(n.guardDataDirectory(environment), replica.Options{
+		ClusterName: settings.Cluster, VerifyArchive: n.verifyArchive, CheckHistoryCopies: n.checkHistoryCopies, GetVoterSafeTime: n.getSafeTime,
+	})
 	if err == nil {
 		err = n.openArchive(settings.History)
 	}
@@ -48,6 +50,7 @@ func OpenVoter(settings *config.Voter, environment Environment, openRole func(Vo
 	if err != nil {
 		return nil, errors.Join(err, n.releaseResources())
 	}
+	n.reportArchiveState()
 	return n, nil
 }
 

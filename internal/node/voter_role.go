@@ -39,13 +39,14 @@ type VoterRole interface {
 	RegisterAdmin(server grpc.ServiceRegistrar)
 	// SaveCommand is that of admin.Server.
 	SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error)
-	ReportHistoryCopies(ctx context.Context, hasPendingCopy func() bool)
+	SetArchiveState(copiesHistory, lacksHistorySpace bool)
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
 	GetIncarnation() batch.Incarnation
 	GetSafeTime() time.Duration
 	GetFlowStatus() flowlimit.Status
 	ListMissingVoters() []string
+	ListUnreadyVoters() []string
 	ListConfigurationWarnings() []string
 	HasUnsavedSlot(name string) bool
 	MayBeJoining(name string) bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -37,6 +38,9 @@ func (s inspectionServer) Verify(ctx context.Context, request *peerpb.VerifyRequ
 		response.ComputedDigest += kv.HashRecord(record.Key, record.Metadata)
 		return ctx.Err() == nil
 	})
+	if err := s.waitForHistoryCopies(ctx); err != nil {
+		response.PendingHistory = err.Error()
+	}
 	if err == nil && request.WithValues {
 		response.MissingValueCount, err = s.node.options.Store.VerifyFiles(ctx)
 		if s.node.options.VerifyArchive != nil {
@@ -46,4 +50,17 @@ func (s inspectionServer) Verify(ctx context.Context, request *peerpb.VerifyRequ
 		response.MissingValueCount = uint64(head.MissingCount)
 	}
 	return response, errors.Join(err, ctx.Err())
+}
+
+// waitForHistoryCopies allows a voter that has just started the time to ask the others.
+func (s inspectionServer) waitForHistoryCopies(ctx context.Context) (err error) {
+	if s.node.options.CheckHistoryCopies == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for err = s.node.options.CheckHistoryCopies(); err != nil && clock.Sleep(ctx, retryInterval); {
+		err = s.node.options.CheckHistoryCopies()
+	}
+	return err
 }

@@ -45,6 +45,8 @@ type Options struct {
 	GetVoterSafeTime func() time.Duration
 	// VerifyArchive, which only a voter sets, reads its history files.
 	VerifyArchive func(context.Context) (damagedFileCount int)
+	// CheckHistoryCopies, which only a voter sets, fails while it has yet to copy history.
+	CheckHistoryCopies func() error
 	// ClusterName is required on a voter. A replica that sets it joins no cluster of another name.
 	ClusterName string
 	// Seeds are the addresses of any nodes of the cluster. A voter has none.

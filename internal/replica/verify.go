@@ -31,7 +31,7 @@ const (
 	VerdictAgrees Verdict = "agrees"
 	// VerdictIncomplete means that values are not copied yet, or are corrupt and being repaired.
 	VerdictIncomplete Verdict = "incomplete"
-	// VerdictLags means that the node is stale, does not reach the voters' head, or cannot be compared.
+	// VerdictLags means that the node is stale, does not reach the voters' head, has yet to copy history, or cannot be compared.
 	VerdictLags        Verdict = "lags"
 	VerdictDiffers     Verdict = "differs"
 	VerdictUnreachable Verdict = "unreachable"
@@ -114,6 +114,8 @@ func verifyNode(ctx context.Context, pool *transport.Pool, node FleetNode, voter
 		finding.Verdict, finding.Detail = VerdictLags, fmt.Sprintf("it has not reached batch %d within %v", headIndex, catchUpTimeout)
 	case expected == nil:
 		finding.Verdict, finding.Detail = VerdictLags, fmt.Sprintf("no other voter holds batch %d", position.Index)
+	case response.PendingHistory != "":
+		finding.Verdict, finding.Detail = VerdictLags, response.PendingHistory
 	case response.MissingValueCount > 0:
 		finding.Verdict, finding.Detail = VerdictIncomplete, fmt.Sprintf("%d values are corrupt or not copied yet", response.MissingValueCount)
 	case response.DamagedHistoryFileCount > 0:

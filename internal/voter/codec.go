@@ -40,7 +40,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		DurableEpoch: report.Durable.Epoch, DurableIndex: report.Durable.Index,
 		DiskLatencyNs: int64(report.DiskLatency), Isolated: report.Isolated, RetiredVoter: report.RetiredVoter,
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
-		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory,
+		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory, LacksHistorySpace: report.LacksHistorySpace,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 	}
@@ -80,7 +80,8 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		Health: consensus.Health{
 			Admitted: m.Admitted, Intact: m.Intact, Failed: m.Failed,
 			Slow: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping, Isolated: m.Isolated,
-			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests, CopiesHistory: m.CopiesHistory,
+			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests,
+			ArchiveState: consensus.ArchiveState{CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace},
 		},
 		Handover: consensus.Handover{
 			Successor: m.HandoverSuccessor, Index: m.HandoverIndex, Planned: m.HandoverPlanned,

@@ -68,9 +68,14 @@ func (v *Voter) runAtVersion(expected *peerpb.MembershipVersion, input func(*Cor
 	return err
 }
 
-// ReplaceVoter calls consensus.StateMachine.ReplaceVoter if expected is nil or the current version.
-func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot, expected *peerpb.MembershipVersion) error {
-	return v.runAtVersion(expected, func(core *Core) error { return core.ReplaceVoter(oldName, replacement) })
+// ReplaceVoter calls consensus.StateMachine.ReplaceVoter if expected is nil or the current version. Unless abandonsHistory, no history may be lost.
+func (v *Voter) ReplaceVoter(oldName string, replacement config.Slot, expected *peerpb.MembershipVersion, abandonsHistory bool) error {
+	return v.runAtVersion(expected, func(core *Core) error {
+		if err := core.machine.CheckReplacement(oldName); err != nil && !abandonsHistory {
+			return err
+		}
+		return core.ReplaceVoter(oldName, replacement)
+	})
 }
 
 // ForceQuorum calls consensus.StateMachine.ForceQuorumWithLogOf if expected is nil or the current version.

@@ -94,7 +94,7 @@ func TestReplacementWaitsForTheQuorumWhileItsCallLasts(t *testing.T) {
 			results <- err
 		}()
 		testnode.WaitUntil(t, "the writer has no quorum without the old voter", func() bool {
-			return stalled.voter.GetStatus().Stalled && lacksQuorum(writer.voter.ReplaceVoter(old.config.Name, slot, nil))
+			return stalled.voter.GetStatus().Stalled && lacksQuorum(writer.voter.ReplaceVoter(old.config.Name, slot, nil, false))
 		})
 		unblockDisk()
 		testnode.WaitUntil(t, "the call has ended", func() bool { return len(results) > 0 })

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/dosmark/tidemark/internal/config"
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
@@ -37,12 +35,11 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 	return changeCount, err
 }
 
-// ReportHistoryCopies keeps consensus.Health.CopiesHistory current until ctx ends.
-func (v *Voter) ReportHistoryCopies(ctx context.Context, hasPendingCopy func() bool) {
-	for !v.options.Config.History.Disabled && clock.Sleep(ctx, consensus.ReportInterval) {
-		copiesHistory := hasPendingCopy()
-		v.lock.Run(func() { v.core.machine.SetCopiesHistory(copiesHistory) })
-	}
+// SetArchiveState sets consensus.Health.ArchiveState.
+func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace bool) {
+	v.lock.Run(func() {
+		v.core.machine.SetArchiveState(consensus.ArchiveState{CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace})
+	})
 }
 
 // ListConfigurationWarnings compares the configured voters with the journal's, unless this voter is stale or a change is in progress.

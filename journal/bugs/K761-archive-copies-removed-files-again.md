@@ -1,14 +1,14 @@
 # K761: an archive that the disk limits copies removed files again
 
-**Open. Found by** `main-edits --disk-size 8000000000`, in which a follower received 1,400 to 1,800 bytes for each write instead of 650.
+**Found by** `main-edits --disk-size 8000000000`, in which a follower received 1,400 to 1,800 bytes for each write instead of 650.
 
-**How it shows.** Busy voters keep fetching history from each other, across regions. It costs bandwidth and disk writes. No answer is wrong, and no write is lost.
+**How it showed.** Busy voters kept fetching history from each other, across regions. It cost bandwidth and disk writes. No answer was wrong, and no write was lost.
 
-**Cause.** The archive takes the space that the store leaves, and the store's size swings between checkpoints. The archive removes its oldest files when the space shrinks. When it grows, those files fit again, and another voter still has them.
+**Cause.** The archive takes the space that the store leaves, and the store's size swings between checkpoints. The archive removed its oldest files when the space shrank. When it grew, those files fitted again, and another voter still had them.
 
-**Workaround.** Set `history.bytes` to a size that fits beside the store at its largest. In a small cluster that gave 680 bytes instead of 937.
+**Fix.** Changes that were removed for their size are not copied again until nothing has been removed for ten minutes. That wait ends at once if the space grows by more than the store's size and 512 MiB, as it does when the volume is enlarged.
+It also covers the changes that were skipped while there was no space at all.
 
-**Tried.** `experiments/deltas/archive-eviction.patch` does not copy a recently removed file. It gained nothing in that cluster, where the archive's space also fell to zero, which leaves real gaps.
-A fix must make the archive leave room for the store's peak. See [Edits at the peak](../edits-at-peak.md#memory-for-a-full-run).
+**Tried before.** `experiments/deltas/archive-eviction.patch` covered only removed files. It gained nothing in a small cluster, where the archive's space also fell to zero. See [Edits at the peak](../edits-at-peak.md#memory-for-a-full-run).
 
-**Test.** `archive.TestFileThatWasJustRemovedForSpaceIsNotCopiedAgain` is expected to fail.
+**Test.** `archive.TestFileThatWasJustRemovedForSpaceIsNotCopiedAgain`, which was expected to fail, and `TestRemovedFilesAreCopiedAgainAtOnceAfterTheVolumeIsEnlarged`.

@@ -16,6 +16,21 @@ var historyFileMutations = []mutation{
 		"store/archive.TestSourceFinishesItsNewestFileForAVoterThatLacksItsChanges",
 	},
 	{
+		"history: take a silent voter for one without history",
+		[]edit{{"store/archive/completeness.go", " && a.silentSourceCount == 0", ""}},
+		"store/archive.TestRandomCopiesLoseNoChangeThatAVoterHad",
+	},
+	{
+		"history: take an empty listing for an empty archive",
+		[]edit{{"store/archive/completeness.go", "listing.Pending.LastCursor == 0 || ", ""}},
+		"store/archive.TestRandomCopiesLoseNoChangeThatAVoterHad",
+	},
+	{
+		"history: report no pending copy until it ends",
+		[]edit{{archiveCopyFile, "a.beginCopies(requested, listings, offered)", ""}},
+		"store/archive.TestChangesThatNoVoterHadArePendingDuringTheirCopy",
+	},
+	{
 		"history: give the throttle no backlog",
 		[]edit{{"voter/core.go", "if c.getArchiveBacklog != nil {", "if false {"}},
 		"voter.TestWriteWaitsUntilTheArchivesCatchUp",
@@ -62,7 +77,7 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: copy a file that the retention removes",
-		[]edit{{archiveRetentionFile, "size <= current.maxSize && ", "size > 0 && "}},
+		[]edit{{archiveRetentionFile, "size <= maxSize && ", "size > 0 && "}},
 		"store/archive.TestFileThatTheRetentionWouldRemoveIsNotCopied",
 	},
 	{
@@ -92,7 +107,7 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: forget a gap before the oldest file at a restart",
-		[]edit{{archiveLoadFile, "a.startCursor = min(a.savedStartCursor, recoveredHead.Cursor)", ""}},
+		[]edit{{archiveLoadFile, "a.startCursor = min(a.savedMarker.startCursor, recoveredHead.Cursor)", ""}},
 		"store/archive.TestGapOnEveryVoterIsReportedUntilAVoterFillsIt",
 	},
 	{

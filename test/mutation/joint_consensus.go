@@ -58,8 +58,8 @@ var jointConsensusMutations = []mutation{
 	},
 	{
 		"joint: remove the only copies of the history",
-		[]edit{{jointFile, "!removesArchive ||", "!removesArchive || true ||"}},
-		"voter/consensus.TestRemovalWaitsUntilAMajorityOfTheNewVotersHasTheHistory",
+		[]edit{{jointFile, "w.abandonsHistory || w.peers", "true || w.peers"}},
+		"voter/consensus.TestRemovalWaitsUntilEveryNewVoterHasTheHistory",
 	},
 	{
 		"joint: a removed voter keeps the last record to itself",

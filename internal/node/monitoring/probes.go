@@ -28,12 +28,24 @@ func NewReadinessHandler(getStatus func() service.Status, mustBeComplete bool) h
 	}
 }
 
-// RequireAllVoters makes a voter's readiness handler fail for the query parameter "all-voters" while any voter is missing.
+// RequireAllVoters makes a voter's readiness handler fail for the query parameter "all-voters" while any voter is down or has not recovered.
 // An orchestrator that sees only one region then restarts no second voter.
-func RequireAllVoters(readiness http.HandlerFunc, listMissingVoters func() []string) http.HandlerFunc {
+func RequireAllVoters(readiness http.HandlerFunc, listUnreadyVoters func() []string) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if names := listMissingVoters(); len(names) > 0 && request.URL.Query().Has("all-voters") {
-			http.Error(writer, "missing voters: "+strings.Join(names, ", "), http.StatusServiceUnavailable)
+		if names := listUnreadyVoters(); len(names) > 0 && request.URL.Query().Has("all-voters") {
+			http.Error(writer, "recovering or missing voters: "+strings.Join(names, ", "), http.StatusServiceUnavailable)
+			return
+		}
+		readiness(writer, request)
+	}
+}
+
+// RequireHistory makes a voter's readiness handler fail for the query parameter "strict" while checkCopies fails.
+// The next voter's disk may be erased once that probe succeeds.
+func RequireHistory(readiness http.HandlerFunc, checkCopies func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := checkCopies(); err != nil && request.URL.Query().Has("strict") {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		readiness(writer, request)

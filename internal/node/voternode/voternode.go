@@ -90,3 +90,5 @@ func (r role) IsPromoted() bool {
 func (r role) GetIncarnation() batch.Incarnation { return r.GetStatus().Incarnation }
 
 func (r role) ListMissingVoters() []string { return r.GetStatus().MissingVoters }
+
+func (r role) ListUnreadyVoters() []string { return r.GetStatus().ListUnreadyVoters() }

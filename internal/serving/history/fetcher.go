@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -38,6 +39,8 @@ type Fetcher struct {
 	saved           *store.Reader
 	pool            *transport.Pool
 	region, address string
+	// chunkTimeoutShift is the number of times that chunkTimeout is doubled.
+	chunkTimeoutShift atomic.Int32
 }
 
 // NewFetcher returns the fetcher of the node at address. network must connect only to voters.

@@ -15,9 +15,10 @@ import (
 
 const (
 	// listTimeout is the delay that a paused voter adds to each round of copies.
-	listTimeout = 2 * time.Second
-	// chunkTimeout allows a path of 1 Mbit/s.
-	chunkTimeout = 20 * time.Second
+	listTimeout = 5 * time.Second
+	// chunkTimeout allows a path of 1 Mbit/s. It doubles with each timeout, up to maxChunkTimeoutShift times, so that a narrower path works too.
+	chunkTimeout         = 20 * time.Second
+	maxChunkTimeoutShift = 4
 )
 
 // ListFiles implements peerpb.HistoryFilesServer.
@@ -32,6 +33,7 @@ func (s *Server) ListFiles(ctx context.Context, request *peerpb.ListHistoryFiles
 	listing, err := s.archive.ListFiles(ctx, spans)
 	encoded := &peerpb.HistoryListing{
 		PurgeCursor: listing.PurgeCursor, StartCursor: listing.StartCursor, Pending: encodeSpan(listing.Pending), Backlog: listing.Backlog, IsArchiving: listing.IsArchiving,
+		IsComplete: listing.IsComplete,
 	}
 	for _, file := range listing.Files {
 		encoded.Files = append(encoded.Files, &peerpb.ListedHistoryFile{Footer: file.Footer, IsDamaged: file.IsDamaged})
@@ -91,6 +93,7 @@ func (r remoteArchive) ListFiles(ctx context.Context, spans []archive.Span) (arc
 	}
 	listing := archive.Listing{
 		PurgeCursor: encoded.PurgeCursor, StartCursor: encoded.StartCursor, Pending: decodeSpan(encoded.Pending), Backlog: encoded.Backlog, IsArchiving: encoded.IsArchiving,
+		IsComplete: encoded.IsComplete,
 	}
 	for _, file := range encoded.Files {
 		listing.Files = append(listing.Files, archive.ListedFile{Footer: file.Footer, IsDamaged: file.IsDamaged})
@@ -99,15 +102,21 @@ func (r remoteArchive) ListFiles(ctx context.Context, spans []archive.Span) (arc
 }
 
 func (r remoteArchive) ReadFile(ctx context.Context, footer []byte, offset uint64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	shift, startTime := r.fetcher.chunkTimeoutShift.Load(), time.Now()
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout<<shift)
 	defer cancel()
 	var chunk *peerpb.HistoryFileChunk
 	err := r.fetcher.pool.UseTarget(newBulkTarget(r.voter), func(connection *grpc.ClientConn) (err error) {
 		chunk, err = peerpb.NewHistoryFilesClient(connection).ReadFile(ctx, &peerpb.HistoryFileRequest{Footer: footer, Offset: offset})
 		return err
 	})
-	if status.Code(err) == codes.NotFound {
+	switch code := status.Code(err); {
+	case code == codes.NotFound:
 		err = fmt.Errorf("%w: %w", archive.ErrNotArchived, err)
+	case code == codes.DeadlineExceeded:
+		r.fetcher.chunkTimeoutShift.Store(min(shift+1, maxChunkTimeoutShift))
+	case err == nil && len(chunk.Data) == archive.ChunkSize && time.Since(startTime) < chunkTimeout/4:
+		r.fetcher.chunkTimeoutShift.Store(0)
 	}
 	return chunk.GetData(), err
 }

@@ -75,14 +75,21 @@ type state struct {
 	// maxSize is the size that the archive may have now.
 	maxSize    int64
 	lacksSpace bool
+	// The changes through evictedCursor were removed for their size. They are not copied again before recopyUptime.
+	evictedCursor uint64
+	recopyUptime  time.Duration
+	// isShortOfSpace is true until recopyUptime if the free space was the cause. shortageSize is maxSize at that removal.
+	isShortOfSpace bool
+	shortageSize   int64
 	// These are as in Stats.
 	failure      error
 	failureCount int
 	gaps         spanSet
 	// isRetrying is true from a failure until the next file is finished.
 	isRetrying bool
-	// CopyFiles has copied all that it could of uncopiable.
-	uncopiable spanSet
+	// evictedCursorCount is as in Stats.
+	evictedCursorCount uint64
+	completeness
 }
 
 // contents is what queries may read. It is immutable.
@@ -113,8 +120,8 @@ type Archive struct {
 	// lastID is the highest number in the name of a file.
 	lastID uint32
 	// builder is nil, or continues through cursor.
-	builder          *fileBuilder
-	savedStartCursor uint64
+	builder     *fileBuilder
+	savedMarker startMarker
 	// reservedSize is the space that is left free between two transactions. One transaction may take half of it.
 	reservedSize int64
 }
@@ -203,10 +210,13 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	}
 	if a.maxSize <= 0 {
 		a.discardFile()
+		if a.options.MaxBytes > 0 && a.cursor < head.Cursor {
+			a.recordEviction(Span{a.cursor, head.Cursor}, head)
+		}
 		a.cursor, a.startCursor, a.gaps = head.Cursor, head.Cursor, nil
 		return false, a.removeStartMarker()
 	}
-	if err := a.saveStartCursor(); err != nil {
+	if err := a.saveStartMarker(); err != nil {
 		return false, err
 	}
 	if a.cursor < head.TrimCursor || a.isFileDue(head) {
@@ -272,7 +282,7 @@ func (a *Archive) beginFile(head *store.Head) error {
 		},
 		saved: a.options.Store.Reader, writer: writer, referenceCursor: a.getReferenceCursor(head),
 		deltas: map[revisionKey]batch.Delta{}, bases: map[revisionKey]chainedValue{},
-		fullSize: a.getFullFileSize(), copyLimit: min(a.maxSize/referenceDivisor, a.reservedSize/2),
+		fullSize: getFullFileSize(a.maxSize), copyLimit: min(a.maxSize/referenceDivisor, a.reservedSize/2),
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ import (
 
 const (
 	copyInterval = time.Second
+	// pendingCopyInterval is shorter, because readiness waits for the next round.
+	pendingCopyInterval = 200 * time.Millisecond
 	// mergeRetryInterval bounds the work on a file that is corrupt at the same offset on every voter.
 	mergeRetryInterval = time.Minute
 )
@@ -23,29 +25,38 @@ const (
 type offeredFile struct {
 	*summary
 	sourceIndex int
+	// isDeferred is true if the file may be copied only in a later round.
+	isDeferred bool
 }
 
 // RunCopies calls CopyFiles until ctx ends.
 func (a *Archive) RunCopies(ctx context.Context, getSources func() []Source) {
-	for interval := copyInterval; clock.Sleep(ctx, interval); {
+	for interval := pendingCopyInterval; clock.Sleep(ctx, interval); {
 		interval = copyInterval
 		if err := a.CopyFiles(ctx, getSources()); err != nil && ctx.Err() == nil {
 			a.options.Logger.Warn("copying history from other voters failed and will be retried", "error", err)
 			interval = errorRetryInterval
+		} else if a.GetStats().HasPendingCopy {
+			interval = pendingCopyInterval
 		}
 	}
 }
 
-// CopyFiles copies the files of sources that have missing changes, newest first, and prefers the earlier of two sources. It skips a
-// source that fails, and no later call depends on what this one found. It may run beside Maintain, but not beside itself.
+// CopyFiles copies the files of sources, which are all other voters, that have missing changes. It takes the newest first, prefers
+// the earlier of two sources, and skips a source that fails. It may run beside Maintain, but not beside itself.
 func (a *Archive) CopyFiles(ctx context.Context, sources []Source) error {
+	if a.options.MaxBytes < 0 {
+		return nil
+	}
 	head := a.options.Store.GetHead()
 	requested := a.published.Load().listMissingSpans(head)
 	if len(requested) == 0 {
-		return a.finishCopies(nil, nil, true)
+		return a.finishCopies(nil, nil, nil)
 	}
 	listings := FetchListings(ctx, sources, requested)
-	offered, isSettled := collectOffers(listings, head)
+	rejectInvalidListings(listings)
+	offered := collectOffers(listings, head)
+	a.beginCopies(requested, listings, offered)
 	mayMerge := head.Uptime >= a.nextMergeUptime
 	var failure error
 	for ctx.Err() == nil {
@@ -54,25 +65,33 @@ func (a *Archive) CopyFiles(ctx context.Context, sources []Source) error {
 			break
 		}
 		file := offered[index]
-		offered = slices.Delete(offered, index, index+1)
+		offered[index].isDeferred = true
 		err := a.copyFile(ctx, sources[file.sourceIndex], file.summary, head.GetPurgeCursor())
-		isSettled = isSettled && err == nil
 		if err != nil && (file.isDamaged.Load() || !errors.Is(err, ErrNotArchived)) { // A source's retention may remove a file at any time.
 			failure = fmt.Errorf("copy the changes after cursor %d: %w", file.AfterCursor, err)
 		}
-		if err != nil && !errors.Is(err, ErrNotArchived) {
-			offered = slices.DeleteFunc(offered, func(other offeredFile) bool { return other.sourceIndex == file.sourceIndex })
+		switch {
+		case errors.Is(err, ErrNotArchived) && file.isDamaged.Load():
+			offered = slices.Delete(offered, index, index+1) // The source knows that it cannot read the file.
+		case err != nil && !errors.Is(err, ErrNotArchived):
+			for other := range offered {
+				offered[other].isDeferred = offered[other].isDeferred || offered[other].sourceIndex == file.sourceIndex
+			}
 		}
 	}
-	return cmp.Or(ctx.Err(), a.finishCopies(requested, listings, isSettled), failure)
+	return cmp.Or(ctx.Err(), a.finishCopies(requested, listings, offered), failure)
 }
 
 // listMissingSpans returns the changes that are in no whole file, and that Maintain will not archive.
 func (c *contents) listMissingSpans(head *store.Head) spanSet {
-	if c.maxSize <= 0 {
+	lastCursor := max(c.durableCursor, head.TrimCursor)
+	switch {
+	case c.cursor == 0:
 		return nil
+	case c.maxSize <= 0: // A request for newer changes would make each source finish a file.
+		lastCursor = head.TrimCursor
 	}
-	return subtractWholeFiles(Span{c.expiredCursor, max(c.durableCursor, head.TrimCursor)}, c.files).subtractSpan(GetRestoreGap(head))
+	return subtractWholeFiles(Span{c.expiredCursor, lastCursor}, c.files).subtractSpan(GetRestoreGap(head))
 }
 
 func subtractWholeFiles(span Span, files []*summary) spanSet {
@@ -100,25 +119,21 @@ func FetchListings(ctx context.Context, sources []Source, spans []Span) []*Listi
 	return listings
 }
 
-// collectOffers returns the files that may be copied now. isSettled is false if no source answered, or if one will offer more later.
-func collectOffers(listings []*Listing, head *store.Head) (offered []offeredFile, isSettled bool) {
-	isSettled = slices.ContainsFunc(listings, func(listing *Listing) bool { return listing != nil })
+// collectOffers returns the files of all listings, whose footers must be valid.
+func collectOffers(listings []*Listing, head *store.Head) (offered []offeredFile) {
 	for sourceIndex, listing := range listings {
 		if listing == nil {
 			continue
 		}
 		for _, listed := range listing.Files {
-			file, err := decodeFooter(listed.Footer)
-			// Until a source carries out a purge, its later files can refer to records in those that the purge removes.
-			if err != nil || listing.PurgeCursor < head.GetPurgeCursor() || file.LastCursor > head.Cursor {
-				isSettled = false
-				continue
-			}
+			file, _ := decodeFooter(listed.Footer)
 			file.isDamaged.Store(listed.IsDamaged)
-			offered = append(offered, offeredFile{file, sourceIndex})
+			// Until a source carries out a purge, its later files can refer to records in those that the purge removes.
+			isDeferred := file.LastCursor > head.Cursor || listing.PurgeCursor < head.GetPurgeCursor()
+			offered = append(offered, offeredFile{file, sourceIndex, isDeferred})
 		}
 	}
-	return offered, isSettled
+	return offered
 }
 
 // selectOffer returns the index of the first file with the newest missing change, or -1. It takes whole files before any other.
@@ -132,7 +147,7 @@ func (a *Archive) selectOffer(offered []offeredFile, mayMerge bool) int {
 		selectedIndex, selectedCursor := -1, uint64(0)
 		for index, file := range slices.Backward(offered) {
 			cursor := missing.findNewestCursor(file.Span)
-			if cursor == 0 || cursor < selectedCursor || file.isWhole() != isWhole || !a.wouldRetain(file.summary, current, head) {
+			if cursor == 0 || file.isDeferred || cursor < selectedCursor || file.isWhole() != isWhole || !a.wouldRetain(file.summary, current, head) {
 				continue
 			}
 			held := current.findFooter(file.footer)
@@ -147,14 +162,23 @@ func (a *Archive) selectOffer(offered []offeredFile, mayMerge bool) int {
 	return -1
 }
 
-// finishCopies records which of the requested changes no voter has, and removes the files that whole ones have replaced.
-func (a *Archive) finishCopies(requested spanSet, listings []*Listing, isSettled bool) error {
+// beginCopies makes the offered changes pending before their copy, which can take hours.
+func (a *Archive) beginCopies(requested spanSet, listings []*Listing, offered []offeredFile) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.recordListings(requested, listings, offered)
+	a.publishContents()
+}
+
+// finishCopies records which of the requested changes no voter has, and removes the files that whole ones have replaced.
+func (a *Archive) finishCopies(requested spanSet, listings []*Listing, offered []offeredFile) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	defer a.publishContents()
+	a.recordListings(requested, listings, offered)
 	if a.maxSize <= 0 {
 		return nil
 	}
-	defer a.publishContents()
 	gaps, oldestCursor := requested, a.getDurableCursor()
 	for _, file := range a.files {
 		gaps, oldestCursor = gaps.subtractSpan(file.Span), min(oldestCursor, file.AfterCursor)
@@ -163,15 +187,10 @@ func (a *Archive) finishCopies(requested spanSet, listings []*Listing, isSettled
 		if listing == nil {
 			continue
 		}
-		gaps, requested = listing.subtractFrom(gaps), requested.subtractSpan(listing.Pending)
-		if isSettled { // A new voter learns where the history starts.
-			a.startCursor = max(a.startCursor, min(listing.StartCursor, oldestCursor))
-		}
+		gaps = listing.subtractFrom(gaps)
+		a.startCursor = max(a.startCursor, min(listing.StartCursor, oldestCursor, a.getUncopiableCursor())) // A new voter learns where the history starts.
 	}
 	a.gaps = gaps.subtractSpan(Span{LastCursor: a.startCursor})
-	if isSettled && a.failure == nil {
-		a.uncopiable = requested
-	}
 	return errors.Join(
 		a.removeFiles(a.unread, a.isCoveredByOthers),
 		a.removeFiles(a.files, func(file *summary) bool { return !file.isWhole() && a.isCoveredByOthers(file) }),
@@ -186,20 +205,5 @@ func (a *Archive) isCoveredByOthers(file *summary) bool {
 
 // subtractFrom returns the part of spans that the voter neither has nor has removed by its retention.
 func (l *Listing) subtractFrom(spans spanSet) spanSet {
-	for _, listed := range l.Files {
-		if file, err := decodeFooter(listed.Footer); err == nil {
-			spans = spans.subtractSpan(file.Span)
-		}
-	}
-	return spans.subtractSpan(l.Pending).subtractSpan(Span{LastCursor: l.StartCursor})
-}
-
-// HasPendingCopy reports whether the archive lacks changes that it may yet copy from a reachable voter.
-func (a *Archive) HasPendingCopy() bool {
-	current := a.published.Load()
-	missing := current.listMissingSpans(a.options.Store.GetHead())
-	for _, span := range current.uncopiable {
-		missing = missing.subtractSpan(span)
-	}
-	return len(missing) > 0 || current.cursor == 0
+	return l.subtractFiles(spans).subtractSpan(l.Pending).subtractSpan(Span{LastCursor: l.StartCursor})
 }

@@ -51,8 +51,8 @@ func (a *Archive) writeCopy(ctx context.Context, source Source, file *summary, n
 	if err != nil {
 		return err
 	}
-	for offset := uint64(0); offset < file.getBodySize(); offset += chunkSize {
-		data, err := a.mergeChunk(ctx, source, file.footer, extent{offset: offset, size: min(chunkSize, file.getBodySize()-offset)}, needed)
+	for offset := uint64(0); offset < file.getBodySize(); offset += ChunkSize {
+		data, err := a.mergeChunk(ctx, source, file.footer, extent{offset: offset, size: min(ChunkSize, file.getBodySize()-offset)}, needed)
 		if err != nil {
 			writer.Abort()
 			return err

@@ -383,11 +383,11 @@ func TestCopyTakesTheNewestFileFirstAndResumesAfterARestart(t *testing.T) {
 	f.checkChangesAfter(cursors[1])
 	_, err := f.readAll(f.newQuery(allKeys, 1))
 	require.ErrorIs(t, err, ErrGap)
-	require.True(t, f.archive.HasPendingCopy())
+	require.True(t, f.archive.GetStats().HasPendingCopy)
 
 	require.NoError(t, f.copyFiles(peer.archive))
 	f.checkChangesAfter(1)
-	require.False(t, f.archive.HasPendingCopy())
+	require.False(t, f.archive.GetStats().HasPendingCopy)
 }
 
 func TestChangesThatOnlyAnUnreachableVoterHasAreCopiedAfterItRecovers(t *testing.T) {
@@ -440,7 +440,7 @@ func TestFileThatTheRetentionWouldRemoveIsNotCopied(t *testing.T) {
 	f.restartNode()
 	f.checkChangesAfter(cursors[2])
 	require.NoError(t, f.copyFiles(forbidReads(peer)))
-	require.False(t, f.archive.HasPendingCopy())
+	require.False(t, f.archive.GetStats().HasPendingCopy)
 }
 
 func TestPurgeDuringACopyRemovesItsFile(t *testing.T) {
@@ -461,7 +461,7 @@ func TestNothingIsCopiedFromAVoterThatHasNotAppliedThePurge(t *testing.T) {
 	f.sealBatch()
 	require.NoError(t, f.runArchive())
 	require.NoError(t, f.copyFiles(forbidReads(peer)))
-	require.True(t, f.archive.HasPendingCopy())
+	require.True(t, f.archive.GetStats().HasPendingCopy)
 }
 
 func TestPurgeThatPrecededACrashRemovesFilesAtTheStart(t *testing.T) {

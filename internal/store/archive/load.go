@@ -2,18 +2,31 @@ package archive
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/wire"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// startMarkerName is the file that holds Archive.startCursor.
+// startMarkerName is the file that holds a startMarker.
 var startMarkerName = segment.Name{Stem: "start", Kind: segment.KindMarker}
+
+// startMarker has Archive.startCursor and the result of getUncopiableCursor.
+type startMarker struct{ startCursor, uncopiableCursor uint64 }
+
+func decodeStartMarker(footer []byte) (marker startMarker) {
+	decoder := wire.NewDecoder(footer, 0)
+	marker.startCursor = decoder.ReadUvarint()
+	marker.uncopiableCursor = marker.startCursor
+	if decoder.HasRemaining() { // The previous release neither writes nor reads this field.
+		marker.uncopiableCursor = decoder.ReadUvarint()
+	}
+	return marker
+}
 
 // loadFiles is not part of Open, because it would delay a voter's start.
 func (a *Archive) loadFiles() error {
@@ -38,8 +51,9 @@ func (a *Archive) loadFiles() error {
 	}
 	// Without a readable marker, the archive starts at its oldest file.
 	if footer, err := a.directory.ReadFooter(startMarkerName); err == nil {
-		a.savedStartCursor, _ = binary.Uvarint(footer)
-		a.startCursor = min(a.savedStartCursor, recoveredHead.Cursor)
+		a.savedMarker = decodeStartMarker(footer)
+		a.startCursor = min(a.savedMarker.startCursor, recoveredHead.Cursor)
+		a.markUncopiable(min(a.savedMarker.uncopiableCursor, recoveredHead.Cursor))
 	}
 	return nil
 }
@@ -124,27 +138,28 @@ func (a *Archive) removeFiles(files []*summary, isSelected func(*summary) bool) 
 	return nil
 }
 
-// saveStartCursor does nothing if the marker is current.
-func (a *Archive) saveStartCursor() error {
-	if a.savedStartCursor == a.startCursor {
+// saveStartMarker does nothing if the marker is current.
+func (a *Archive) saveStartMarker() error {
+	marker := startMarker{a.startCursor, a.getUncopiableCursor()}
+	if a.savedMarker == marker {
 		return nil
 	}
 	writer, err := a.directory.Create(startMarkerName)
 	if err != nil {
 		return err
 	}
-	if err := writer.Finish(binary.AppendUvarint(nil, a.startCursor)); err != nil {
+	if err := writer.Finish(appendUvarints(nil, marker.startCursor, marker.uncopiableCursor)); err != nil {
 		return err
 	}
-	a.savedStartCursor = a.startCursor
+	a.savedMarker = marker
 	return a.directory.Sync()
 }
 
 // removeStartMarker is for an archive that keeps nothing, whose start moves with each change.
 func (a *Archive) removeStartMarker() error {
-	if a.savedStartCursor == 0 {
+	if a.savedMarker == (startMarker{}) {
 		return nil
 	}
-	a.savedStartCursor = 0
+	a.savedMarker = startMarker{}
 	return a.directory.Remove(startMarkerName)
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -13,6 +14,10 @@ const (
 	// A change refers to the record that it replaced only if that is in the newest eighth of
 	// the retention, and otherwise has a copy. So it can be undone for seven eighths of the retention.
 	referenceDivisor = 8
+	// recopyDelay exceeds the time between two checkpoints of a busy store, over which the free space swings.
+	recopyDelay = 10 * time.Minute
+	// minSwingSize and the store's size together exceed that swing. It covers the voter's log and the files that wait for a checkpoint.
+	minSwingSize = 512 << 20
 )
 
 // enforceRetention sets maxSize, and removes the oldest files while they exceed a limit.
@@ -26,7 +31,11 @@ func (a *Archive) enforceRetention(head *store.Head) error {
 	}
 	size := a.computeSize()
 	a.reservedSize = cmp.Or(a.options.MinFreeBytes, space.GetReservedSize())
-	a.maxSize = min(a.options.MaxBytes, size+space.AvailableSize-a.reservedSize)
+	usableSize := size + space.AvailableSize - a.reservedSize
+	a.maxSize = min(a.options.MaxBytes, usableSize)
+	if a.isShortOfSpace && (head.Uptime >= a.recopyUptime || usableSize > a.shortageSize+minSwingSize+a.options.Store.GetStats().DiskBytes) {
+		a.isShortOfSpace, a.recopyUptime = false, 0
+	}
 	a.lacksSpace = a.options.MaxBytes > 0 && a.maxSize < a.options.MaxBytes && size >= a.maxSize-a.maxSize/nearlyFullDivisor
 	for len(a.files) > 0 && (size > a.maxSize || a.isExpired(a.files[0], head)) {
 		oldest := a.files[0]
@@ -35,30 +44,61 @@ func (a *Archive) enforceRetention(head *store.Head) error {
 		}
 		if a.isExpired(oldest, head) { // Sizes differ among voters, so another may keep what exceeds maxSize.
 			a.expiredCursor = max(a.expiredCursor, oldest.LastCursor)
+		} else {
+			a.recordEviction(oldest.Span, head)
 		}
 		size, a.startCursor = size-oldest.getSize(), max(a.startCursor, oldest.LastCursor)
 	}
+	a.markUncopiable(a.expiredCursor)
+	a.lacksSpace = a.lacksSpace || a.isShortOfSpace
 	return a.removeFiles(a.unread, func(file *summary) bool {
 		return a.isExpired(file, head) || file.LastCursor < a.startCursor || a.maxSize <= 0
 	})
+}
+
+// recordEviction notes that span has left the archive because of maxSize.
+func (a *Archive) recordEviction(span Span, head *store.Head) {
+	if a.maxSize < a.options.MaxBytes {
+		a.isShortOfSpace, a.shortageSize = true, a.maxSize
+		a.evictedCursorCount += spanSet{span}.subtractSpan(Span{LastCursor: a.evictedCursor}).countCursors()
+	}
+	a.evictedCursor, a.recopyUptime = max(a.evictedCursor, span.LastCursor), head.Uptime+recopyDelay
+	a.markUncopiable(span.LastCursor)
+}
+
+// getRecentlyEvictedSpan returns the changes that must not be copied yet.
+func (s *state) getRecentlyEvictedSpan(head *store.Head) Span {
+	if head.Uptime >= s.recopyUptime {
+		return Span{}
+	}
+	return Span{LastCursor: s.evictedCursor}
 }
 
 func (a *Archive) isExpired(file *summary, head *store.Head) bool {
 	return head.Uptime-file.lastUptime > a.options.MaxAge
 }
 
-// wouldRetain reports whether enforceRetention would keep a copy of file. So a file that it has removed is not copied again.
+// wouldRetain reports whether enforceRetention would keep a copy of file, also when the free space next shrinks as it did recently.
 func (a *Archive) wouldRetain(file *summary, current *contents, head *store.Head) bool {
-	size := file.getSize() + current.getFullFileSize() // That is for the unfinished file.
+	evicted := current.getRecentlyEvictedSpan(head)
+	if file.AfterCursor < evicted.LastCursor && len(subtractWholeFiles(Span{evicted.LastCursor, file.LastCursor}, current.files)) == 0 {
+		return false
+	}
+	return a.isWithinLimits(file, current, head, current.maxSize)
+}
+
+// isWithinLimits reports whether file is neither too old nor purged, and fits into maxSize beside all newer files.
+func (a *Archive) isWithinLimits(file *summary, current *contents, head *store.Head, maxSize int64) bool {
+	size := file.getSize() + getFullFileSize(maxSize) // That is for the unfinished file.
 	for _, held := range current.files {
 		if held.LastCursor >= file.LastCursor && !held.hasSameContent(file) {
 			size += held.getSize()
 		}
 	}
-	return size <= current.maxSize && !a.isExpired(file, head) && file.AfterCursor >= head.GetPurgeCursor()
+	return size <= maxSize && !a.isExpired(file, head) && file.AfterCursor >= head.GetPurgeCursor()
 }
 
-func (s *state) getFullFileSize() int64 { return min(maxFileSize, s.maxSize/minFilesRetained) }
+func getFullFileSize(maxSize int64) int64 { return min(maxFileSize, maxSize/minFilesRetained) }
 
 // enforcePurge removes the files that have purged changes. Later files that were written before the purge arrived can
 // refer to records in those, so their changes are archived again, as far as the store still has them.

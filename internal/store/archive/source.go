@@ -9,8 +9,8 @@ import (
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
 
-// chunkSize is the size of a result of Source.ReadFile, except at the end of a file.
-const chunkSize = 2 << 20
+// ChunkSize is the size of a result of Source.ReadFile, except at the end of a file.
+const ChunkSize = 2 << 20
 
 // Source is a voter's archive, from which another one copies. A footer identifies a file.
 type Source interface {
@@ -29,8 +29,10 @@ type Listing struct {
 	PurgeCursor uint64
 	// StartCursor is where the archive's retention starts, or 0 if it keeps nothing.
 	StartCursor uint64
-	// Pending is the changes that the voter's store has, and no finished file yet.
+	// Pending is the changes that the voter's store has, and no finished file yet. It ends at the store's cursor even if it is empty.
 	Pending Span
+	// IsComplete is true if no other voter had a change through Pending.LastCursor that this archive lacks and would retain.
+	IsComplete bool
 	// Backlog and IsArchiving are the results of Archive.GetBacklog.
 	Backlog     float64
 	IsArchiving bool
@@ -44,9 +46,18 @@ type ListedFile struct {
 
 // ListFiles implements Source. If spans overlap the unfinished file, Maintain finishes that for a later call.
 func (a *Archive) ListFiles(_ context.Context, spans []Span) (Listing, error) {
-	current, head := a.published.Load(), a.options.Store.GetHead()
-	listing := Listing{PurgeCursor: current.purgeCursor, StartCursor: current.startCursor}
-	if current.maxSize > 0 {
+	head := a.options.Store.GetHead() // First, so that current has the file of each change that the pin has released for trimming.
+	current := a.published.Load()
+	if current.cursor == 0 {
+		return Listing{}, errors.New("the archive has not loaded its files yet")
+	}
+	listing := Listing{PurgeCursor: current.purgeCursor, StartCursor: current.startCursor, IsComplete: len(spans) > 0 && current.isComplete(head)}
+	switch {
+	case current.maxSize <= 0:
+		listing.Pending = Span{head.Cursor, head.Cursor}
+	case current.unfinished != nil:
+		listing.Pending = Span{current.unfinished.AfterCursor, head.Cursor}
+	default:
 		listing.Pending = Span{max(current.durableCursor, head.TrimCursor), head.Cursor}
 	}
 	if current.unfinished != nil && spanSet(spans).findNewestCursor(current.unfinished.Span) != 0 {
@@ -67,7 +78,7 @@ func (a *Archive) ReadFile(_ context.Context, footer []byte, offset uint64) ([]b
 	if file == nil || offset >= file.getBodySize() {
 		return nil, fmt.Errorf("no file has that footer and offset %d: %w", offset, ErrNotArchived)
 	}
-	data, err := a.directory.ReadFromDevice(file.name, int64(offset), int(min(chunkSize, file.getBodySize()-offset)), new(segment.Buffer))
+	data, err := a.directory.ReadFromDevice(file.name, int64(offset), int(min(ChunkSize, file.getBodySize()-offset)), new(segment.Buffer))
 	if err != nil {
 		if a.holdsFile(file) {
 			a.markDamaged(file, err)

@@ -43,3 +43,40 @@ func (set spanSet) findNewestCursor(target Span) uint64 {
 	}
 	return 0
 }
+
+// addSpan returns the union, in which adjacent spans are merged. It does not modify set.
+func (set spanSet) addSpan(added Span) spanSet {
+	if added.isEmpty() {
+		return set
+	}
+	var before, after spanSet
+	for _, span := range set {
+		switch {
+		case span.LastCursor < added.AfterCursor:
+			before = append(before, span)
+		case span.AfterCursor > added.LastCursor:
+			after = append(after, span)
+		default:
+			added = Span{min(added.AfterCursor, span.AfterCursor), max(added.LastCursor, span.LastCursor)}
+		}
+	}
+	return slices.Concat(before, spanSet{added}, after)
+}
+
+func (set spanSet) subtractSet(removed spanSet) spanSet {
+	for _, span := range removed {
+		set = set.subtractSpan(span)
+	}
+	return set
+}
+
+func (set spanSet) intersectSet(other spanSet) spanSet {
+	return set.subtractSet(set.subtractSet(other))
+}
+
+func (set spanSet) countCursors() (count uint64) {
+	for _, span := range set {
+		count += span.LastCursor - span.AfterCursor
+	}
+	return count
+}

@@ -1,6 +1,9 @@
 package archive
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Stats describes what an archive holds.
 type Stats struct {
@@ -8,8 +11,18 @@ type Stats struct {
 	OldestCursor uint64
 	// DiskBytes is the size of the finished files.
 	DiskBytes int64
-	// LacksSpace is true if the free space, and not a limit of the options, decides what is kept.
+	// LacksSpace is true if the free space, and not a limit of the options, decides what is kept, or did so within recopyDelay.
 	LacksSpace bool
+	// HasUnfitOffer is true if another voter has changes that this archive lacks only because of the free space.
+	HasUnfitOffer bool
+	// EvictedCursorCount counts the cursors that the archive has removed or skipped because of the free space.
+	EvictedCursorCount uint64
+	// HasPendingCopy is true while another voter has, or may have, changes that this archive lacks and would retain.
+	HasPendingCopy bool
+	// PendingCursorCount is the number of those changes' cursors, or 0 while the archive starts.
+	PendingCursorCount uint64
+	// SilentSourceCount is the number of other voters that have not answered the latest call of CopyFiles.
+	SilentSourceCount int
 	// Failure is the error of the latest call of Maintain, and FailureCount counts such errors.
 	Failure      error
 	FailureCount int
@@ -23,11 +36,15 @@ type Stats struct {
 
 // GetStats takes time in proportion to the number of files.
 func (a *Archive) GetStats() Stats {
+	head := a.options.Store.GetHead() // First, as in ListFiles.
 	current := a.published.Load()
 	stats := Stats{
-		OldestCursor: current.durableCursor, LacksSpace: current.lacksSpace, Failure: current.failure, FailureCount: current.failureCount,
+		OldestCursor: current.durableCursor, Failure: current.failure, FailureCount: current.failureCount,
+		LacksSpace: current.lacksSpace || current.hasUnfitOffer, HasUnfitOffer: current.hasUnfitOffer, EvictedCursorCount: current.evictedCursorCount,
+		PendingCursorCount: current.listPendingSpans(head).countCursors(), SilentSourceCount: current.silentSourceCount,
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
+	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && current.isStarting(head)
 	stats.Backlog, _ = a.GetBacklog()
 	for _, file := range current.files {
 		stats.OldestCursor, stats.DiskBytes = min(stats.OldestCursor, file.AfterCursor), stats.DiskBytes+file.getSize()
@@ -48,15 +65,27 @@ func (a *Archive) GetBacklog() (backlog float64, isArchiving bool) {
 }
 
 // CountGapCursors returns the number of cursors in s.Gaps.
-func (s Stats) CountGapCursors() (count uint64) {
-	for _, gap := range s.Gaps {
-		count += gap.LastCursor - gap.AfterCursor
+func (s Stats) CountGapCursors() uint64 { return spanSet(s.Gaps).countCursors() }
+
+// CheckCopies returns an error that describes the progress while s.HasPendingCopy.
+func (s Stats) CheckCopies() error {
+	switch {
+	case !s.HasPendingCopy:
+		return nil
+	case s.PendingCursorCount == 0:
+		return errors.New("still loading the history")
+	case s.SilentSourceCount > 0:
+		return fmt.Errorf("still copying the history: %d cursors remain, and %d of the other voters do not answer", s.PendingCursorCount, s.SilentSourceCount)
+	default:
+		return fmt.Errorf("still copying the history: %d cursors remain", s.PendingCursorCount)
 	}
-	return count
 }
 
 // ListWarnings returns what an operator must know about the archive.
 func (s Stats) ListWarnings() (warnings []string) {
+	if s.PendingCursorCount > 0 {
+		warnings = append(warnings, s.CheckCopies().Error()+"; erase no other voter's disk until that ends")
+	}
 	if s.LacksSpace {
 		warnings = append(warnings, "the disk lacks space, so this voter keeps less history than is configured, or none; free some, or lower bytes or min_free_bytes under [history]")
 	}

@@ -216,9 +216,12 @@ type VoterSlot struct {
 	// A consensus.VoterState. Empty in a request.
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// A batch.Transition. Empty in a request.
-	Transition    string `protobuf:"bytes,5,opt,name=transition,proto3" json:"transition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transition string `protobuf:"bytes,5,opt,name=transition,proto3" json:"transition,omitempty"`
+	// These two are a consensus.ArchiveState, and false in a request.
+	CopiesHistory     bool `protobuf:"varint,6,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
+	LacksHistorySpace bool `protobuf:"varint,7,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VoterSlot) Reset() {
@@ -284,6 +287,20 @@ func (x *VoterSlot) GetTransition() string {
 		return x.Transition
 	}
 	return ""
+}
+
+func (x *VoterSlot) GetCopiesHistory() bool {
+	if x != nil {
+		return x.CopiesHistory
+	}
+	return false
+}
+
+func (x *VoterSlot) GetLacksHistorySpace() bool {
+	if x != nil {
+		return x.LacksHistorySpace
+	}
+	return false
 }
 
 type HandOverRequest struct {
@@ -497,6 +514,8 @@ type ReplaceVoterRequest struct {
 	OldName         string                 `protobuf:"bytes,1,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
 	Replacement     *VoterSlot             `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	ExpectedVersion *MembershipVersion     `protobuf:"bytes,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// Retires the disk even if the other voters lack history.
+	AbandonsHistory bool `protobuf:"varint,4,opt,name=abandons_history,json=abandonsHistory,proto3" json:"abandons_history,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -552,6 +571,13 @@ func (x *ReplaceVoterRequest) GetExpectedVersion() *MembershipVersion {
 	return nil
 }
 
+func (x *ReplaceVoterRequest) GetAbandonsHistory() bool {
+	if x != nil {
+		return x.AbandonsHistory
+	}
+	return false
+}
+
 type ReplaceVoterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -597,9 +623,10 @@ type ChangeVotersRequest struct {
 	WaivesRollbackTolerance bool                   `protobuf:"varint,4,opt,name=waives_rollback_tolerance,json=waivesRollbackTolerance,proto3" json:"waives_rollback_tolerance,omitempty"`
 	ExpectedVersion         *MembershipVersion     `protobuf:"bytes,5,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// If not empty, a voter of another cluster refuses the request.
-	ClusterName   string `protobuf:"bytes,6,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterName     string `protobuf:"bytes,6,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	AbandonsHistory bool   `protobuf:"varint,7,opt,name=abandons_history,json=abandonsHistory,proto3" json:"abandons_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeVotersRequest) Reset() {
@@ -672,6 +699,13 @@ func (x *ChangeVotersRequest) GetClusterName() string {
 		return x.ClusterName
 	}
 	return ""
+}
+
+func (x *ChangeVotersRequest) GetAbandonsHistory() bool {
+	if x != nil {
+		return x.AbandonsHistory
+	}
+	return false
 }
 
 type ChangeVotersResponse struct {
@@ -1179,7 +1213,7 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x06 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_changing\x18\a \x01(\bR\n" +
 	"isChanging\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarnings\"\x87\x01\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarnings\"\xde\x01\n" +
 	"\tVoterSlot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1187,7 +1221,9 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1e\n" +
 	"\n" +
 	"transition\x18\x05 \x01(\tR\n" +
-	"transition\"/\n" +
+	"transition\x12%\n" +
+	"\x0ecopies_history\x18\x06 \x01(\bR\rcopiesHistory\x12.\n" +
+	"\x13lacks_history_space\x18\a \x01(\bR\x11lacksHistorySpace\"/\n" +
 	"\x0fHandOverRequest\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\tR\tsuccessor\"`\n" +
 	"\vEpochChange\x12\x14\n" +
@@ -1198,19 +1234,21 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x11MembershipVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\"\xbf\x01\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\"\xea\x01\n" +
 	"\x13ReplaceVoterRequest\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
 	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\x12N\n" +
-	"\x10expected_version\x18\x03 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"\x16\n" +
-	"\x14ReplaceVoterResponse\"\xc1\x02\n" +
+	"\x10expected_version\x18\x03 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\x12)\n" +
+	"\x10abandons_history\x18\x04 \x01(\bR\x0fabandonsHistory\"\x16\n" +
+	"\x14ReplaceVoterResponse\"\xec\x02\n" +
 	"\x13ChangeVotersRequest\x121\n" +
 	"\x05slots\x18\x01 \x03(\v2\x1b.tidemark.peer.v1.VoterSlotR\x05slots\x12%\n" +
 	"\x0eremoves_others\x18\x02 \x01(\bR\rremovesOthers\x12!\n" +
 	"\fremoved_name\x18\x03 \x01(\tR\vremovedName\x12:\n" +
 	"\x19waives_rollback_tolerance\x18\x04 \x01(\bR\x17waivesRollbackTolerance\x12N\n" +
 	"\x10expected_version\x18\x05 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\x12!\n" +
-	"\fcluster_name\x18\x06 \x01(\tR\vclusterName\"W\n" +
+	"\fcluster_name\x18\x06 \x01(\tR\vclusterName\x12)\n" +
+	"\x10abandons_history\x18\a \x01(\bR\x0fabandonsHistory\"W\n" +
 	"\x14ChangeVotersResponse\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x87\x01\n" +

@@ -77,6 +77,7 @@ type VoterReport struct {
 	LacksRequests         bool   `protobuf:"varint,47,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
 	CopiesHistory         bool   `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
 	HasLateAcks           bool   `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
+	LacksHistorySpace     bool   `protobuf:"varint,55,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
 	// The sender's own diagnosis, in the first report on the stream after each new one.
 	Diagnosis     *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -456,6 +457,13 @@ func (x *VoterReport) GetHasLateAcks() bool {
 	return false
 }
 
+func (x *VoterReport) GetLacksHistorySpace() bool {
+	if x != nil {
+		return x.LacksHistorySpace
+	}
+	return false
+}
+
 func (x *VoterReport) GetDiagnosis() *Diagnosis {
 	if x != nil {
 		return x.Diagnosis
@@ -564,7 +572,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"\x9e\r\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"\xce\r\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -619,7 +627,8 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\fneeds_writer\x18. \x01(\bR\vneedsWriter\x12%\n" +
 	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
 	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\x12\"\n" +
-	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x129\n" +
+	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x12.\n" +
+	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x129\n" +
 	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosis\"T\n" +
 	"\vVoterAppend\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +

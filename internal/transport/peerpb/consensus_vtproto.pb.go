@@ -61,6 +61,18 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.LacksHistorySpace {
+		i--
+		if m.LacksHistorySpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.HasLateAcks {
 		i--
 		if m.HasLateAcks {
@@ -748,6 +760,9 @@ func (m *VoterReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasLateAcks {
+		n += 3
+	}
+	if m.LacksHistorySpace {
 		n += 3
 	}
 	if m.Diagnosis != nil {
@@ -1956,6 +1971,26 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLateAcks = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksHistorySpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksHistorySpace = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diagnosis", wireType)

@@ -454,6 +454,7 @@ type HistoryListing struct {
 	Pending       *CursorSpan            `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	Backlog       float64                `protobuf:"fixed64,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	IsArchiving   bool                   `protobuf:"varint,6,opt,name=is_archiving,json=isArchiving,proto3" json:"is_archiving,omitempty"`
+	IsComplete    bool                   `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +527,13 @@ func (x *HistoryListing) GetBacklog() float64 {
 func (x *HistoryListing) GetIsArchiving() bool {
 	if x != nil {
 		return x.IsArchiving
+	}
+	return false
+}
+
+func (x *HistoryListing) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
 	}
 	return false
 }
@@ -757,14 +765,16 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\x17ListHistoryFilesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x122\n" +
-	"\x05spans\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x05spans\"\x86\x02\n" +
+	"\x05spans\x18\x02 \x03(\v2\x1c.tidemark.peer.v1.CursorSpanR\x05spans\"\xa7\x02\n" +
 	"\x0eHistoryListing\x129\n" +
 	"\x05files\x18\x01 \x03(\v2#.tidemark.peer.v1.ListedHistoryFileR\x05files\x12!\n" +
 	"\fpurge_cursor\x18\x02 \x01(\x04R\vpurgeCursor\x12!\n" +
 	"\fstart_cursor\x18\x03 \x01(\x04R\vstartCursor\x126\n" +
 	"\apending\x18\x04 \x01(\v2\x1c.tidemark.peer.v1.CursorSpanR\apending\x12\x18\n" +
 	"\abacklog\x18\x05 \x01(\x01R\abacklog\x12!\n" +
-	"\fis_archiving\x18\x06 \x01(\bR\visArchiving\"J\n" +
+	"\fis_archiving\x18\x06 \x01(\bR\visArchiving\x12\x1f\n" +
+	"\vis_complete\x18\a \x01(\bR\n" +
+	"isComplete\"J\n" +
 	"\x11ListedHistoryFile\x12\x16\n" +
 	"\x06footer\x18\x01 \x01(\fR\x06footer\x12\x1d\n" +
 	"\n" +

@@ -431,6 +431,16 @@ func (m *HistoryListing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsArchiving {
 		i--
 		if m.IsArchiving {
@@ -828,6 +838,9 @@ func (m *HistoryListing) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsArchiving {
+		n += 2
+	}
+	if m.IsComplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2015,6 +2028,26 @@ func (m *HistoryListing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsArchiving = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

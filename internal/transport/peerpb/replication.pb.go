@@ -1427,8 +1427,10 @@ type VerifyResponse struct {
 	// The number of values that are corrupt or not copied yet.
 	MissingValueCount       uint64 `protobuf:"varint,3,opt,name=missing_value_count,json=missingValueCount,proto3" json:"missing_value_count,omitempty"`
 	DamagedHistoryFileCount uint64 `protobuf:"varint,4,opt,name=damaged_history_file_count,json=damagedHistoryFileCount,proto3" json:"damaged_history_file_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// If not empty, it describes the history that the voter has yet to copy.
+	PendingHistory string `protobuf:"bytes,5,opt,name=pending_history,json=pendingHistory,proto3" json:"pending_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerifyResponse) Reset() {
@@ -1487,6 +1489,13 @@ func (x *VerifyResponse) GetDamagedHistoryFileCount() uint64 {
 		return x.DamagedHistoryFileCount
 	}
 	return 0
+}
+
+func (x *VerifyResponse) GetPendingHistory() string {
+	if x != nil {
+		return x.PendingHistory
+	}
+	return ""
 }
 
 var File_internal_transport_peerpb_replication_proto protoreflect.FileDescriptor
@@ -1620,12 +1629,13 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"head_index\x18\x04 \x01(\x04R\theadIndex\"0\n" +
 	"\rVerifyRequest\x12\x1f\n" +
 	"\vwith_values\x18\x01 \x01(\bR\n" +
-	"withValues\"\xe5\x01\n" +
+	"withValues\"\x8e\x02\n" +
 	"\x0eVerifyResponse\x12=\n" +
 	"\bposition\x18\x01 \x01(\v2!.tidemark.peer.v1.JournalPositionR\bposition\x12'\n" +
 	"\x0fcomputed_digest\x18\x02 \x01(\x06R\x0ecomputedDigest\x12.\n" +
 	"\x13missing_value_count\x18\x03 \x01(\x04R\x11missingValueCount\x12;\n" +
-	"\x1adamaged_history_file_count\x18\x04 \x01(\x04R\x17damagedHistoryFileCount2\xf3\x04\n" +
+	"\x1adamaged_history_file_count\x18\x04 \x01(\x04R\x17damagedHistoryFileCount\x12'\n" +
+	"\x0fpending_history\x18\x05 \x01(\tR\x0ependingHistory2\xf3\x04\n" +
 	"\vReplication\x12K\n" +
 	"\x06Attach\x12\x1f.tidemark.peer.v1.AttachRequest\x1a\x1c.tidemark.peer.v1.NodeStatus(\x010\x01\x12O\n" +
 	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12R\n" +

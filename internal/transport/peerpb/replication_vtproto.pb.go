@@ -1338,6 +1338,13 @@ func (m *VerifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PendingHistory) > 0 {
+		i -= len(m.PendingHistory)
+		copy(dAtA[i:], m.PendingHistory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingHistory)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.DamagedHistoryFileCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedHistoryFileCount))
 		i--
@@ -1879,6 +1886,10 @@ func (m *VerifyResponse) SizeVT() (n int) {
 	}
 	if m.DamagedHistoryFileCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DamagedHistoryFileCount))
+	}
+	l = len(m.PendingHistory)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5007,6 +5018,38 @@ func (m *VerifyResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingHistory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingHistory = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 		}
 		response.Voters = append(response.Voters, &peerpb.VoterSlot{
 			Name: slot.Name, Region: slot.Region, Address: slot.Address, State: string(slot.State), Transition: string(slot.Transition),
+			CopiesHistory: slot.CopiesHistory, LacksHistorySpace: slot.LacksHistorySpace,
 		})
 	}
 	return response, nil
@@ -84,7 +85,7 @@ func (s *Server) GetMembershipVersion(context.Context, *peerpb.GetMembershipVers
 // ReplaceVoter gives a slot to another voter. A repeat succeeds, because the caller may have missed the first answer.
 func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterRequest) (*peerpb.ReplaceVoterResponse, error) {
 	slot := config.Slot{Name: request.Replacement.GetName(), Region: request.Replacement.GetRegion(), Address: request.Replacement.GetAddress()}
-	if err := s.Voter.ReplaceVoter(request.OldName, slot, request.ExpectedVersion); err != nil {
+	if err := s.requestReplacement(ctx, request, slot); err != nil {
 		// Only the writer refuses, so only its membership can show that the replacement has been made.
 		err = s.convertError(err)
 		if status.Code(err) != codes.FailedPrecondition || !isReplaced(s.Voter.GetStatus(), request.OldName, slot) {
@@ -98,7 +99,7 @@ func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterR
 			return false
 		}
 		// The writer drops the request while the other slots have no quorum. A refusal may pass.
-		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot, nil), consensus.ErrNotWriter)
+		return !head.Membership.HasVoter(request.OldName) || errors.Is(s.Voter.ReplaceVoter(request.OldName, slot, nil, request.AbandonsHistory), consensus.ErrNotWriter)
 	})
 	switch {
 	case err != nil:

@@ -27,6 +27,8 @@ type VoterChange struct {
 	RemovedName string
 	// WaivesRollbackTolerance allows a change that ends I16.
 	WaivesRollbackTolerance bool
+	// AbandonsHistory removes voters without waiting for the copy of their history.
+	AbandonsHistory bool
 	// ExpectedChangeCount is the saved Membership.ChangeCount from before the command's first attempt.
 	ExpectedChangeCount uint64
 }
@@ -48,6 +50,7 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	case err != nil:
 		return 0, err
 	case slices.Equal(slots, convertToSlots(listNewSlots(current.Voters))):
+		w.abandonsHistory = w.abandonsHistory || change.AbandonsHistory
 		return current.ChangeCount, nil
 	case w.log.getSavedRecord().ChangeCount != current.ChangeCount:
 		return 0, ErrChangeInProgress
@@ -59,7 +62,7 @@ func (m *StateMachine) ChangeVoters(change VoterChange) (changeCount uint64, err
 	if err := w.checkNewSlots(slots, change.WaivesRollbackTolerance); err != nil {
 		return 0, err
 	}
-	w.requestedSlots = slots
+	w.requestedSlots, w.abandonsHistory = slots, change.AbandonsHistory
 	return current.ChangeCount + 1, nil
 }
 
@@ -193,7 +196,7 @@ func advanceTransitions(voters []batch.Voter) []batch.Voter {
 }
 
 // canEnterJoint reports whether a change is prepared, and every learner and a majority of the new voters have acknowledged ackIndex.
-// Before a running voter is removed, that majority must also have copied the history.
+// The new voters must also have copied the history of those that leave.
 func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 	voters := w.peers.getVoters()
 	if !hasTransition(voters, batch.TransitionLearner, batch.TransitionLeaving) {
@@ -204,16 +207,10 @@ func (w *Writer) canEnterJoint(ackIndex uint64) bool {
 		return w.hasAcknowledged(voter, ackIndex) && (p == w.self || w.getProgress(p).sent >= w.log.watermark.Index)
 	}
 	isAwaited := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLearner && !isReady(voter) }
-	removesArchive := slices.ContainsFunc(voters, func(voter batch.Voter) bool {
-		return voter.Transition == batch.TransitionLeaving && w.peers.isPresent(w.peers.findPeer(voter.Name))
-	})
-	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), func(voter batch.Voter) bool {
-		return isReady(voter) && (!removesArchive || !w.peers.findPeer(voter.Name).report.CopiesHistory)
-	})
+	isLeaving := func(voter batch.Voter) bool { return voter.Transition == batch.TransitionLeaving }
+	return !slices.ContainsFunc(voters, isAwaited) && hasMajority(listNewSlots(voters), isReady) &&
+		(w.abandonsHistory || w.peers.checkRetirement(isLeaving) == nil)
 }
-
-// SetCopiesHistory sets Health.CopiesHistory.
-func (m *StateMachine) SetCopiesHistory(copiesHistory bool) { m.reporter.copiesHistory = copiesHistory }
 
 // isDeparting reports whether voter is outgoing, and may still need its slot to leave the roster. It reports Stopping once it has.
 func (w *Writer) isDeparting(voter batch.Voter) bool {

@@ -119,17 +119,6 @@ func TestOutgoingVoterKeepsItsSlotForALimitedTime(t *testing.T) {
 	require.False(t, c.getSavedMembership().HasVoter("C"))
 }
 
-func TestRemovalWaitsUntilAMajorityOfTheNewVotersHasTheHistory(t *testing.T) {
-	c := newGrowingCluster(t, "DEF")
-	c.getMachine("D").SetCopiesHistory(true)
-	c.getMachine("E").SetCopiesHistory(true)
-	require.NoError(t, c.setVoters("DEF"))
-	c.advanceTime(10 * time.Second)
-	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-	c.getMachine("E").SetCopiesHistory(false)
-	c.waitForVoters("DEF")
-}
-
 func TestMissingLearnerBlocksNothingAndCanBeAbandoned(t *testing.T) {
 	c := newGrowingCluster(t, "DE")
 	require.NoError(t, c.setVoters("ABCDEF"))

@@ -162,8 +162,7 @@ type Health struct {
 	NeedsWriter bool
 	// LacksRequests is Head.LacksRequests.
 	LacksRequests bool
-	// CopiesHistory is true while the voter's archive lacks changes that another voter may supply.
-	CopiesHistory bool
+	ArchiveState
 }
 
 // canFollow reports whether the voter logs the writer's batches, however slowly, and will go on doing so.

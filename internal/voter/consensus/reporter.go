@@ -12,8 +12,7 @@ type reporter struct {
 	sentReport     Report
 	dueTime        time.Duration
 	sentTimestamps sentTimestamps
-	// copiesHistory is Health.CopiesHistory.
-	copiesHistory bool
+	archiveState   ArchiveState
 	// recoveredLast is the end of the log at its recovery.
 	recoveredLast batch.ID
 	// A timestamp is lastTick plus timestampOffset. Those up to resumedTimestamp are from another process's clock.
@@ -77,7 +76,7 @@ func (r *reporter) getHealth(isWriter bool) Health {
 
 		NeedsWriter:   !r.peers.hasAdmittedQuorum(func(p *peer) bool { return p != writer && r.peers.isConnected(p) }),
 		LacksRequests: r.apply.lacksRequests,
-		CopiesHistory: r.copiesHistory,
+		ArchiveState:  r.archiveState,
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 type VoterStatus struct {
 	batch.Voter
 	State VoterState
+	// ArchiveState is zero for a voter that is missing.
+	ArchiveState
 	// RecordedAddress is the membership's. Address is the last reported or configured one, which may be that of an earlier voter with this name.
 	RecordedAddress string
 }
@@ -71,8 +73,13 @@ func (m *StateMachine) GetStatus() Status {
 	}
 	for _, voter := range m.peers.getVoters() {
 		recordedAddress := voter.Address
-		voter.Address = m.peers.findPeer(voter.Name).address
-		status.Voters = append(status.Voters, VoterStatus{Voter: voter, State: m.peers.getVoterState(voter), RecordedAddress: recordedAddress})
+		p := m.peers.findPeer(voter.Name)
+		voter.Address = p.address
+		slot := VoterStatus{Voter: voter, State: m.peers.getVoterState(voter), RecordedAddress: recordedAddress}
+		if m.peers.isPresent(p) {
+			slot.ArchiveState = p.report.ArchiveState
+		}
+		status.Voters = append(status.Voters, slot)
 	}
 	return status
 }

@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+)
+
+// ErrHistoryNotCopied reports that the retirement of a disk could lose history.
+var ErrHistoryNotCopied = errors.New("the remaining voters do not have all of the history")
+
+// ArchiveState is what a voter's archive lacks.
+type ArchiveState struct {
+	// CopiesHistory is true while the archive lacks changes that another voter may supply.
+	CopiesHistory bool
+	// LacksHistorySpace is true if another voter has changes for which this one's disk is too small.
+	LacksHistorySpace bool
+}
+
+// SetArchiveState sets Health.ArchiveState.
+func (m *StateMachine) SetArchiveState(state ArchiveState) { m.reporter.archiveState = state }
+
+// CheckReplacement returns ErrHistoryNotCopied if this voter is the writer, and the replacement of oldName could lose history.
+func (m *StateMachine) CheckReplacement(oldName string) error {
+	if !m.writer.IsWriting() {
+		return nil
+	}
+	return m.peers.checkRetirement(func(voter batch.Voter) bool { return voter.Name == oldName })
+}
+
+// checkRetirement returns ErrHistoryNotCopied unless the voters that isLeaving selects have no history that the others lack.
+// While one of them runs, every remaining voter that runs must have finished its copy. In any case half of the remaining voters must have.
+func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
+	voters := s.getVoters()
+	if !slices.ContainsFunc(voters, isLeaving) {
+		return nil
+	}
+	isRunning := func(voter batch.Voter) bool { return s.isPresent(s.findPeer(voter.Name)) }
+	removesArchive := slices.ContainsFunc(voters, func(voter batch.Voter) bool { return isLeaving(voter) && isRunning(voter) })
+	remaining := slices.DeleteFunc(slices.Clone(voters), isLeaving)
+	incompleteNames := listNames(remaining, func(voter batch.Voter) bool {
+		report := &s.findPeer(voter.Name).report
+		return isRunning(voter) && (report.CopiesHistory || removesArchive && report.LacksHistorySpace)
+	})
+	completeCount := len(listNames(remaining, isRunning)) - len(incompleteNames)
+	if len(incompleteNames) == 0 || !removesArchive && 2*completeCount >= len(remaining) {
+		return nil // The caller requires a quorum of the remaining voters to run.
+	}
+	return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
+		ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
+}
+
+// ListUnreadyVoters returns the names of the voters that are down, not admitted, or still copying the history. Learners do not count.
+func (s Status) ListUnreadyVoters() (names []string) {
+	for _, voter := range s.Voters {
+		if voter.Transition != batch.TransitionLearner && (voter.State != StateAdmitted || voter.CopiesHistory) {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}

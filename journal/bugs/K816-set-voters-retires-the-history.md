@@ -1,0 +1,25 @@
+# K816: a partition during `set-voters` retires every copy of the history
+
+**Found by** two testers, who cut the new voters off from the old ones during an exchange of all voters.
+
+**How it showed.** The change completed within a second of the partition's end, and the old voters exited. A key had 0 of its 200 versions.
+
+**Cause.** A round of copies was settled if any source answered, even another empty learner. All that was missing then counted as uncopiable until the end of the next round, so the learners reported no pending copy while they copied.
+
+**Fix.** A missing change is pending until there is evidence that nobody can supply it (`archive/completeness.go`):
+
+- Every other voter has answered without it, or one has whose own archive is complete. An empty or invalid listing is no answer, and an archive that has not loaded its files gives none.
+- A listing that offers a change makes it pending before the copy starts. It stays pending if that voter then falls silent.
+- The start marker keeps the settled prefix, in a second field that the previous release ignores. So a restart needs no answer.
+
+The writer removes a running voter only when every running voter that remains has finished, and none lacks the disk space. A majority was too weak, since voters with a disabled archive could be part of it. A voter that is down is removed once half of the others have finished.
+`replace-voter` had no check at all, and now has the same one. `--abandon-history` waives it. The writer keeps that flag in memory, so after a failover the command must be repeated.
+
+A narrow link had the same effect as a partition, because each chunk timed out. That timeout now doubles, from 20 s to 320 s, and a listing has 5 s instead of 2 s.
+
+**Rejected, on paper.** Comparing each voter's oldest gapless cursor: archives of equal size start at different cursors, and one permanent gap hides everything before it. Requiring an answer from every voter, always: no new voter would become ready while another is down.
+
+**Cost.** A removal waits for the slowest new voter instead of the majority.
+
+**Test.** `archive.TestRandomCopiesLoseNoChangeThatAVoterHad` replaces disks and exchanges voters as soon as the checks pass, with errors, delays, empty answers and crashes. 200 seeds erased 2,567 disks and lost nothing (`-copy-seeds`).
+`archive/completeness_test.go` and `consensus/retirement_test.go` have the single rules, with mutations. `TestRemovalWaitsUntilEveryNewVoterHasTheHistory` replaces the test that accepted a majority.
