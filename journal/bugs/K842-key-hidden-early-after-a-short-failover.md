@@ -6,8 +6,10 @@
 
 **Cause.** Until a node has a new proof, the upper bound of its [TTL clock](../ttl-clock.md) counts an outage twice. It ended keys by that bound whenever the lower one was within 1 s.
 
-**Fix.** The upper bound ends no key while its sample precedes a recorded outage. A read of a key between the bounds is refused, as it already was after a longer outage.
+**Fix.** The upper bound ends no key until the node has a proof from after the arrival of the batch that records the outage. A read of a key between the bounds is refused, as it already was after a longer outage.
 A mirror applies the rule of 1 s by itself, so the node lowers the lower bound that it sends. That needs no change of the protocol, and also corrects older mirrors.
+
+**Failed attempt.** The first version asked only whether the sample's batch had the new downtime. The case still failed by 308 ms: the resumed writer paired a proof from before its pause with a batch from after it.
 
 **Cost.** Until the next proof after any failover or handover, a read that covers a key within the outage's length of its deadline is refused. For a mirror, that lasts until its next renewal.
 

@@ -62,6 +62,20 @@ type arrival struct {
 	clusterID          batch.ClusterID
 	observedAt, uptime time.Duration
 	downtime           lease.Downtime
+	// outageTime is when the node saw the total downtime change last, or 0.
+	outageTime time.Duration
+}
+
+// getOutageTime returns the outageTime of an arrival of head at now. a may be nil.
+func (a *arrival) getOutageTime(now time.Duration, head *store.Head, downtime lease.Downtime) time.Duration {
+	switch {
+	case a == nil || a.clusterID != head.ClusterID:
+		return 0
+	case a.downtime.Total != downtime.Total:
+		return now
+	default:
+		return a.outageTime
+	}
 }
 
 // projectUptime returns a lower bound for the uptime that head's writer would have at now. a may be nil.
@@ -77,6 +91,8 @@ func (a *arrival) projectUptime(now time.Duration, head *store.Head, downtime le
 type Estimator struct {
 	best        atomic.Pointer[Sample]
 	bestArrival atomic.Pointer[arrival]
+	// latestProof is the ProvenAt of the latest sample, whether or not that has tightened the bound.
+	latestProof atomic.Int64
 	// restored is the sample of the previous process, or nil.
 	restored *Sample
 }
@@ -90,6 +106,9 @@ func (e *Estimator) ObserveProof(provenAt time.Duration, head *store.Head) {
 	sample := Sample{ClusterID: head.ClusterID, Index: head.Index, ProvenAt: provenAt, Uptime: head.Uptime, Downtime: downtime}
 	if provenAt > 0 && !lacksElectionTime {
 		e.addSample(sample)
+		if int64(provenAt) > e.latestProof.Load() { // A lost race keeps an earlier proof, until the next call.
+			e.latestProof.Store(int64(provenAt))
+		}
 	}
 }
 
@@ -125,7 +144,7 @@ func (e *Estimator) ObserveHead(now time.Duration, head *store.Head) {
 	best, downtime := e.bestArrival.Load(), lease.GetDowntime(head.State)
 	uptime, isKnown := best.projectUptime(now, head, downtime)
 	if !isKnown || uptime < head.Uptime {
-		e.bestArrival.CompareAndSwap(best, &arrival{head.ClusterID, now, head.Uptime, downtime})
+		e.bestArrival.CompareAndSwap(best, &arrival{head.ClusterID, now, head.Uptime, downtime, best.getOutageTime(now, head, downtime)})
 	}
 }
 
@@ -160,16 +179,17 @@ func (e *Estimator) GetInterval(now time.Duration, head *store.Head) lease.TTLTi
 	return bounds
 }
 
-// computeBounds also reports whether the bounds differ, and the sample of the upper one precedes an outage that head records.
+// computeBounds also reports whether the bounds differ, and every proof precedes the arrival of the latest outage that head records.
 func (e *Estimator) computeBounds(now time.Duration, head *store.Head) (_ lease.TTLTimestamp, precedesOutage bool) {
+	latestProof, arrived := time.Duration(e.latestProof.Load()), e.bestArrival.Load()
 	sample, downtime := e.findSample(head), lease.GetDowntime(head.State)
-	uptime, _ := e.bestArrival.Load().projectUptime(now, head, downtime)
+	uptime, _ := arrived.projectUptime(now, head, downtime)
 	lower := downtime.ReadClock(max(uptime, head.Uptime)).Time
 	if sample == nil {
 		return lease.TTLTimestamp{Time: lower, IsLowerBound: true}, false
 	}
 	upper := sample.projectClock(now, head, downtime)
-	precedesOutage = upper.Time > lower && downtime.Total > sample.Downtime.Total
+	precedesOutage = upper.Time > lower && latestProof < arrived.getOutageTime(now, head, downtime)
 	return lease.TTLTimestamp{Time: lower, IsLowerBound: upper.IsLowerBound, Uncertainty: upper.Time - lower}, precedesOutage
 }
 

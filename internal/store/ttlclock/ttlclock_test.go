@@ -160,13 +160,18 @@ func TestKeyThatFollowsAnOutageIsNeverEndedEarly(t *testing.T) {
 	require.Equal(t, lease.TTLTimestamp{Time: 26_000, IsLowerBound: true}, estimator.Estimate(now, resumed), "a new writer")
 
 	estimator.ObserveProof(now-200*time.Millisecond, resumed)
-	require.Equal(t, lease.TTLTimestamp{Time: 26_200}, estimator.EstimateBounds(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 26_000, Uncertainty: 200}, estimator.EstimateBounds(now, resumed))
+	estimator.ObserveHead(now, resumed)
+	estimator.ObserveProof(now, resumed)
+	require.Equal(t, lease.TTLTimestamp{Time: 26_000}, estimator.EstimateBounds(now, resumed))
 }
 
 func TestShortOutageEndsNoKeyEarly(t *testing.T) {
 	const outage = 700 * time.Millisecond
 	var estimator Estimator
-	estimator.ObserveProof(time.Second, newHead(5*time.Second, lease.Downtime{Epoch: 2}))
+	before := newHead(5*time.Second, lease.Downtime{Epoch: 2})
+	estimator.ObserveProof(time.Second, before)
+	estimator.ObserveHead(time.Second, before)
 	now, resumed := 2*time.Second+outage, newHead(6*time.Second, lease.Downtime{Total: lease.RoundUp(outage), Epoch: 2})
 	estimator.ObserveHead(now, resumed)
 
@@ -175,9 +180,12 @@ func TestShortOutageEndsNoKeyEarly(t *testing.T) {
 	require.EqualValues(t, 7401, interval.GetUpperBound())
 	require.Greater(t, interval.Uncertainty, maxEarlyExpiry, "a mirror would end keys by the upper bound")
 
-	estimator.ObserveProof(now-50*time.Millisecond, resumed)
-	require.Equal(t, lease.TTLTimestamp{Time: 6750}, estimator.EstimateBounds(now, resumed))
-	require.Equal(t, lease.TTLTimestamp{Time: 6700, Uncertainty: 50}, estimator.GetInterval(now, resumed))
+	estimator.ObserveProof(now-500*time.Millisecond, resumed)
+	require.Equal(t, lease.TTLTimestamp{Time: 6700, Uncertainty: 500}, estimator.EstimateBounds(now, resumed), "a proof from within the outage")
+
+	estimator.ObserveProof(now, resumed)
+	require.Equal(t, lease.TTLTimestamp{Time: 6700}, estimator.EstimateBounds(now, resumed))
+	require.Equal(t, lease.TTLTimestamp{Time: 6700}, estimator.GetInterval(now, resumed))
 }
 
 func TestBothBoundsAdvanceOnACutOffNode(t *testing.T) {
