@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,7 +109,10 @@ func OpenMirror(ctx context.Context, options MirrorOptions) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{isAgent: options.Agent != nil}
-	m.host = mirrorHost{mirror: m, tlsConfig: options.TLS, calls: map[mirror.StreamID]*subscribeCall{}}
+	m.host = mirrorHost{
+		mirror: m, tlsConfig: options.TLS, calls: map[mirror.StreamID]*subscribeCall{},
+		endpoints: slices.Clone(options.Endpoints), dialedEndpoints: map[string]bool{},
+	}
 	m.machine = mirror.NewMachine(mirror.Options{
 		Endpoints: options.Endpoints, Prefixes: options.Prefixes, ClusterID: options.ClusterID, MaxMemory: cmp.Or(options.MaxMemory, DefaultMirrorMemory),
 		AllowStale: options.AllowStale, UseOnlyEndpoints: options.UseOnlyEndpoints, Agent: options.Agent.convertOptions(),

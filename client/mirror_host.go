@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ type mirrorHost struct {
 	tlsConfig *tls.Config
 	calls     map[mirror.StreamID]*subscribeCall
 	receivers sync.WaitGroup
+	endpoints []string
+	// dialedEndpoints holds those to which a stream has been opened.
+	dialedEndpoints map[string]bool
 }
 
 type subscribeCall struct {
@@ -35,6 +39,11 @@ func (h *mirrorHost) PublishState(state *mirror.State) {
 }
 
 func (h *mirrorHost) OpenStream(id mirror.StreamID, address string, request *api.SubscribeRequest) {
+	if h.dialedEndpoints[address] {
+		dialer.ReportFailure(address) // The previous stream has not sufficed, so this one tries the name's next IP address.
+	} else if slices.Contains(h.endpoints, address) {
+		h.dialedEndpoints[address] = true
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	call := &subscribeCall{cancel: cancel}
 	h.calls[id] = call
