@@ -29,6 +29,9 @@ const (
 // maintainSession keeps one session open until the Client's lifetime ends.
 func (c *Client) maintainSession() {
 	s := c.connectAny(0)
+	if s != nil && s.isStale() && len(c.options.Endpoints) > 1 {
+		s.firstSearch, s.endFirstSearch = context.WithTimeout(s.ctx, 2*staleTimeout)
+	}
 	for s != nil {
 		if s.clusterID != "" {
 			c.clusterID.Store(new(s.clusterID)) // openSession has compared it with any earlier value.
@@ -156,6 +159,7 @@ func (c *Client) findLiveSuccessor(current *session) *session {
 	for sleepWithJitter(current.ctx, min(max(time.Since(lastHealthy)/8, staleTimeout/8), staleTimeout)) == nil {
 		var probe probeFunc
 		if !current.isStale() {
+			current.releaseWrites()
 			lastLive, probe = time.Now(), current.takeProbe()
 			if current.runProbe(current.ctx, probe) == nil {
 				lastHealthy = time.Now()
@@ -170,6 +174,7 @@ func (c *Client) findLiveSuccessor(current *session) *session {
 			}
 			successor.endSession(context.Canceled)
 		}
+		current.releaseWrites()
 	}
 	return nil
 }

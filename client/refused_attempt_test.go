@@ -32,3 +32,11 @@ func TestWriteIsNotResentUnderAnotherName(t *testing.T) {
 	require.Len(t, cluster.getAttempts(), 1)
 	putValue(t, c, "later", "value")
 }
+
+func TestNewClientSendsNoWriteToAStaleNodeBesideALiveOne(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	c := connectClient(t, cluster.startNode(t, fakeFaults{staleReason: "isolated", dropResults: true}), cluster.startNode(t, fakeFaults{}))
+	putValue(t, c, "key", "value")
+	require.Len(t, cluster.getAttempts(), 1, "the writer closes the ID of a resend from an ended epoch")
+}

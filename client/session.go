@@ -57,6 +57,11 @@ type session struct {
 	// getStreamIndex, modulo the number of streams, selects the one for the next get.
 	getStreamIndex atomic.Uint32
 
+	// firstSearch is set if the Client's first node is stale, and holds back the writes until it is known whether
+	// another is live. That node may be of an ended epoch, and a write that it has received can then only be refused.
+	firstSearch    context.Context
+	endFirstSearch context.CancelFunc
+
 	// liveHeartbeat is broadcast at each heartbeat that a live node sends on a read connection.
 	liveHeartbeat syncutil.Signal
 	// unavailableCall repeats the latest call that the node has reported as unavailable, until findLiveSuccessor takes it.
@@ -170,6 +175,12 @@ func (s *session) probeConnection(c *connection) {
 // isStale reports whether any connection in use has reached a stale node.
 func (s *session) isStale() bool {
 	return s.writeConnection.isStale.Load() || slices.ContainsFunc(s.readConnections, func(c *connection) bool { return c.isStale.Load() })
+}
+
+func (s *session) releaseWrites() {
+	if s.firstSearch != nil {
+		s.endFirstSearch()
+	}
 }
 
 // isRenewed reports whether s has ended in a routine GOAWAY, which is no failure of its endpoint.

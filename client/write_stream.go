@@ -49,6 +49,9 @@ func (s *session) carryWrites(queue *writeQueue) {
 	}
 	stream, sentSize, maxSize := c.stream, 0, getMaxStreamSize(c.stream)
 	startReceiving(stream, 0)
+	if s.firstSearch != nil {
+		<-s.firstSearch.Done()
+	}
 	var clusterID string
 	if maxSize != math.MaxInt { // A further stream can reach another cluster, and gets writes before its first header.
 		clusterID = s.clusterID
