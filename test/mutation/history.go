@@ -57,7 +57,7 @@ var historyMutations = []mutation{
 	},
 	{
 		"history: in a revert, overlook a key that is deleted meanwhile",
-		[]edit{{"voter/sequencer/scan.go", " && s.condition.HoldsForKeyCount(s.passing.Len())", ""}},
+		[]edit{{"voter/sequencer/scan.go", " && s.condition.HoldsForKeyCount(keyCount)", ""}},
 		"serving/native.TestRevertIsRefusedIfThePrefixChangesMeanwhile",
 	},
 	{

@@ -49,6 +49,8 @@ type Downtime struct {
 	Epoch uint64
 	// HasGap is true from an outage that no voter could measure, until an administrator adds it or no key has a TTL.
 	HasGap bool
+	// UnmeasuredCursor, if not 0, was the head when a gap was discarded. The clock is only a lower bound for the keys of earlier cursors.
+	UnmeasuredCursor uint64
 }
 
 // GetDowntime returns the zero Downtime if state has no such row.
@@ -58,27 +60,36 @@ func GetDowntime(state *clusterstate.State) Downtime {
 		return Downtime{}
 	}
 	decoder := wire.NewDecoder([]byte(value), 0)
-	return Downtime{Total: Milliseconds(decoder.ReadUvarint()), Epoch: decoder.ReadUvarint(), HasGap: decoder.ReadUvarint() != 0}
+	return Downtime{
+		Total: Milliseconds(decoder.ReadUvarint()), Epoch: decoder.ReadUvarint(), HasGap: decoder.ReadUvarint() != 0,
+		UnmeasuredCursor: decoder.ReadUvarint(), // It is 0 if the row ends before it.
+	}
 }
 
 // EncodeRow returns the change that stores d.
 func (d Downtime) EncodeRow() clusterstate.Change {
 	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(d.Total)), d.Epoch)
 	value = binary.AppendUvarint(value, protowire.EncodeBool(d.HasGap))
+	if d.UnmeasuredCursor != 0 {
+		value = binary.AppendUvarint(value, d.UnmeasuredCursor)
+	}
 	return clusterstate.Change{Table: clusterstate.Settings, Key: downtimeSetting, Value: string(value)}
 }
 
 // FillGap returns d with outage as the length of its gap.
 func (d Downtime) FillGap(outage time.Duration) Downtime {
-	return Downtime{Total: d.Total + RoundUp(outage), Epoch: d.Epoch}
+	return Downtime{Total: d.Total + RoundUp(outage), Epoch: d.Epoch, UnmeasuredCursor: d.UnmeasuredCursor}
 }
 
 // uncountedOutage exceeds the growth of the downtime up to which a node trusts a sample of any age, which is 30 s in release 0.3.0.
 const uncountedOutage = 31 * time.Second
 
-// DiscardGap returns d after an outage of unknown length. No key may have a TTL, so the clock can advance by any amount.
+// DiscardGap returns d after an outage of unknown length. No key may have a TTL at cursor, so the clock can advance by any amount.
 // That makes other nodes distrust a sample from before a long outage, whose age would shorten the TTLs of later keys.
-func (d Downtime) DiscardGap() Downtime { return d.FillGap(uncountedOutage) }
+func (d Downtime) DiscardGap(cursor uint64) Downtime {
+	d.UnmeasuredCursor = cursor
+	return d.FillGap(uncountedOutage)
+}
 
 // ReadClock returns the TTL clock at uptime.
 func (d Downtime) ReadClock(uptime time.Duration) TTLTimestamp {

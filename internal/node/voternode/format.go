@@ -51,7 +51,8 @@ func RestoreVoter(settings *config.Voter, loadContent func() (store.Content, err
 	}
 	// No clock tells how long ago the backup was taken (I15).
 	cluster := &content.Cluster
-	downtime := lease.Downtime{Total: lease.GetDowntime(cluster.State).Total, HasGap: true}
+	downtime := lease.GetDowntime(cluster.State)
+	downtime.Epoch, downtime.HasGap = 0, true
 	cluster.State = cluster.State.ApplyChanges(downtime.EncodeRow())
 	content.CompressesValues = !settings.DisableCompression
 	options := store.Options{FS: vfs.OS{}, Directory: storeDirectory, Clock: clock.System{}, TrackRequests: true}

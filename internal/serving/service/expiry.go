@@ -21,6 +21,8 @@ var ErrTTLUndecided = errors.New("the read covers a key with a TTL")
 type readTime struct {
 	once      sync.Once
 	timestamp lease.TTLTimestamp
+	// unmeasuredCursor is that of lease.Downtime.
+	unmeasuredCursor uint64
 	// isAfterCommit is true if head has a batch that was sealed during the call. Its
 	// clock is then exact, and agrees with the writer's. Otherwise the node estimates.
 	isAfterCommit bool
@@ -41,6 +43,7 @@ func (s *Service) observeSafeHead(state *servingstate.State) (header Header, hea
 func (v View) GetTTLClock() lease.TTLTimestamp {
 	t, options := &v.state.time, &v.service.options
 	t.once.Do(func() {
+		t.unmeasuredCursor = lease.GetDowntime(t.head.State).UnmeasuredCursor
 		if t.isAfterCommit {
 			t.timestamp = lease.ReadTTLClock(t.head.Cluster)
 		} else {
@@ -50,6 +53,9 @@ func (v View) GetTTLClock() lease.TTLTimestamp {
 	})
 	if v.showsUndecided {
 		return lease.TTLTimestamp{Time: t.timestamp.Time}
+	}
+	if v.cursor < t.unmeasuredCursor {
+		return lease.TTLTimestamp{Time: t.timestamp.Time, IsLowerBound: true}
 	}
 	return t.timestamp
 }
@@ -119,6 +125,9 @@ func (v View) countUnexpired(keys kv.Range) (int, error) {
 func (v View) newUndecidedError() error {
 	if lease.GetDowntime(v.service.options.Store.GetHead().State).HasGap {
 		return fmt.Errorf("%w, and %s", ErrTTLUndecided, lease.GapDescription)
+	}
+	if cursor := v.state.time.unmeasuredCursor; v.cursor < cursor {
+		return fmt.Errorf("%w, and no clock has measured the outage at cursor %d; read that cursor or a later one", ErrTTLUndecided, cursor)
 	}
 	return fmt.Errorf("%w, and this node cannot tell how much time has passed until it hears from a writer", ErrTTLUndecided)
 }

@@ -17,7 +17,7 @@ func (s *Sequencer) ResumeTTLClock(estimate lease.TTLTimestamp) {
 	next.Total += max(0, estimate.Time+1-s.readTTLClock().Time) // The estimate was rounded down.
 	next.HasGap = estimate.IsLowerBound && s.state.saved.HasKeyWithTTL()
 	if estimate.IsLowerBound && !next.HasGap {
-		next = next.DiscardGap()
+		next = next.DiscardGap(s.builder.GetCursor())
 	}
 	s.setDowntime(next)
 }
@@ -34,7 +34,7 @@ func (s *Sequencer) SkipTime(elapsed time.Duration) {
 // closeUnusedGap need not consider pending writes, because none of them gives a key a TTL during a gap.
 func (s *Sequencer) closeUnusedGap() {
 	if s.downtime.HasGap && !s.state.saved.HasKeyWithTTL() {
-		s.setDowntime(s.downtime.DiscardGap())
+		s.setDowntime(s.downtime.DiscardGap(s.builder.GetCursor()))
 	}
 }
 

@@ -106,7 +106,7 @@ func (e *executor) evaluateCondition(condition *txn.Condition) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return found.evaluateCondition()
+	return found.evaluateCondition(e.ttlClock)
 }
 
 // getMetadata takes an expired key as absent.

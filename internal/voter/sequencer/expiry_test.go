@@ -95,6 +95,20 @@ func TestRangeConditionOutlastsManyExpiredWitnesses(t *testing.T) {
 	require.EqualValues(t, 1, writer.store.GetHead().KeyCount)
 }
 
+func TestKeyCountLeavesOutExpiredKeysAndDependsOnSuspendedOnes(t *testing.T) {
+	runCondition := func(keyCount uint64, passTime func(*testWriter)) batch.Outcome {
+		writer := startTTLWriter(t, time.Second)
+		writer.runTransaction(txn.New(txn.NewPut([]byte("permanent"), nil)))
+		unchanged := txn.NewUnchangedCondition(kv.NewPrefixRange(nil), writer.store.GetHead().Cursor, keyCount)
+		passTime(writer)
+		return writer.runTransaction(&txn.Transaction{Conditions: []*txn.Condition{unchanged}}).Outcome
+	}
+	endTTL := func(w *testWriter) { w.AdvanceTime(time.Second, time.Time{}) }
+	require.Equal(t, batch.OutcomeApplied, runCondition(1, endTTL))
+	require.Equal(t, batch.OutcomeConditionFailed, runCondition(2, endTTL))
+	require.Equal(t, batch.OutcomeUnreadable, runCondition(2, (*testWriter).restartWithoutSample))
+}
+
 func TestDeleteDoesNotWaitForTheBacklogOfAnEarlierDeadline(t *testing.T) {
 	const backlogCount = 40 * kv.MaxOperationCount
 	writer := startTTLWriter(t, 1400*time.Millisecond)
@@ -167,5 +181,6 @@ func TestGapEndsWithTheLastTTL(t *testing.T) {
 		removeKey(writer)
 		writer.runExpiryAfter(time.Second)
 		require.False(t, writer.hasSavedGap())
+		require.Equal(t, writer.store.GetHead().Cursor, lease.GetDowntime(writer.store.GetHead().State).UnmeasuredCursor)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/store"
 )
@@ -125,13 +126,30 @@ func (s *scan) addRecord(record kv.Record) {
 }
 
 // evaluateCondition returns errScanOutdated if every witness has changed.
-func (s *scan) evaluateCondition() (bool, error) {
+func (s *scan) evaluateCondition(ttlClock lease.TTLTimestamp) (bool, error) {
 	switch {
 	case s.failing.Len() > 0:
 		return false, nil
 	case s.failing.isPartial, s.passing.isPartial && (s.passing.Len() == 0 || s.needsEveryRecord()):
 		return false, errScanOutdated
 	default:
-		return (s.passing.Len() > 0 || s.condition.HoldsForEmptyRange()) && s.condition.HoldsForKeyCount(s.passing.Len()), nil
+		keyCount, err := s.countPassing(ttlClock)
+		return (keyCount > 0 || s.condition.HoldsForEmptyRange()) && s.condition.HoldsForKeyCount(keyCount), err
 	}
+}
+
+// countPassing leaves out expired keys if the condition depends on their number. Otherwise one unexpired witness decides it.
+func (s *scan) countPassing(ttlClock lease.TTLTimestamp) (keyCount int, err error) {
+	keyCount = s.passing.Len()
+	if s.condition.KeyCount != nil {
+		s.passing.Scan(func(record kv.Record) bool {
+			if lease.HasExpired(record.Lease, ttlClock.Time) {
+				keyCount--
+			} else if ttlClock.IsUndecided(record.Lease) {
+				err = errTTLsSuspended
+			}
+			return err == nil
+		})
+	}
+	return keyCount, err
 }
