@@ -16,7 +16,7 @@ var identityMutations = []mutation{
 	},
 	{
 		"identities: let a clients' CA sign for another trust domain",
-		[]edit{{"serving/auth/roots.go", "!rootID.IsZero() &&", "false &&"}},
+		[]edit{{"serving/auth/roots.go", "!subjectID.MemberOf(domain)", "!subjectID.MemberOf(subjectID.TrustDomain())"}},
 		"serving/auth.TestClientCASignsOnlyForClientsOfItsTrustDomain",
 	},
 	{

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,7 +122,7 @@ func (c *Credentials) parseRoots(clusterPEM, clientPEM string) (*trustRoots, err
 	if err != nil {
 		return nil, fmt.Errorf("CA file %s: %w", c.files.CAFile, err)
 	}
-	if c.files.ClientCAFile == "" {
+	if strings.TrimSpace(clientPEM) == "" { // Emptying the file removes the last CA.
 		return newTrustRoots(clusterCAs, nil)
 	}
 	var roots *trustRoots

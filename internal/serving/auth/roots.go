@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spiffe/go-spiffe/v2/spiffeid"
-	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
 )
@@ -26,6 +25,9 @@ func newTrustRoots(clusterCAs, clientCAs []*x509.Certificate) (*trustRoots, erro
 		roots.pool.AddCert(authority)
 	}
 	for _, clientCA := range clientCAs {
+		if _, err := parseTrustDomain(clientCA); err != nil {
+			return nil, err
+		}
 		if findByKey(clusterCAs, clientCA) != nil || findIssuer(clientCA, clusterCAs) != nil {
 			return nil, fmt.Errorf("the cluster's CA file already trusts %q, so it could sign for a node or an administrator", clientCA.Subject)
 		}
@@ -73,12 +75,30 @@ func checkClientCA(root *x509.Certificate, subject identity.Client) error {
 	if subject.Role != identity.RoleClient {
 		return fmt.Errorf("CA %q may not sign for %v", root.Subject, subject)
 	}
-	rootID, _ := x509svid.IDFromCert(root)
+	domain, _ := parseTrustDomain(root) // newTrustRoots has accepted it.
 	subjectID, _ := spiffeid.FromString(subject.Name)
-	if !rootID.IsZero() && !subjectID.MemberOf(rootID.TrustDomain()) {
-		return fmt.Errorf("the CA of trust domain %q may not sign for %v", rootID.TrustDomain(), subject)
+	if !domain.IsZero() && !subjectID.MemberOf(domain) {
+		return fmt.Errorf("the CA of trust domain %q may not sign for %v", domain, subject)
 	}
 	return nil
+}
+
+// parseTrustDomain returns the trust domain in the spiffe URIs of a CA, or zero if it has none.
+func parseTrustDomain(authority *x509.Certificate) (domain spiffeid.TrustDomain, _ error) {
+	for _, uri := range authority.URIs {
+		if uri.Scheme != "spiffe" { // net/url has made it lowercase.
+			continue
+		}
+		id, err := spiffeid.FromURI(uri)
+		if err != nil {
+			return domain, fmt.Errorf("CA %q has the URI %q, which names no trust domain: %w", authority.Subject, uri, err)
+		}
+		if !domain.IsZero() && !id.MemberOf(domain) {
+			return domain, fmt.Errorf("CA %q has the trust domains %q and %q, expected one", authority.Subject, domain, id.TrustDomain())
+		}
+		domain = id.TrustDomain()
+	}
+	return domain, nil
 }
 
 // checkChains returns nil if one of chains passes checkChain, or if there are none.
