@@ -124,6 +124,7 @@ func (n *Node) newRoleInterceptors() []grpc.ServerOption {
 	if n.credentials == nil {
 		return nil
 	}
+	revokedStreams := auth.NewRevokedStreams()
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if err := n.checkMethod(ctx, info.FullMethod); err != nil {
@@ -139,8 +140,12 @@ func (n *Node) newRoleInterceptors() []grpc.ServerOption {
 			if err := n.checkMethod(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
-			if strings.HasPrefix(info.FullMethod, replicationPrefix) {
-				stream = &authorizedStream{ServerStream: stream, node: n, caller: auth.GetClient(stream.Context())}
+			caller := auth.GetClient(stream.Context())
+			switch {
+			case strings.HasPrefix(info.FullMethod, replicationPrefix):
+				stream = &authorizedStream{ServerStream: stream, node: n, caller: caller}
+			case strings.HasPrefix(info.FullMethod, consensusPrefix) && n.permissions.GetPolicy().CheckRevocation(caller) != nil:
+				return revokedStreams.ServeStream(server, stream, handler)
 			}
 			return handler(server, stream)
 		}),

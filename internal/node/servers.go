@@ -130,8 +130,8 @@ type servers struct {
 
 func (n *Node) newServers() (*servers, error) {
 	limiter := server.NewLimiter(n.admission, n.settings.MaxConnections, n.logger)
-	limiter.Permissions, limiter.CheckDirectCall = n.permissions, n.checkMethod
 	if n.credentials != nil {
+		limiter.CheckMethod = n.checkMethod
 		n.credentials.AdmitHandshake = limiter.AdmitHandshake
 	}
 	options := slices.Concat(n.monitor.GetServerOptions(), n.newRoleInterceptors())
@@ -147,13 +147,13 @@ func (n *Node) newServers() (*servers, error) {
 		const isStrict = false
 		return monitoring.CheckReadiness(n.service.GetStatus(), n.settings.ReadyWhen == config.ReadyWhenComplete, isStrict)
 	})
-	n.replica.Register(grpcServer)
-	n.roster.Register(grpcServer)
-	adminRegistrar := limiter.NewSharedRegistrar(grpcServer, n.checkMethod)
+	sharedRegistrar := limiter.NewSharedRegistrar(grpcServer)
+	n.replica.Register(sharedRegistrar)
+	n.roster.Register(sharedRegistrar)
 	if n.voter == nil {
-		peerpb.RegisterAdminServer(adminRegistrar, peerpb.UnimplementedAdminServer{}) // redirectAdminCall answers.
+		peerpb.RegisterAdminServer(sharedRegistrar, peerpb.UnimplementedAdminServer{}) // redirectAdminCall answers.
 	} else {
-		n.voter.RegisterAdmin(adminRegistrar)
+		n.voter.RegisterAdmin(sharedRegistrar)
 		n.voter.Register(grpcServer)
 		n.history.Local.Register(grpcServer)
 	}

@@ -73,8 +73,8 @@ type directStream struct {
 
 func (s *directStream) runHandler(ctx context.Context, limiter *Limiter) (err error) {
 	s.ctx, err = limiter.admitCall(ctx, &tap.Info{FullMethodName: directMethod})
-	if err == nil && limiter.CheckDirectCall != nil {
-		err = limiter.CheckDirectCall(s.ctx, directMethod)
+	if err == nil && limiter.CheckMethod != nil {
+		err = limiter.CheckMethod(s.ctx, directMethod)
 	}
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -46,17 +45,15 @@ const (
 // goroutines, and their messages in transit and while they are decoded. Services
 // between nodes share the gRPC server, and are never refused because of clients.
 type Limiter struct {
-	// Permissions, if set, records the denied calls of methods between nodes.
-	Permissions *auth.Permissions
-	// CheckDirectCall, if set, takes the place of the server's interceptors on a connection with rpc.DirectProtocol.
-	CheckDirectCall MethodCheck
+	// CheckMethod, if set, precedes each call between nodes, and takes the place of the server's interceptors on a connection with rpc.DirectProtocol.
+	CheckMethod MethodCheck
 
 	controller *admission.Controller
 	logger     *slog.Logger
 	// callPools holds the pool for the full name of each client method. It is complete before the server starts.
 	callPools map[string]*admission.Pool
-	// sharedMethods holds the check of each method between nodes that some clients may call. It is complete likewise.
-	sharedMethods        map[string]MethodCheck
+	// sharedMethods holds the methods between nodes that some clients or removers may call. It is complete likewise.
+	sharedMethods        map[string]bool
 	grpcSlots, httpSlots *connectionSlots
 	httpListener         *channelListener
 	proxy                grpcProxy
@@ -74,7 +71,7 @@ func NewLimiter(controller *admission.Controller, maxConnectionCount int, logger
 	handshakeContext, cancelHandshakes := context.WithCancel(context.Background())
 	return &Limiter{
 		handshakeContext: handshakeContext, cancelHandshakes: cancelHandshakes,
-		controller: controller, logger: logger, callPools: map[string]*admission.Pool{}, sharedMethods: map[string]MethodCheck{},
+		controller: controller, logger: logger, callPools: map[string]*admission.Pool{}, sharedMethods: map[string]bool{},
 		grpcSlots: newConnectionSlots(controller.GRPCConnections, func() admission.SocketLimits {
 			limits, _ := admission.DivideDescriptors(maxConnectionCount)
 			return limits
@@ -118,8 +115,8 @@ func (l *Limiter) NewServer(security credentials.TransportCredentials, options .
 func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	connection, method := getConnection(ctx), info.FullMethodName
 	pool, isClientMethod := l.callPools[method]
-	if checkMethod := l.sharedMethods[method]; checkMethod != nil && connection.role == auth.RoleClient {
-		if err := checkMethod(ctx, method); err != nil {
+	if l.sharedMethods[method] && isLimitedRole(connection.role) {
+		if err := l.CheckMethod(ctx, method); err != nil {
 			return ctx, err
 		}
 		pool, isClientMethod = l.controller.UnaryCalls, true
@@ -141,16 +138,16 @@ func (l *Limiter) admitCall(ctx context.Context, info *tap.Info) (context.Contex
 	return call.bindContext(vmgeneration.WithConnection(ctx, connection.socket.LocalAddr())), nil
 }
 
-// admitPeerCall exempts the connection of a node or an administrator from the
-// limits. It refuses a client here, since interceptors run after a unary request is buffered.
+// admitPeerCall exempts the connection of a node or an administrator from the limits. It
+// checks the caller here, since interceptors run after a unary request is buffered and decoded.
 func (l *Limiter) admitPeerCall(ctx context.Context, connection *meteredConnection, method string) error {
 	if !strings.HasPrefix(method, peerMethodPrefix) {
 		return nil // gRPC answers an unknown method without reading its request.
 	}
-	if identity := auth.GetIdentity(ctx); identity.Role == auth.RoleClient {
-		err := fmt.Errorf("%w: %v may not call %.200s", auth.ErrPermissionDenied, identity, method)
-		l.Permissions.RecordDenial(identity.GetClient(), err)
-		return ConvertReadError(err)
+	if l.CheckMethod != nil {
+		if err := l.CheckMethod(ctx, method); err != nil {
+			return err
+		}
 	}
 	connection.isAdmitted = true
 	connection.isPeer.Store(true)

@@ -12,16 +12,17 @@ import (
 // MethodCheck returns a gRPC status unless the caller in ctx may call method. It must not block.
 type MethodCheck func(ctx context.Context, method string) error
 
-// NewSharedRegistrar returns the registrar for a service between nodes that some clients may also call. A client's
-// unary call must pass checkMethod before its request is read, and is then limited like a call of a client service.
-func (l *Limiter) NewSharedRegistrar(server grpc.ServiceRegistrar, checkMethod MethodCheck) grpc.ServiceRegistrar {
-	return sharedRegistrar{limiter: l, server: server, checkMethod: checkMethod}
+// NewSharedRegistrar returns the registrar for a service between nodes that some clients or removers may also call. Their
+// unary call must pass CheckMethod before its request is read, and is then limited like a call of a client service.
+func (l *Limiter) NewSharedRegistrar(server grpc.ServiceRegistrar) grpc.ServiceRegistrar {
+	return sharedRegistrar{limiter: l, server: server}
 }
 
+func isLimitedRole(role auth.Role) bool { return role == auth.RoleClient || role == auth.RoleRemover }
+
 type sharedRegistrar struct {
-	limiter     *Limiter
-	server      grpc.ServiceRegistrar
-	checkMethod MethodCheck
+	limiter *Limiter
+	server  grpc.ServiceRegistrar
 }
 
 func (r sharedRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
@@ -29,10 +30,10 @@ func (r sharedRegistrar) RegisterService(description *grpc.ServiceDesc, implemen
 	shared.Methods = slices.Clone(shared.Methods)
 	for i, method := range description.Methods {
 		name := "/" + description.ServiceName + "/" + method.MethodName
-		r.limiter.sharedMethods[name] = r.checkMethod
+		r.limiter.sharedMethods[name] = true
 		limitedHandler := r.limiter.wrapMethod(name, method.Handler)
 		shared.Methods[i].Handler = func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			if getConnection(ctx).role == auth.RoleClient {
+			if isLimitedRole(getConnection(ctx).role) {
 				return limitedHandler(server, ctx, receive, interceptor)
 			}
 			return method.Handler(server, ctx, receive, interceptor)
