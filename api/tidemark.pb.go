@@ -46,7 +46,7 @@ const (
 	// Locks a prefix, which may be empty, for a migration. A transaction that would change a key under it is then refused
 	// with WRITE_CODE_PERMISSION_DENIED, unless it locks or unlocks the same prefix. The caller must be allowed to write the whole prefix.
 	OperationType_OPERATION_TYPE_LOCK_PREFIX OperationType = 8
-	// Removes the lock of a prefix, if it has one.
+	// Removes every lock at or under a prefix.
 	OperationType_OPERATION_TYPE_UNLOCK_PREFIX OperationType = 9
 )
 

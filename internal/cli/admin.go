@@ -37,7 +37,7 @@ func newAdminCommand() *cobra.Command {
 	}
 	command.AddCommand(newVotersCommand(), newHandoverCommand(), newReplaceVoterCommand(), newForceQuorumCommand(), newSetCommand(), newUpgradeCommand())
 	command.AddCommand(newAddVoterCommand(), newRemoveVoterCommand(), newSetVotersCommand())
-	command.AddCommand(newPermissionsCommand(), newRevokeCommand(), newResumeTTLsCommand(), newPurgeHistoryCommand(), newSchemaCommand())
+	command.AddCommand(newPermissionsCommand(), newRevokeCommand(), newResumeTTLsCommand(), newPurgeHistoryCommand(), newSchemaCommand(), newUnlockCommand())
 	return command
 }
 
@@ -89,8 +89,8 @@ name the writer picks its successor, and returns to the preferred region later.`
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return callAdmin(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient) error {
-			change, err := voters.HandOver(ctx, &peerpb.HandOverRequest{Successor: strings.Join(arguments, "")})
+		return changeMembership(command.Context(), flags, func(ctx context.Context, voters peerpb.AdminClient, version *peerpb.MembershipVersion) error {
+			change, err := voters.HandOver(ctx, &peerpb.HandOverRequest{Successor: strings.Join(arguments, ""), ExpectedVersion: version})
 			if err != nil {
 				return err
 			}

@@ -52,11 +52,27 @@ func addGrantEdit(kind access.EditKind, command *cobra.Command) *cobra.Command {
 		if edit.Rows[0].Value == "" && (kind == access.EditAdd || grant.Read != nil) {
 			return newUsageError("the grant has no prefix: pass --write or, for a client, --read or --manage")
 		}
+		if kind == access.EditWithdraw && grant.Replica != "" && grant.Clients == nil {
+			return flags.withdrawFromReplica(command.Context(), grant)
+		}
 		return flags.changePolicy(policyChangeReport{}, func(ctx context.Context, voters peerpb.AdminClient) (*peerpb.PolicyChange, error) {
 			return voters.ReplaceGrants(ctx, &peerpb.ReplaceGrantsRequest{Edit: sequencer.EncodeGrantEdit(edit)})
 		})
 	}
 	return command
+}
+
+// withdrawFromReplica also covers the replica's grants for named clients, each of which is a row of its own.
+func (f *policyChangeFlags) withdrawFromReplica(ctx context.Context, grant access.Grant) error {
+	policy, current, err := fetchPolicy(ctx, f.clientFlags)
+	if err != nil {
+		return err
+	}
+	savedCount, err := saveEdits(ctx, f.clientFlags, current.ListReplicaWithdrawals(grant))
+	if err != nil {
+		return markPartial(err, savedCount > 0)
+	}
+	return f.confirmChange(policyChangeReport{}, &peerpb.PolicyChange{Cursor: policy.Cursor})
 }
 
 // fetchPolicy returns the policy in force, and its decoded grants.
@@ -91,6 +107,9 @@ func (f *policyChangeFlags) applyGrants(ctx context.Context, target *access.Gran
 		if err := access.CheckBaseVersion(baseVersion, policy.GrantsVersion); err != nil && len(edits) > 0 {
 			return markPartial(exitError{status: exitRefused, err: err}, hasSaved)
 		}
+		if len(edits) == 0 {
+			edits = append(edits, current.NewNeutralEdit())
+		}
 		savedCount, err := saveEdits(ctx, f.clientFlags, edits)
 		hasSaved = hasSaved || savedCount > 0
 		if err == nil {
@@ -120,7 +139,7 @@ func markPartial(err error, hasSaved bool) error {
 	if !hasSaved {
 		return err
 	}
-	return exitError{status: exitUnknown, err: fmt.Errorf("only a part of the file may be in force: %w", err)}
+	return exitError{status: exitUnknown, err: fmt.Errorf("only a part of the change may be in force: %w", err)}
 }
 
 // replaceGrantList is applyGrants in format version 3.

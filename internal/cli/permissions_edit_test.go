@@ -84,3 +84,11 @@ func TestFileThatAManagerPrintedRemovesNoOtherGrant(t *testing.T) {
 	require.Contains(t, shell.runCommand(buildApplyCommand(t, edited), "", exitRefused), "a manager printed this file")
 	require.Equal(t, original, shell.runCommand("admin permissions show", "", exitSuccess))
 }
+
+func TestWithdrawalFromAReplicaLeavesNoneOfItsGrants(t *testing.T) {
+	shell := startVoterShell(t)
+	shell.runCommand("admin permissions grant --replica relay --write a/", "", exitSuccess)
+	shell.runCommand("admin permissions grant --replica relay --for-client billing --write b/", "", exitSuccess)
+	shell.runCommand("admin permissions withdraw --replica relay", "", exitSuccess)
+	require.NotContains(t, shell.runCommand("admin permissions show", "", exitSuccess), "relay")
+}

@@ -106,7 +106,7 @@ func (c *testCluster) handOverTo(successor *testNode) {
 		for _, n := range c.nodes {
 			if n.store.GetHead().Membership.GetWriter().Name != successor.config.Name {
 				isComplete = false
-				_, _, _ = n.voter.HandOver(successor.config.Name) // It fails unless n is the writer and the successor qualifies.
+				_, _, _ = n.voter.HandOver(successor.config.Name, nil) // It fails unless n is the writer and the successor qualifies.
 			}
 		}
 		return isComplete

@@ -32,10 +32,12 @@ func (v *Voter) Leave(ctx context.Context) {
 	}
 }
 
-// HandOver calls consensus.StateMachine.HandOver.
-func (v *Voter) HandOver(name string) (successorName string, epoch uint64, err error) {
-	err = ErrNotRunning
-	v.runCycle(func(core *Core) { successorName, epoch, err = core.HandOver(name) })
+// HandOver calls consensus.StateMachine.HandOver if expected is nil or the current version.
+func (v *Voter) HandOver(name string, expected *peerpb.MembershipVersion) (successorName string, epoch uint64, err error) {
+	err = v.runAtVersion(expected, func(core *Core) (err error) {
+		successorName, epoch, err = core.HandOver(name)
+		return err
+	})
 	return successorName, epoch, err
 }
 

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
-	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	targetEditSize  = 256 << 10
 	// maxAddedRowSize bounds the prefixes that EditAdd accumulates for one client, which each of its checks reads.
 	maxAddedRowSize = 64 << 10
+	// MaxPartialEditSize bounds the encoded rows of an EditAdd or an EditWithdraw.
+	MaxPartialEditSize = maxAddedRowSize
 	// maxTemplateCount bounds the index that each node rebuilds when a template changes.
 	maxTemplateCount = 10_000
 	// maxTotalSize and maxRowCount let one message hold the cluster state.
@@ -57,14 +60,68 @@ type Edit struct {
 func (g *Grants) ListEdits(target *Grants) (edits []Edit) {
 	state := g.state
 	for changes := g.listDifference(target); len(changes) > 0; {
-		count, size := 1, summarizeRow(changes[0]).size
-		for count < min(len(changes), maxEditRowCount) && size+summarizeRow(changes[count]).size <= targetEditSize {
-			count, size = count+1, size+summarizeRow(changes[count]).size
-		}
+		count := countEditRows(changes, targetEditSize)
 		edits = append(edits, Edit{Kind: EditSet, Rows: changes[:count], BaseDigest: new(getSummary(state).digest)})
 		state, changes = state.ApplyChanges(appendSummary(state, changes[:count])...), changes[count:]
 	}
 	return edits
+}
+
+// countEditRows returns the number of the first rows that form one edit of at most maxSize bytes, or else 1.
+func countEditRows(rows []clusterstate.Change, maxSize uint64) int {
+	count, size := 1, summarizeRow(rows[0]).size
+	for count < min(len(rows), maxEditRowCount) && size+summarizeRow(rows[count]).size <= maxSize {
+		count, size = count+1, size+summarizeRow(rows[count]).size
+	}
+	return count
+}
+
+// NewNeutralEdit returns an EditSet that leaves g as it is. Like any other, it ends the abandoned commands that precede it.
+func (g *Grants) NewNeutralEdit() Edit {
+	row := g.state.GetRow(clusterstate.Grants, encodeRowKey("", wildcardName))
+	return Edit{Kind: EditSet, Rows: []clusterstate.Change{row}, BaseDigest: new(g.digest)}
+}
+
+// ListReplicaWithdrawals returns the edits that withdraw the prefixes of grant, or else all, from its replica for
+// every caller and for each named client. If a prefix is in none of those rows, it returns one edit that fails.
+func (g *Grants) ListReplicaWithdrawals(grant Grant) (edits []Edit) {
+	named := grant.ListRows()[0]
+	var rows []clusterstate.Change
+	missingRules := named.Value
+	for row := range g.iterateRows() {
+		if replica, _ := cutSized(row.Key); replica != grant.Replica {
+			continue
+		}
+		held := ruleList(row.Value)
+		row.Value = encodeRules(subtractRules(ruleList(named.Value), ruleList(encodeRules(subtractRules(ruleList(named.Value), held)))))
+		if row.Value != "" || named.Value == "" {
+			rows, missingRules = append(rows, row), encodeRules(subtractRules(ruleList(missingRules), held))
+		}
+	}
+	if len(rows) == 0 || missingRules != "" {
+		named.Value = missingRules
+		rows = []clusterstate.Change{named}
+	}
+	for len(rows) > 0 {
+		count := countEditRows(rows, MaxPartialEditSize/2) // The encoding adds a few bytes to each row.
+		edits, rows = append(edits, Edit{Kind: EditWithdraw, Rows: rows[:count]}), rows[count:]
+	}
+	return edits
+}
+
+// ParseEditRows is the inverse of EncodeRows for the rows of an Edit. It stops at their limit, since a row takes 16 times the size of its encoding.
+func ParseEditRows(encoded []byte) (rows []clusterstate.Change, _ error) {
+	for decoder := wire.NewDecoder(encoded, 0); decoder.HasRemaining(); {
+		row, err := clusterstate.ReadChange(&decoder)
+		if err != nil {
+			return nil, err
+		}
+		if len(rows) == maxEditRowCount {
+			return nil, fmt.Errorf("the edit has over %d grants", maxEditRowCount)
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
 }
 
 // Validate returns an error unless e holds valid and distinct grants, within the limits.
@@ -74,8 +131,8 @@ func (e Edit) Validate() error {
 		return fmt.Errorf("edit kind %d is unknown", e.Kind)
 	case len(e.Rows) == 0 || len(e.Rows) > maxEditRowCount:
 		return fmt.Errorf("the edit has %d grants, expected from 1 to %d", len(e.Rows), maxEditRowCount)
-	case e.Kind != EditSet && size > maxAddedRowSize:
-		return fmt.Errorf("the edit has %d bytes; the limit is %d", size, maxAddedRowSize)
+	case e.Kind != EditSet && size > MaxPartialEditSize:
+		return fmt.Errorf("the edit has %d bytes; the limit is %d", size, MaxPartialEditSize)
 	}
 	isSeen := map[clusterstate.Change]bool{}
 	for _, row := range e.Rows {
@@ -94,12 +151,23 @@ func (e Edit) Validate() error {
 // mayEditRule reports whether the caller may grant and withdraw a rule. A manager cannot
 // appoint another, so that the withdrawal of its own grant ends all of its influence on later ones.
 func (r *Rights) mayEditRule(edited rule) bool {
-	return r.writesAll || edited.action != actionManage && r.coversRange(actionManage, kv.NewPrefixRange([]byte(edited.prefix)))
+	_, isManaged := r.findManagedPrefix(edited.prefix)
+	return r.writesAll || edited.action != actionManage && isManaged
+}
+
+// findManagedPrefix returns the widest prefix of text that the caller manages.
+func (r *Rights) findManagedPrefix(text string) (prefix string, isFound bool) {
+	key := append(make([]byte, 0, 128), text...)
+	prefix, isFound = r.own.findWidestPrefix(actionManage, key)
+	if other, hasOther := r.wildcard.findWidestPrefix(actionManage, key); hasOther && (!isFound || len(other) < len(prefix)) {
+		return other, true
+	}
+	return prefix, isFound
 }
 
 // CheckAnyManage returns an error unless the caller may change some grant.
 func (r *Rights) CheckAnyManage() error {
-	if r.writesAll || len(r.listPrefixes(actionManage)) > 0 {
+	if r.writesAll || r.hasAction(actionManage) {
 		return nil
 	}
 	return r.newDenial("manage", "any grant")
@@ -126,16 +194,27 @@ func isForNamedClient(row clusterstate.Change) bool {
 	return row.Table == clusterstate.Grants && replica == "" && client != wildcardName
 }
 
-// ListManagedRows returns the rows of grants, without the rules outside the prefixes that the caller manages.
-func (r *Rights) ListManagedRows(grants *Grants) []clusterstate.Change {
-	rows := grants.ListRows()
-	if r.writesAll {
-		return rows
+// ListManagedRows iterates over the rows of grants, without the rules outside the prefixes that the caller
+// manages. It also yields the size of each whole row, and so yields a row that has no rule left too.
+func (r *Rights) ListManagedRows(grants *Grants) iter.Seq2[clusterstate.Change, int] {
+	return func(yield func(clusterstate.Change, int) bool) {
+		var managed []byte
+		for row := range grants.iterateRows() {
+			size := len(row.Key) + len(row.Value)
+			if !r.writesAll {
+				managed = managed[:0]
+				for listed := range ruleList(row.Value).listRules {
+					if r.mayEditRule(listed) {
+						managed = appendRule(managed, listed.action, listed.prefix)
+					}
+				}
+				row.Value = string(managed)
+			}
+			if !yield(row, size) {
+				return
+			}
+		}
 	}
-	for i, row := range rows {
-		rows[i].Value = encodeRules(slices.DeleteFunc(decodeRules(row.Value), func(listed rule) bool { return !r.mayEditRule(listed) }))
-	}
-	return slices.DeleteFunc(rows, func(row clusterstate.Change) bool { return row.Value == "" })
 }
 
 // ListChanges returns the effect on state of e, which has passed Validate and caller.CheckEdit.
@@ -205,6 +284,14 @@ func withdrawRules(current string, row clusterstate.Change, caller *Rights) (str
 		return "", fmt.Errorf("no grant has exactly %.1000v; tidemark admin permissions show lists the grants", decodeGrant(row))
 	}
 	return encodeRules(remaining), nil
+}
+
+// OmitUnchangedRows returns e without the rows that it sets to their values in state.
+func (e Edit) OmitUnchangedRows(state *clusterstate.State) Edit {
+	e.Rows = slices.DeleteFunc(slices.Clone(e.Rows), func(row clusterstate.Change) bool {
+		return e.Kind == EditSet && state.GetRow(row.Table, row.Key).Value == row.Value
+	})
+	return e
 }
 
 // DescribeRows returns one line for each row, for the audit trail.

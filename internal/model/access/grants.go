@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -120,13 +121,18 @@ func (g *Grants) GetDigest() uint64 { return g.digest }
 func (g *Grants) GetHash() uint64 { return cmp.Or(g.listHash, g.digest) }
 
 // ListRows returns the rows of all grants.
-func (g *Grants) ListRows() (rows []clusterstate.Change) {
-	for _, table := range grantTables {
-		for key, value := range g.state.GetRows(table).ListFrom("") {
-			rows = append(rows, clusterstate.Change{Table: table, Key: key, Value: value})
+func (g *Grants) ListRows() []clusterstate.Change { return slices.Collect(g.iterateRows()) }
+
+func (g *Grants) iterateRows() iter.Seq[clusterstate.Change] {
+	return func(yield func(clusterstate.Change) bool) {
+		for _, table := range grantTables {
+			for key, value := range g.state.GetRows(table).ListFrom("") {
+				if !yield(clusterstate.Change{Table: table, Key: key, Value: value}) {
+					return
+				}
+			}
 		}
 	}
-	return rows
 }
 
 // ListGrants returns one grant for each row.

@@ -170,7 +170,7 @@ func TestManagerChangesNoAccessOutsideItsPrefix(t *testing.T) {
 		for _, name := range names {
 			for _, role := range []string{identity.RoleClient, identity.RoleReplica} {
 				rights := Policy{Grants: grants}.GetForwardingRights(identity.Client{Role: role, Name: name}, newClient("cart"))
-				for held := range (rights.own + rights.wildcard).listRules {
+				for held := range (rights.own.list + rights.wildcard.list).listRules {
 					if role == identity.RoleReplica || held.action == actionManage || !strings.HasPrefix(held.prefix, "shop/") {
 						rules = append(rules, fmt.Sprint(role, name, held))
 					}

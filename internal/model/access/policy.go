@@ -89,7 +89,7 @@ type Rights struct {
 	caller     identity.Client
 	revocation error
 	// own holds the rules for the caller's name, and wildcard those for everyone with its role.
-	own, wildcard ruleList
+	own, wildcard ruleSet
 	// A replica reads every key, since it holds a copy.
 	readsAll, writesAll bool
 }
@@ -109,9 +109,9 @@ func (p Policy) GetForwardingRights(caller, origin identity.Client) Rights {
 	case identity.RoleVoter, identity.RoleAdministrator:
 		rights.readsAll, rights.writesAll = true, true
 	case identity.RoleClient:
-		rights.own, rights.wildcard = p.Grants.matchClient("", caller.Name), p.Grants.everyClient
+		rights.own, rights.wildcard = newRuleSet(p.Grants.matchClient("", caller.Name)), newRuleSet(p.Grants.everyClient)
 	case identity.RoleReplica:
-		rights.readsAll, rights.own, rights.wildcard = true, p.getReplicaRules(caller.Name, origin), p.getReplicaRules(wildcardName, origin)
+		rights.readsAll, rights.own, rights.wildcard = true, newRuleSet(p.getReplicaRules(caller.Name, origin)), newRuleSet(p.getReplicaRules(wildcardName, origin))
 	}
 	return rights
 }
@@ -132,7 +132,11 @@ func (r *Rights) coversRange(requested action, keys kv.Range) bool {
 }
 
 func (r *Rights) listPrefixes(allowed action) []string {
-	return append(r.own.listPrefixes(allowed), r.wildcard.listPrefixes(allowed)...)
+	return append(r.own.list.listPrefixes(allowed), r.wildcard.list.listPrefixes(allowed)...)
+}
+
+func (r *Rights) hasAction(requested action) bool {
+	return r.own.hasAction(requested) || r.wildcard.hasAction(requested)
 }
 
 // ListReadablePrefixes returns the prefixes that CheckRead allows. They may overlap.
@@ -164,7 +168,7 @@ func (r *Rights) CheckWrite(keys kv.Range) error {
 
 // CheckAnyWrite returns an error unless the caller may write some key.
 func (r *Rights) CheckAnyWrite() error {
-	if r.writesAll || len(r.listPrefixes(actionWrite)) > 0 {
+	if r.writesAll || r.hasAction(actionWrite) {
 		return nil
 	}
 	return r.newDenial("write", "any key")

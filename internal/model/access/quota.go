@@ -20,6 +20,9 @@ const (
 	usageKeyPrefix = "usage:"
 	// rowCost converts the limit on rows to bytes, so that one counter covers both limits.
 	rowCost = maxTotalSize / maxRowCount
+	// exemptShareDivisor sets what a manager may use of the free space, divided among its prefixes, whatever its other prefixes
+	// hold. Another manager may have filled one that they share.
+	exemptShareDivisor = 16
 )
 
 func (r *Rights) isManager() bool { return r != nil && !r.writesAll }
@@ -61,7 +64,7 @@ func newUsageUpdate(state *clusterstate.State, rows []clusterstate.Change, calle
 		}
 		previous, next := ruleList(state.GetRow(row.Table, row.Key).Value), ruleList(row.Value)
 		for _, removed := range subtractRules(previous, next) {
-			for prefix := range listCountedPrefixes(state, removed.prefix) {
+			for prefix := range listRecordedPrefixes(state, usageKeyPrefix, removed.prefix) {
 				u.growths[prefix] -= removed.getCost(row.Key)
 			}
 		}
@@ -76,15 +79,10 @@ func newUsageUpdate(state *clusterstate.State, rows []clusterstate.Change, calle
 
 // chargeRule raises every counter that the removal of added will lower, and that of the manager's widest prefix that covers added.
 func (u *usageUpdate) chargeRule(added rule, cost int, manager *Rights) {
-	ownPrefix := added.prefix
-	for _, managed := range manager.listPrefixes(actionManage) {
-		if countCommonBytes(managed, ownPrefix) == len(managed) {
-			ownPrefix = managed
-		}
-	}
+	ownPrefix, _ := manager.findManagedPrefix(added.prefix) // CheckEdit has found it.
 	u.growths[ownPrefix] += cost
 	u.chargedPrefixes = append(u.chargedPrefixes, ownPrefix)
-	for prefix := range listCountedPrefixes(u.state, added.prefix) {
+	for prefix := range listRecordedPrefixes(u.state, usageKeyPrefix, added.prefix) {
 		if prefix != ownPrefix {
 			u.growths[prefix] += cost
 		}
@@ -107,23 +105,41 @@ func (u *usageUpdate) listChanges() (changes []clusterstate.Change) {
 	return changes
 }
 
-// checkQuotas returns an error if a prefix of caller that has gained a rule holds more than its share of next.
+// checkQuotas returns an error if a prefix of caller has gained a rule, and its prefixes together hold more than its share of next.
 func (u *usageUpdate) checkQuotas(next *clusterstate.State, caller *Rights) error {
+	if len(u.chargedPrefixes) == 0 {
+		return nil
+	}
 	freeRowCount := getLimit(maxRowCount, caller) - next.GetRows(clusterstate.Grants).GetCount()
 	freeSize := min(getLimit(maxTotalSize, caller)-int(getSummary(next).size), freeRowCount*rowCost)
+	managedPrefixes, usage := caller.listWidestManagedPrefixes(), 0
+	for _, prefix := range managedPrefixes {
+		usage += u.getUsage(prefix)
+	}
 	for _, prefix := range u.chargedPrefixes {
-		if usage := u.getUsage(prefix); usage > freeSize {
-			return fmt.Errorf("the grants within %.200q would take %d bytes; the limit is the %d bytes that would remain free", prefix, usage, max(freeSize, 0))
+		if usage > freeSize && u.getUsage(prefix)*len(managedPrefixes)*exemptShareDivisor > freeSize {
+			return fmt.Errorf("the grants within %.200q and the manager's other prefixes would take %d bytes; the limit is the %d bytes that would remain free", prefix, usage, max(freeSize, 0))
 		}
 	}
 	return nil
 }
 
-// listCountedPrefixes iterates over the prefixes of text that have a counter. It skips the lengths that no counter shares with text.
-func listCountedPrefixes(state *clusterstate.State, text string) iter.Seq[string] {
+// listWidestManagedPrefixes returns the prefixes that the caller manages, without those that another one covers.
+func (r *Rights) listWidestManagedPrefixes() []string {
+	prefixes := r.listPrefixes(actionManage)
+	for i, prefix := range prefixes {
+		prefixes[i], _ = r.findManagedPrefix(prefix)
+	}
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
+}
+
+// listRecordedPrefixes iterates over the prefixes of text that, after keyPrefix, name a row
+// of clusterstate.Permissions. It skips the lengths that no such row shares with text.
+func listRecordedPrefixes(state *clusterstate.State, keyPrefix, text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		target := usageKeyPrefix + text
-		for size := len(usageKeyPrefix); size <= len(target); size++ {
+		target := keyPrefix + text
+		for size := len(keyPrefix); size <= len(target); size++ {
 			var key string
 			for key = range state.GetRows(clusterstate.Permissions).ListFrom(target[:size]) {
 				break
@@ -132,7 +148,7 @@ func listCountedPrefixes(state *clusterstate.State, text string) iter.Seq[string
 				return
 			}
 			size = countCommonBytes(key, target)
-			if size == len(key) && !yield(key[len(usageKeyPrefix):]) {
+			if size == len(key) && !yield(key[len(keyPrefix):]) {
 				return
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
-	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
 )
 
@@ -35,9 +34,13 @@ func appendRule[Text string | []byte](buffer []byte, allowed action, prefix Text
 	return wire.AppendSized(append(buffer, byte(allowed)), prefix)
 }
 
+func compareRules(a, b rule) int {
+	return cmp.Or(cmp.Compare(a.action, b.action), cmp.Compare(a.prefix, b.prefix))
+}
+
 // encodeRules returns the same value for equal sets of rules.
 func encodeRules(rules []rule) string {
-	slices.SortFunc(rules, func(a, b rule) int { return cmp.Or(cmp.Compare(a.action, b.action), cmp.Compare(a.prefix, b.prefix)) })
+	slices.SortFunc(rules, compareRules)
 	var encoded []byte
 	for _, next := range slices.Compact(rules) {
 		encoded = appendRule(encoded, next.action, next.prefix)
@@ -54,14 +57,23 @@ func cutSized(text string) (field, rest string) {
 	return text[offset:][:size], text[offset:][size:]
 }
 
-// listRules stops at a malformed prefix, which would otherwise read as "", every key.
+// cutRule returns the first rule of l and its size. That is 0 for a malformed prefix, which would otherwise read as "", every key.
+func (l ruleList) cutRule() (_ rule, size int) {
+	prefix, rest := cutSized(string(l[1:]))
+	if len(rest) == len(l)-1 {
+		return rule{}, 0
+	}
+	return rule{action(l[0]), prefix}, len(l) - len(rest)
+}
+
+// listRules stops at a malformed rule.
 func (l ruleList) listRules(yield func(rule) bool) {
 	for l != "" {
-		prefix, rest := cutSized(string(l[1:]))
-		if len(rest) == len(l)-1 || !yield(rule{action(l[0]), prefix}) {
+		next, size := l.cutRule()
+		if size == 0 || !yield(next) {
 			return
 		}
-		l = ruleList(rest)
+		l = l[size:]
 	}
 }
 
@@ -74,17 +86,6 @@ func (l ruleList) listPrefixes(allowed action) (prefixes []string) {
 		}
 	}
 	return prefixes
-}
-
-// coversRange reports whether one rule allows an action on all of keys.
-func (l ruleList) coversRange(requested action, keys kv.Range) bool {
-	for next := range l.listRules {
-		hasPrefix := next.action == requested && string(keys.Key[:min(len(keys.Key), len(next.prefix))]) == next.prefix
-		if hasPrefix && (keys.IsSingleKey() || kv.NewPrefixRange(keys.Key[:len(next.prefix)]).ContainsRange(keys)) {
-			return true
-		}
-	}
-	return false
 }
 
 func encodeRowKey(replica, client string) string {

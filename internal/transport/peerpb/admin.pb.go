@@ -306,9 +306,10 @@ func (x *VoterSlot) GetLacksHistorySpace() bool {
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lets the writer choose.
-	Successor     string `protobuf:"bytes,1,opt,name=successor,proto3" json:"successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Successor       string             `protobuf:"bytes,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	ExpectedVersion *MembershipVersion `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HandOverRequest) Reset() {
@@ -346,6 +347,13 @@ func (x *HandOverRequest) GetSuccessor() string {
 		return x.Successor
 	}
 	return ""
+}
+
+func (x *HandOverRequest) GetExpectedVersion() *MembershipVersion {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return nil
 }
 
 // EpochChange names the writer and epoch that result from a request.
@@ -1223,9 +1231,10 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"transition\x18\x05 \x01(\tR\n" +
 	"transition\x12%\n" +
 	"\x0ecopies_history\x18\x06 \x01(\bR\rcopiesHistory\x12.\n" +
-	"\x13lacks_history_space\x18\a \x01(\bR\x11lacksHistorySpace\"/\n" +
+	"\x13lacks_history_space\x18\a \x01(\bR\x11lacksHistorySpace\"\x7f\n" +
 	"\x0fHandOverRequest\x12\x1c\n" +
-	"\tsuccessor\x18\x01 \x01(\tR\tsuccessor\"`\n" +
+	"\tsuccessor\x18\x01 \x01(\tR\tsuccessor\x12N\n" +
+	"\x10expected_version\x18\x02 \x01(\v2#.tidemark.peer.v1.MembershipVersionR\x0fexpectedVersion\"`\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12#\n" +
@@ -1341,49 +1350,50 @@ var file_internal_transport_peerpb_admin_proto_goTypes = []any{
 }
 var file_internal_transport_peerpb_admin_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ListVotersResponse.voters:type_name -> tidemark.peer.v1.VoterSlot
-	3,  // 1: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
-	7,  // 2: tidemark.peer.v1.ReplaceVoterRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	3,  // 3: tidemark.peer.v1.ChangeVotersRequest.slots:type_name -> tidemark.peer.v1.VoterSlot
-	7,  // 4: tidemark.peer.v1.ChangeVotersRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	7,  // 5: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
-	21, // 6: tidemark.peer.v1.ResumeTTLsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	21, // 7: tidemark.peer.v1.PurgeHistoryRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	21, // 8: tidemark.peer.v1.SetSchemaRequest.header:type_name -> tidemark.peer.v1.CommandHeader
-	22, // 9: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
-	1,  // 10: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
-	23, // 11: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
-	24, // 12: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
-	25, // 13: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
-	26, // 14: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
-	4,  // 15: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
-	6,  // 16: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
-	8,  // 17: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
-	10, // 18: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
-	12, // 19: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
-	13, // 20: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
-	15, // 21: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
-	17, // 22: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
-	19, // 23: tidemark.peer.v1.Admin.SetSchema:input_type -> tidemark.peer.v1.SetSchemaRequest
-	21, // 24: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
-	2,  // 25: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
-	27, // 26: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
-	28, // 27: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
-	28, // 28: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
-	28, // 29: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
-	5,  // 30: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
-	7,  // 31: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
-	9,  // 32: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
-	11, // 33: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
-	5,  // 34: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
-	14, // 35: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
-	16, // 36: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
-	18, // 37: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
-	20, // 38: tidemark.peer.v1.Admin.SetSchema:output_type -> tidemark.peer.v1.SetSchemaResponse
-	24, // [24:39] is the sub-list for method output_type
-	9,  // [9:24] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 1: tidemark.peer.v1.HandOverRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	3,  // 2: tidemark.peer.v1.ReplaceVoterRequest.replacement:type_name -> tidemark.peer.v1.VoterSlot
+	7,  // 3: tidemark.peer.v1.ReplaceVoterRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	3,  // 4: tidemark.peer.v1.ChangeVotersRequest.slots:type_name -> tidemark.peer.v1.VoterSlot
+	7,  // 5: tidemark.peer.v1.ChangeVotersRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	7,  // 6: tidemark.peer.v1.ForceQuorumRequest.expected_version:type_name -> tidemark.peer.v1.MembershipVersion
+	21, // 7: tidemark.peer.v1.ResumeTTLsRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	21, // 8: tidemark.peer.v1.PurgeHistoryRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	21, // 9: tidemark.peer.v1.SetSchemaRequest.header:type_name -> tidemark.peer.v1.CommandHeader
+	22, // 10: tidemark.peer.v1.Admin.GetCommandHeader:input_type -> tidemark.peer.v1.GetCommandHeaderRequest
+	1,  // 11: tidemark.peer.v1.Admin.ListVoters:input_type -> tidemark.peer.v1.ListVotersRequest
+	23, // 12: tidemark.peer.v1.Admin.GetPolicy:input_type -> tidemark.peer.v1.GetPolicyRequest
+	24, // 13: tidemark.peer.v1.Admin.ReplaceGrants:input_type -> tidemark.peer.v1.ReplaceGrantsRequest
+	25, // 14: tidemark.peer.v1.Admin.RevokeCertificates:input_type -> tidemark.peer.v1.RevokeCertificatesRequest
+	26, // 15: tidemark.peer.v1.Admin.ApproveAccess:input_type -> tidemark.peer.v1.ApproveAccessRequest
+	4,  // 16: tidemark.peer.v1.Admin.HandOver:input_type -> tidemark.peer.v1.HandOverRequest
+	6,  // 17: tidemark.peer.v1.Admin.GetMembershipVersion:input_type -> tidemark.peer.v1.GetMembershipVersionRequest
+	8,  // 18: tidemark.peer.v1.Admin.ReplaceVoter:input_type -> tidemark.peer.v1.ReplaceVoterRequest
+	10, // 19: tidemark.peer.v1.Admin.ChangeVoters:input_type -> tidemark.peer.v1.ChangeVotersRequest
+	12, // 20: tidemark.peer.v1.Admin.ForceQuorum:input_type -> tidemark.peer.v1.ForceQuorumRequest
+	13, // 21: tidemark.peer.v1.Admin.Upgrade:input_type -> tidemark.peer.v1.UpgradeRequest
+	15, // 22: tidemark.peer.v1.Admin.ResumeTTLs:input_type -> tidemark.peer.v1.ResumeTTLsRequest
+	17, // 23: tidemark.peer.v1.Admin.PurgeHistory:input_type -> tidemark.peer.v1.PurgeHistoryRequest
+	19, // 24: tidemark.peer.v1.Admin.SetSchema:input_type -> tidemark.peer.v1.SetSchemaRequest
+	21, // 25: tidemark.peer.v1.Admin.GetCommandHeader:output_type -> tidemark.peer.v1.CommandHeader
+	2,  // 26: tidemark.peer.v1.Admin.ListVoters:output_type -> tidemark.peer.v1.ListVotersResponse
+	27, // 27: tidemark.peer.v1.Admin.GetPolicy:output_type -> tidemark.peer.v1.Policy
+	28, // 28: tidemark.peer.v1.Admin.ReplaceGrants:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 29: tidemark.peer.v1.Admin.RevokeCertificates:output_type -> tidemark.peer.v1.PolicyChange
+	28, // 30: tidemark.peer.v1.Admin.ApproveAccess:output_type -> tidemark.peer.v1.PolicyChange
+	5,  // 31: tidemark.peer.v1.Admin.HandOver:output_type -> tidemark.peer.v1.EpochChange
+	7,  // 32: tidemark.peer.v1.Admin.GetMembershipVersion:output_type -> tidemark.peer.v1.MembershipVersion
+	9,  // 33: tidemark.peer.v1.Admin.ReplaceVoter:output_type -> tidemark.peer.v1.ReplaceVoterResponse
+	11, // 34: tidemark.peer.v1.Admin.ChangeVoters:output_type -> tidemark.peer.v1.ChangeVotersResponse
+	5,  // 35: tidemark.peer.v1.Admin.ForceQuorum:output_type -> tidemark.peer.v1.EpochChange
+	14, // 36: tidemark.peer.v1.Admin.Upgrade:output_type -> tidemark.peer.v1.UpgradeResponse
+	16, // 37: tidemark.peer.v1.Admin.ResumeTTLs:output_type -> tidemark.peer.v1.ResumeTTLsResponse
+	18, // 38: tidemark.peer.v1.Admin.PurgeHistory:output_type -> tidemark.peer.v1.PurgeHistoryResponse
+	20, // 39: tidemark.peer.v1.Admin.SetSchema:output_type -> tidemark.peer.v1.SetSchemaResponse
+	25, // [25:40] is the sub-list for method output_type
+	10, // [10:25] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_admin_proto_init() }

@@ -66,7 +66,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 
 // HandOver moves the writer.
 func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) (*peerpb.EpochChange, error) {
-	successor, epoch, err := s.Voter.HandOver(request.Successor)
+	successor, epoch, err := s.Voter.HandOver(request.Successor, request.ExpectedVersion)
 	if err != nil {
 		return nil, s.convertError(err)
 	}
@@ -77,7 +77,7 @@ func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) 
 	return change, err
 }
 
-// GetMembershipVersion returns the condition for the caller's next attempt of ReplaceVoter or ForceQuorum on this voter.
+// GetMembershipVersion returns the condition for the caller's next attempt of HandOver, ReplaceVoter or ForceQuorum on this voter.
 func (s *Server) GetMembershipVersion(context.Context, *peerpb.GetMembershipVersionRequest) (*peerpb.MembershipVersion, error) {
 	return s.Voter.GetMembershipVersion(), nil
 }

@@ -76,10 +76,8 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	if request.Edit != nil {
 		return s.editGrants(ctx, request)
 	}
-	grants, err := access.ParseGrants(string(request.Grants))
-	update := peerpb.NewStateUpdate(grants.ListReplacementRows()...)
-	if err := errors.Join(err, update.Validate()); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "grants: %v", err)
+	if caller := auth.GetClient(ctx); caller.Role == identity.RoleClient {
+		return nil, status.Errorf(codes.PermissionDenied, "%v may not replace all grants", caller)
 	}
 	if err := s.waitForLatestPolicy(ctx); err != nil {
 		return nil, err
@@ -87,6 +85,11 @@ func (s *Server) ReplaceGrants(ctx context.Context, request *peerpb.ReplaceGrant
 	head := s.Store.GetHead()
 	if head.GetFeatures().HasGrantRows {
 		return nil, s.convertError(errors.New("the cluster has format version 4; repeat the command with the CLI of this voter's release"))
+	}
+	grants, err := access.ParseGrants(string(request.Grants))
+	update := peerpb.NewStateUpdate(grants.ListReplacementRows()...)
+	if err := errors.Join(err, update.Validate()); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "grants: %v", err)
 	}
 	state := head.State
 	expected, err := grants.NewReplacementCondition(state, request.BaseVersion)

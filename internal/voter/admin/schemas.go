@@ -27,10 +27,8 @@ func (s *Server) SetSchema(ctx context.Context, request *peerpb.SetSchemaRequest
 		row = compiled.EncodeRow()
 	}
 	current := head.State.GetRow(row.Table, row.Key)
-	update := &peerpb.StateUpdate{Expected: peerpb.EncodeStateRows(current)}
-	if row != current {
-		update.Changes = peerpb.EncodeStateRows(row)
-	}
+	// An unchanged row gets a new version too, which refuses the delayed request of an abandoned command.
+	update := &peerpb.StateUpdate{Expected: peerpb.EncodeStateRows(current), Changes: peerpb.EncodeStateRows(row)}
 	isRepeat, err := s.SaveCommand(ctx, request.Header, update)
 	if err == nil && !isRepeat && row.Value == "" && current.Value == "" {
 		err = s.convertError(fmt.Errorf("prefix %.256q has no schema; tidemark admin schema show lists those that have one", row.Key))

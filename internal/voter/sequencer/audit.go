@@ -35,7 +35,7 @@ func getGrantCategory(client *peerpb.Client) audit.Category {
 }
 
 // describeChanges names the revocations, settings and schemas that update changes.
-func describeChanges(update *peerpb.StateUpdate) []string {
+func describeChanges(state *clusterstate.State, update *peerpb.StateUpdate) []string {
 	var parts []string
 	for _, row := range peerpb.DecodeStateRows(update.Changes) {
 		switch row.Table {
@@ -44,7 +44,9 @@ func describeChanges(update *peerpb.StateUpdate) []string {
 		case clusterstate.Settings:
 			parts = append(parts, describeSetting(row))
 		case clusterstate.Schemas:
-			parts = append(parts, describeSchemaRow(row))
+			if state.GetRow(row.Table, row.Key).Value != row.Value {
+				parts = append(parts, describeSchemaRow(row))
+			}
 		}
 	}
 	if len(parts) == 0 {

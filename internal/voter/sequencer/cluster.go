@@ -22,15 +22,11 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 		return batch.OutcomeForbidden, []byte(err.Error())
 	}
 	if update.GrantEdit != nil {
-		edit, _ := DecodeGrantEdit(update.GrantEdit) // validateWrite has accepted it.
-		changes, err := edit.ListChanges(state, s.authorizer.getCallerRights())
-		if err != nil {
-			return batch.OutcomeForbidden, []byte(err.Error()) // Unlike OutcomeInvalid, it also refuses every delayed attempt.
+		if outcome, reason := s.orderGrantEdit(update, client); outcome != batch.OutcomeApplied {
+			return outcome, reason
 		}
-		s.builder.ChangeState(changes...)
-		s.recordAuditEntries(getGrantCategory(client), client, edit.DescribeRows())
 	}
-	s.recordAuditEntries(audit.RevocationsAndSettings, client, describeChanges(update))
+	s.recordAuditEntries(audit.RevocationsAndSettings, client, describeChanges(state, update))
 	s.builder.ChangeState(rows...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)
 	return batch.OutcomeApplied, nil

@@ -41,6 +41,9 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 		if errors.Is(err, errScanMissing) || errors.Is(err, errScanOutdated) || errors.Is(err, errTooLarge) && !areScansConclusive {
 			return err
 		}
+		if err == nil {
+			err = s.checkLockShare(s.executor.lockChanges, sender)
+		}
 		entry.Outcome, entry.Reason = getTransactionOutcome(conditionsHold, err)
 		if violation, isViolation := errors.AsType[schemaViolationError](err); isViolation {
 			entry.Outcome, entry.Reason, entry.Numbers = batch.OutcomeSchemaViolated, nil, entry.Numbers.AppendNumber(int64(violation.operationIndex))
@@ -69,6 +72,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	s.builder.AppendEntry(entry, changes)
 	if len(lockChanges) > 0 {
 		s.builder.ChangeState(lockChanges...)
+		s.recordAuditEntries(getGrantCategory(client), client, describeLockChanges(lockChanges))
 	}
 	s.requestReports(write, entry.Outcome)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes, &s.executor.deleted)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -23,7 +24,7 @@ var (
 type prefixLockedError struct{ locked kv.Range }
 
 func (e prefixLockedError) Error() string {
-	return fmt.Sprintf("PREFIX is %.256q", e.locked.Key)
+	return fmt.Sprintf("PREFIX is %.256q; if no migration runs, use tidemark admin unlock PREFIX", e.locked.Key)
 }
 
 // takeLockOperations removes the locks and unlocks from e.operations, and returns them.
@@ -39,6 +40,7 @@ func (e *executor) takeLockOperations() (taken []*txn.Operation) {
 }
 
 // executeLocks sets e.lockChanges. It fails if e.changes or a new lock touches a locked range that operations does not name.
+// An unlock names every lock within its range.
 // A row's key and value are the Key and the End of its range, and no two ranges overlap.
 func (e *executor) executeLocks(operations []*txn.Operation) error {
 	cluster := e.builder.GetCluster()
@@ -51,26 +53,66 @@ func (e *executor) executeLocks(operations []*txn.Operation) error {
 	}
 	otherLocks := slices.Clone(locks)
 	for _, operation := range operations {
-		keys, previousCount := operation.GetRange(), len(locks)
+		keys := operation.GetRange()
 		isSame := func(lock kv.Range) bool { return bytes.Equal(lock.Key, keys.Key) && bytes.Equal(lock.End, keys.End) }
-		locks, otherLocks = slices.DeleteFunc(locks, isSame), slices.DeleteFunc(otherLocks, isSame)
+		isNamed := isSame
+		if operation.Kind == txn.Kind_KIND_UNLOCK {
+			isNamed = keys.ContainsRange
+			for _, lock := range locks {
+				if isNamed(lock) {
+					e.lockChanges = append(e.lockChanges, clusterstate.Change{Table: clusterstate.PrefixLocks, Key: string(lock.Key)})
+				}
+			}
+		}
+		isHeld := slices.ContainsFunc(locks, isSame)
+		locks, otherLocks = slices.DeleteFunc(locks, isNamed), slices.DeleteFunc(otherLocks, isNamed)
 		for _, lock := range locks {
 			if lock.ContainsKey(keys.Key) || keys.ContainsKey(lock.Key) {
 				return prefixLockedError{lock}
 			}
 		}
-		row := clusterstate.Change{Table: clusterstate.PrefixLocks, Key: string(keys.Key)}
-		if operation.Kind == txn.Kind_KIND_LOCK {
-			locks, row.Value = append(locks, keys), string(keys.End)
+		if operation.Kind == txn.Kind_KIND_UNLOCK {
+			continue
 		}
-		if len(locks) > maxLockCount {
+		if locks = append(locks, keys); len(locks) > maxLockCount {
 			return errTooManyLocks
 		}
-		if len(locks) != previousCount {
-			e.lockChanges = append(e.lockChanges, row)
+		if !isHeld {
+			e.lockChanges = append(e.lockChanges, clusterstate.Change{Table: clusterstate.PrefixLocks, Key: string(keys.Key), Value: string(keys.End)})
 		}
 	}
 	return e.checkChangesAvoid(otherLocks)
+}
+
+// checkLockShare returns an error if changes add a lock, and the keys that the caller may write would then have more locks than remain free.
+func (s *Sequencer) checkLockShare(changes []clusterstate.Change, sender *Sender) error {
+	if sender == nil || !slices.ContainsFunc(changes, func(row clusterstate.Change) bool { return row.Value != "" }) {
+		return nil
+	}
+	caller, locks := s.authorizer.getCallerRights(), s.builder.GetCluster().State.ApplyChanges(changes...).GetRows(clusterstate.PrefixLocks)
+	ownCount := 0
+	for key, end := range locks.ListFrom("") {
+		if caller.CheckWrite(kv.Range{Key: []byte(key), End: []byte(end)}) == nil {
+			ownCount++
+		}
+	}
+	if ownCount > maxLockCount-locks.GetCount() && caller.CheckCompact() != nil {
+		return fmt.Errorf("%w, since a client may hold only as many as remain free", errTooManyLocks)
+	}
+	return nil
+}
+
+// describeLockChanges returns one line for the audit trail, however many locks a transaction changes.
+func describeLockChanges(changes []clusterstate.Change) []string {
+	var parts []string
+	for _, row := range changes[max(0, len(changes)-maxLockCount):] {
+		verb := "lock"
+		if row.Value == "" {
+			verb = "unlock"
+		}
+		parts = append(parts, fmt.Sprintf("%s prefix %.256q", verb, row.Key))
+	}
+	return []string{strings.Join(parts, "; ")}
 }
 
 // checkChangesAvoid returns an error if a change is in one of locks, which are sorted.

@@ -29,7 +29,7 @@ func TestLockedPrefixAdmitsOnlyTransactionsThatNameTheLock(t *testing.T) {
 	writer.replaceSequencer()
 	for _, operation := range []*txn.Operation{
 		put, txn.NewPut([]byte("b/"), nil), txn.NewIncrement([]byte("a/count"), 1), txn.NewDelete(kv.Range{Key: put.Key}),
-		newLockOperation(txn.Kind_KIND_LOCK, ""), newLockOperation(txn.Kind_KIND_LOCK, "b/c"), newLockOperation(txn.Kind_KIND_UNLOCK, "b"),
+		newLockOperation(txn.Kind_KIND_LOCK, ""), newLockOperation(txn.Kind_KIND_LOCK, "b/c"), newLockOperation(txn.Kind_KIND_UNLOCK, "b/c"),
 	} {
 		requireOutcome(batch.OutcomePrefixLocked, operation)
 	}
