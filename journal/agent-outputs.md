@@ -54,7 +54,7 @@ A rejected bundle is not renewed. Renewing the last good one would keep the flee
 | Rename each changed file | A reader can see half of a transaction |
 | A new tree of hard links for each cursor | The cost follows the number of keys |
 | Shared subdirectories as symbolic links | Traefik does not follow them, and a flat prefix is one directory |
-| **Four trees in turn, each updated by its own difference** | Chosen. A change costs one write and three links. A tree is renamed before it changes, so a late reader by path gets an error and no mixture |
+| **Four trees in turn, each updated by its own difference** | Chosen. A change costs one write and three links, and since [K837](bugs/K837-manual-change-returns.md) a listing. A tree is renamed before it changes, so a late reader by path gets an error and no mixture |
 
 Traefik's watch stays on the first target of the link, it applies changes up to 2 s late, and it reports no failure. Its API could show a marker, but a request through its router is the direct evidence.
 A marker with a fixed name is not enough: a load that began before the switch could read an old file and then the new marker. Traefik lists the directory first, so a new name proves that each file was read after the switch.

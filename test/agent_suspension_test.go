@@ -70,3 +70,24 @@ func TestNewAgentWritesNoFileWhileATTLIsSuspended(t *testing.T) {
 	require.FileExists(t, filepath.Join(directory, "current/policy/lasting"))
 	require.NoFileExists(t, filepath.Join(directory, "current/policy/temporary"))
 }
+
+// K835. The key is put while the agent is down, so the agent cannot tell whether its TTL has passed.
+func TestRestartedAgentWritesNoNewFileOfASuspendedKey(t *testing.T) {
+	c := startSecuredCluster(t)
+	directory := t.TempDir()
+	agent := c.startAgent("files", "--prefix", "policy/", "--output-dir", directory)
+	agent.stopProcess(syscall.SIGKILL)
+	c.runScript(exitSuccess, "tidemark put policy/lasting 1; tidemark put policy/temporary 1 --ttl 1h")
+	c.stopAndLoseTTLClocks()
+	c.startHosts(c.listHosts()...)
+
+	agent.startProcess().waitUntilReady()
+	require.FileExists(t, filepath.Join(directory, "current/policy/lasting"))
+	require.NoFileExists(t, filepath.Join(directory, "current/policy/temporary"))
+	testnode.WaitUntil(t, "confirmations name the key", func() bool {
+		return strings.Contains(c.runScript(exitUnconfirmed, "tidemark fleet wait"), `"policy/temporary" is not delivered`)
+	})
+	c.runScript(exitSuccess, "tidemark admin resume-ttls --outage 1m")
+	c.waitUntilConfirmed()
+	require.FileExists(t, filepath.Join(directory, "current/policy/temporary"))
+}

@@ -8,6 +8,9 @@ entryPoints:
   traefik:
     address: 127.0.0.1:8080
 ping: {}
+# The reload command reads the errors of the routers. Without "insecure", no entry point serves the API at a known path.
+api:
+  dashboard: false
 providers:
   # The default delays each change, and so each confirmation, by up to 2 s.
   providersThrottleDuration: 1ms

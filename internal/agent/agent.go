@@ -154,7 +154,7 @@ func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mir
 func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	tracker := delivery.Tracker{AllowStale: a.settings.AllowStale}
 	if a.files != nil {
-		tracker.WasRemoved = a.files.WasRemoved
+		tracker.Inherited = a.files.GetInherited()
 	}
 	isRefusing, isRegistered, lastRefusalReason := true, false, ""
 	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.
@@ -219,6 +219,10 @@ func (a *Agent) reportActivation(mirror *client.Mirror) {
 	activation := a.opa.TakeActivation()
 	if a.files != nil {
 		activation = delivery.MergeActivations(activation, a.files.GetActivation())
+	}
+	if key := a.snapshot.WithheldKey; key != "" {
+		activation.Position, activation.RejectedPosition = client.MirrorPosition{}, a.snapshot.Position
+		activation.Problem = fmt.Sprintf("key %.100q is not delivered, because its TTL may have passed; %s", key, delivery.SuspensionAdvice)
 	}
 	mirror.ReportActivation(activation)
 	previous := a.progress.Swap(&progress{activation, a.snapshot.Position, a.snapshot.Records.Count})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/agent"
+	"github.com/dosmark/tidemark/internal/agent/traefik"
 	"github.com/dosmark/tidemark/internal/platform/gcpacer"
 	"github.com/dosmark/tidemark/internal/platform/maxprocs"
 )
@@ -51,6 +52,10 @@ A write with --wait-fleet succeeds only once those consumers enforce it.`,
 			return agent.Run(command.Context(), *settings, logger)
 		})
 	}
+	command.AddCommand(&cobra.Command{ // deploy/traefik/reload-traefik runs it.
+		Use: "check-traefik DIR", Short: "Fail if Traefik would skip a part of the files in DIR", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return traefik.CheckFiles(arguments[0]) },
+	})
 	return command
 }
 

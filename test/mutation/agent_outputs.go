@@ -3,11 +3,10 @@ package main
 func init() { mutations = append(mutations, agentOutputMutations...) }
 
 const (
-	opaMachineFile     = "agent/opa/machine.go"
-	opaConsumersFile   = "agent/opa/consumers.go"
-	opaBundleFile      = "agent/opa/bundle.go"
-	filesOutputFile    = "agent/files/output.go"
-	filesDirectoryFile = "agent/files/directory.go"
+	opaMachineFile   = "agent/opa/machine.go"
+	opaConsumersFile = "agent/opa/consumers.go"
+	opaBundleFile    = "agent/opa/bundle.go"
+	filesOutputFile  = "agent/files/output.go"
 )
 
 // agentOutputMutations removes each rule of I19 that the agent's program keeps.
@@ -89,7 +88,7 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: link the earlier version of a changed key",
-		[]edit{{filesDirectoryFile, "existing != nil && existing.Version == record.Version", "existing != nil"}},
+		[]edit{{"agent/files/tree.go", "== newFileStamp(record.Version, info)", "== newFileStamp(u.stamps[record.Key].version, info)"}},
 		"agent/files.TestEachSwitchShowsExactlyItsRecordsAndLeavesThePreviousTree",
 	},
 }

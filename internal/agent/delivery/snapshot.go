@@ -10,6 +10,9 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
+// SuspensionAdvice ends the problems that an unknown TTL causes.
+const SuspensionAdvice = "if tidemark status says that TTLs are suspended, run tidemark admin resume-ttls"
+
 // Snapshot is the state of an agent's prefixes at one position, without the keys whose TTL has passed. It is immutable.
 type Snapshot struct {
 	Position client.MirrorPosition
@@ -22,6 +25,8 @@ type Snapshot struct {
 	StalenessBound time.Duration
 	// HasUnknownTTL is true if the TTL of some key may or may not have passed, as while TTLs are suspended.
 	HasUnknownTTL bool
+	// WithheldKey, if set, is such a key that Records lacks although it may exist. No consumer can then be known to have activated Position.
+	WithheldKey string
 	// IsRegistered is true once the records have reached the registration of this process. No earlier process can then have delivered newer ones.
 	IsRegistered bool
 }

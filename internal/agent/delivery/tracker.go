@@ -8,12 +8,19 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
+// Inherited describes the records that an earlier process has delivered.
+type Inherited struct {
+	ClusterID string
+	Cursor    uint64
+	HasKey    func(key string) bool
+}
+
 // Tracker turns the views of a mirror into snapshots. The zero value is ready to use, by one goroutine.
 type Tracker struct {
 	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
 	AllowStale bool
-	// WasRemoved, if set, reports whether an earlier process has delivered this version of a key, and has then ended its TTL.
-	WasRemoved func(key string, version uint64) bool
+	// Inherited is nil unless the consumers have records from an earlier process.
+	Inherited *Inherited
 
 	view     client.View
 	snapshot Snapshot
@@ -22,8 +29,10 @@ type Tracker struct {
 	// expiryTimes holds, for each key with a TTL, when to ask the mirror about it again.
 	expiryTimes map[string]time.Time
 	nextExpiry  time.Time
-	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL, or whose TTL an earlier process has ended.
+	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL, or that inheritExpiry has omitted.
 	hasTTL map[string]bool
+	// isWithheld is true for the keys that are omitted because the consumers lacked them, and not because their TTL is known to have passed.
+	isWithheld map[string]bool
 	// omittedKeys, in order, are those whose TTL has passed on this process's clock, while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
 }
@@ -33,23 +42,29 @@ func (t *Tracker) GetNextExpiry() time.Time { return t.nextExpiry }
 
 // ApplyView returns the snapshot of view, which was taken no earlier than startTime.
 func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
-	isChanged := view.ClusterID != t.view.ClusterID
-	if isChanged {
+	isFirstView, previous := view.ClusterID != t.view.ClusterID, *t
+	if isFirstView {
 		t.view, t.records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
-		t.hasTTL = map[string]bool{}
+		t.hasTTL, t.isWithheld = map[string]bool{}, map[string]bool{}
 	}
-	builder := recordset.NewBuilder(t.records)
+	isChanged, builder := isFirstView, recordset.NewBuilder(t.records)
 	for _, event := range view.ListChanges(t.view) {
 		isChanged = true
 		delete(t.expiryTimes, event.Key)
 		delete(t.hasTTL, event.Key)
+		delete(t.isWithheld, event.Key)
 		if event.Deleted {
 			builder.DeleteRecord(event.Key)
 			continue
 		}
-		builder.PutRecord(&recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor})
-		if remainingTTL, _, err := view.GetTTL(event.Key); err != nil || remainingTTL > 0 {
-			t.hasTTL[event.Key] = err == nil || t.WasRemoved != nil && t.WasRemoved(event.Key, event.Cursor)
+		remainingTTL, _, err := view.GetTTL(event.Key)
+		read, _ := view.Get(event.Key) // Beyond a staleness bound, this misses only a lease without a TTL.
+		record := &recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor, HasLease: read.HasLease || err != nil || remainingTTL > 0}
+		builder.PutRecord(record)
+		if err != nil && isFirstView {
+			t.scheduleExpiry(event.Key, t.inheritExpiry(&previous, view.ClusterID, record, startTime))
+		} else if err != nil || remainingTTL > 0 {
+			t.hasTTL[event.Key] = err == nil
 			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
 		}
 	}
@@ -77,6 +92,23 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		t.snapshot.SafeTime = startTime.Add(-staleness)
 	}
 	return new(t.snapshot)
+}
+
+// inheritExpiry returns the expiry time of a record whose TTL the first view of a cluster cannot tell, as after a restore.
+// The consumers keep the key if they have it, and otherwise do not get it, since its TTL may have passed. previous is t before that view.
+func (t *Tracker) inheritExpiry(previous *Tracker, clusterID string, record *recordset.Record, now time.Time) time.Time {
+	key := record.Key
+	switch delivered := previous.snapshot.Records.GetRecord(key); {
+	case delivered != nil && delivered.Version == record.Version && previous.hasTTL[key]:
+		t.hasTTL[key] = true
+		return previous.expiryTimes[key]
+	case delivered != nil:
+	case previous.snapshot.Generation != 0:
+		t.hasTTL[key], t.isWithheld[key] = true, true
+	case t.Inherited != nil && !t.Inherited.HasKey(key): // An earlier process that had reached this version has ended the TTL.
+		t.hasTTL[key], t.isWithheld[key] = true, t.Inherited.ClusterID != clusterID || t.Inherited.Cursor < record.Version
+	}
+	return now
 }
 
 // OmitExpiredKeys replaces ApplyView while the mirror refuses views. It returns the last snapshot without the keys whose TTL has passed
@@ -112,6 +144,10 @@ func (t *Tracker) startGeneration(omittedKeys []string) {
 	}
 	t.snapshot.Records, t.omittedKeys = builder.Build(), omittedKeys
 	t.snapshot.Generation++
+	t.snapshot.WithheldKey = ""
+	if index := slices.IndexFunc(omittedKeys, func(key string) bool { return t.isWithheld[key] }); index >= 0 {
+		t.snapshot.WithheldKey = omittedKeys[index]
+	}
 }
 
 func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
@@ -133,6 +169,9 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 			continue
 		}
 		remainingTTL, exists, err := view.GetTTL(key)
+		if err == nil {
+			delete(t.isWithheld, key)
+		}
 		if err == nil && !exists {
 			keys = append(keys, key)
 			delete(t.expiryTimes, key)

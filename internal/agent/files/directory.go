@@ -6,16 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
-	"slices"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/dosmark/tidemark/internal/agent/delivery"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
-	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
@@ -28,93 +26,175 @@ const (
 	// treeCount trees take turns as the current one. Each stays unchanged for retentionPeriod after its turn, for the readers that are in it.
 	treeCount       = 4
 	retentionPeriod = 250 * time.Millisecond
-	maxNameSize     = 255
-	syncWorkerCount = 16
-	// The mode of the output directory decides who reads the files.
-	outputDirectoryMode, directoryMode, fileMode = 0o750, 0o755, 0o644
+	// pruneDelay after the latest switch, the retired trees lose the files that the current one lacks.
+	pruneDelay = time.Second
+	// scanIntervalFactor times the duration of a scan must pass before the next switch, which bounds the CPU time for a large tree.
+	scanIntervalFactor  = 4
+	maxNameSize         = 255
+	outputDirectoryMode = 0o750
 )
 
 // errInvalidKey marks an error that only a write to the cluster can end.
 var errInvalidKey = errors.New("the keys form no tree of files")
 
-// tree is a directory with one file for each record. The trees share their files through hard links.
-type tree struct {
+// retiredTree has been current, or was left by an earlier process or a failed switch. Nothing is assumed about its content.
+type retiredTree struct {
 	path       string
-	records    recordset.Set
 	retireTime time.Time
 }
 
-// directory makes the symbolic link "current" name a complete tree. It updates
-// an earlier tree by the keys that have changed since, and then switches the link.
+// directory makes the symbolic link "current" name a complete tree. It corrects the oldest tree, and then switches the link.
 type directory struct {
+	path string
+	// root and lock are nil after close.
 	root *os.Root
 	lock *os.File
-	// trees is in the order of their turns, and the last is current. It is empty before the first switch, and after a failed one.
-	trees []tree
-	// currentPath, clusterID and cursor describe the target of the link, which an earlier process may have made.
-	currentPath, clusterID string
-	cursor                 uint64
+	// hasFailed is true if a change has failed since the directory was opened, so that the other fields may not describe it.
+	hasFailed bool
+	// retired is in the order of the turns.
+	retired []retiredTree
+	// currentPath is the target of the link, which an earlier process may have made.
+	currentPath string
+	// clusterID and cursor are those of the newest files that path has had.
+	clusterID string
+	cursor    uint64
+	// records are those of that position, or nil if they have not been read yet. isPublished is false if the link may name others.
+	records     *recordset.Set
+	isPublished bool
+	stamps      map[string]fileStamp
+
+	minSwitchTime time.Time
+	// pruneTime is zero if the retired trees have no files but those of records.
+	pruneTime time.Time
 }
 
 func openDirectory(directoryPath string) (*directory, error) {
-	if err := os.MkdirAll(directoryPath, outputDirectoryMode); err != nil {
-		return nil, err
-	}
-	root, err := os.OpenRoot(directoryPath)
-	if err != nil {
-		return nil, err
-	}
-	d := &directory{root: root}
+	d := &directory{path: directoryPath}
+	return d, d.reopen()
+}
+
+// reopen opens the directory that has the path now, and creates it if there is none.
+func (d *directory) reopen() error {
+	_ = d.close() // Every change has been synced, or has failed.
 	if err := d.loadState(); err != nil {
-		return nil, errors.Join(fmt.Errorf("output directory %s: %w", directoryPath, err), d.lock.Close(), root.Close())
+		return errors.Join(fmt.Errorf("output directory %s: %w", d.path, err), d.close())
 	}
-	return d, nil
+	return nil
 }
 
 func (d *directory) loadState() (err error) {
+	d.hasFailed, d.isPublished, d.retired, d.stamps, d.pruneTime = false, false, nil, map[string]fileStamp{}, time.Now().Add(pruneDelay)
+	if err := os.MkdirAll(d.path, outputDirectoryMode); err != nil {
+		return err
+	}
+	if d.root, err = os.OpenRoot(d.path); err != nil {
+		return err
+	}
 	if d.lock, err = d.root.Open("."); err != nil {
 		return err
 	}
 	if err := vfs.LockFile(d.lock); err != nil {
 		return err
 	}
+	if err := d.loadLink(); err != nil {
+		return err
+	}
+	if err := errors.Join(d.root.MkdirAll(treesName, directoryMode), d.root.RemoveAll(nextLinkPath)); err != nil {
+		return err
+	}
+	entries, err := fs.ReadDir(d.root.FS(), treesName)
+	for _, entry := range entries {
+		if treePath := path.Join(treesName, entry.Name()); treePath != d.currentPath {
+			d.retired = append(d.retired, retiredTree{treePath, time.Now()})
+		}
+	}
+	return err
+}
+
+func (d *directory) loadLink() (err error) {
 	d.currentPath, err = d.root.Readlink(currentName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, scanErr := fmt.Sscanf(d.currentPath, treePathFormat, &d.cursor, new(string), &d.clusterID); err != nil || scanErr != nil {
+	var clusterID string
+	var cursor uint64
+	if _, scanErr := fmt.Sscanf(d.currentPath, treePathFormat, &cursor, new(string), &clusterID); err != nil || scanErr != nil {
 		return fmt.Errorf("%q exists, and is not a link that an agent has made", currentName)
+	}
+	if d.clusterID == "" || clusterID == d.clusterID && cursor > d.cursor {
+		d.clusterID, d.cursor, d.records = clusterID, cursor, nil
+	}
+	if _, err := d.root.Stat(currentName); errors.Is(err, fs.ErrNotExist) {
+		d.currentPath = ""
+		return d.root.Remove(currentName)
 	}
 	return nil
 }
 
-func (d *directory) close() error { return errors.Join(vfs.CloseLockedFile(d.lock), d.root.Close()) }
+func (d *directory) close() (err error) {
+	if d.lock != nil {
+		err = vfs.CloseLockedFile(d.lock)
+	}
+	if d.root != nil {
+		err = errors.Join(err, d.root.Close())
+	}
+	d.root, d.lock = nil, nil
+	return err
+}
+
+// isIntact reports whether consumers, which use the path, find this directory and the tree currentPath in it.
+func (d *directory) isIntact() bool {
+	if d.root == nil || d.hasFailed {
+		return false
+	}
+	name, target := currentName, d.currentPath
+	if target == "" {
+		name, target = treesName, treesName
+	}
+	named, namedErr := os.Stat(filepath.Join(d.path, name))
+	opened, openedErr := d.root.Stat(target)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
+}
 
 // getSwitchTime returns the earliest time for switchTree.
 func (d *directory) getSwitchTime() time.Time {
-	if len(d.trees) < treeCount {
-		return time.Time{}
+	if len(d.retired) >= treeCount-1 {
+		if reuseTime := d.retired[0].retireTime.Add(retentionPeriod); reuseTime.After(d.minSwitchTime) {
+			return reuseTime
+		}
 	}
-	return d.trees[0].retireTime.Add(retentionPeriod)
+	return d.minSwitchTime
 }
 
 // switchTree returns once the link durably names the records of snapshot.
 func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
-	if snapshot.Position.ClusterID != d.clusterID {
-		d.trees = nil // Equal versions imply equal values only within one cluster.
-	}
-	var current tree
-	if len(d.trees) > 0 {
-		current = d.trees[len(d.trees)-1]
-	}
-	if err := delivery.CheckChanges(&snapshot.Records, &current.records, checkKey); err != nil {
+	if err := delivery.CheckChanges(&snapshot.Records, cmp.Or(d.records, new(recordset.Set)), checkKey); err != nil {
 		return fmt.Errorf("%w: %w", errInvalidKey, err)
 	}
-	err := d.publishTree(snapshot, current)
-	if err != nil {
-		d.trees = nil
+	return d.publishTree(&snapshot.Records, snapshot.Position.ClusterID, snapshot.Position.Cursor)
+}
+
+// removeEndedKeys replaces switchTree for a snapshot that forms no tree. It keeps the files, except those of the temporary keys that snapshot lacks.
+func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot) (isSwitched bool, err error) {
+	if d.records == nil {
+		if d.currentPath == "" {
+			return false, nil
+		}
+		if d.records, err = readRecords(d.root, d.currentPath); err != nil {
+			return false, err
+		}
+		d.isPublished = true
 	}
-	return err
+	remaining := recordset.NewBuilder(*d.records)
+	for key, record := range snapshot.Records.ListChanges(d.records) {
+		if record == nil && d.records.GetRecord(key).HasLease {
+			remaining.DeleteRecord(key)
+		}
+	}
+	if remaining.Count == d.records.Count && d.isPublished {
+		return false, nil
+	}
+	return true, d.publishTree(new(remaining.Build()), d.clusterID, d.cursor)
 }
 
 func isAnyKey(string) bool { return true }
@@ -129,110 +209,76 @@ func checkKey(records *recordset.Set, record *recordset.Record) error {
 	return delivery.CheckTreeKey(records, key, isAnyKey)
 }
 
-func (d *directory) publishTree(snapshot *delivery.Snapshot, current tree) error {
-	position := snapshot.Position
-	next := tree{path: fmt.Sprintf(treePathFormat, position.Cursor, rand.Text()[:8], position.ClusterID), records: snapshot.Records}
-	previous, err := d.takeTree(next.path)
+func (d *directory) publishTree(records *recordset.Set, clusterID string, cursor uint64) (err error) {
+	defer func() { d.hasFailed = err != nil }()
+	if clusterID != d.clusterID {
+		clear(d.stamps) // Equal versions imply equal values only within one cluster.
+	}
+	for key, record := range records.ListChanges(cmp.Or(d.records, records)) {
+		if record == nil {
+			delete(d.stamps, key)
+		}
+	}
+	var oldestPath string
+	if len(d.retired) >= treeCount-1 {
+		oldestPath, d.retired = d.retired[0].path, d.retired[1:]
+	}
+	startTime := time.Now()
+	update, err := d.takeTree(oldestPath, fmt.Sprintf(treePathFormat, cursor, rand.Text()[:8], clusterID), records)
 	if err != nil {
 		return err
 	}
-	changedPaths, err := d.updateTree(next, previous, current)
-	if err != nil {
+	d.minSwitchTime = startTime.Add(min(scanIntervalFactor*update.scanDuration, pruneDelay))
+	if err := update.addMissingFiles(d.currentPath); err != nil {
 		return err
 	}
-	if err := d.syncPaths(append(changedPaths, treesName)); err != nil {
+	if err := update.syncChanges(); err != nil {
 		return err
 	}
-	if err := d.root.Symlink(next.path, nextLinkPath); err != nil {
+	if err := d.root.Symlink(update.path, nextLinkPath); err != nil {
 		return err
 	}
 	if err := d.root.Rename(nextLinkPath, currentName); err != nil {
 		return err
 	}
-	if len(d.trees) > 0 {
-		d.trees[len(d.trees)-1].retireTime = time.Now()
+	if d.currentPath != "" {
+		d.retired = append(d.retired, retiredTree{d.currentPath, time.Now()})
 	}
-	d.trees, d.currentPath, d.clusterID, d.cursor = append(d.trees, next), next.path, position.ClusterID, position.Cursor
+	d.currentPath, d.clusterID, d.cursor, d.records, d.isPublished = update.path, clusterID, cursor, records, true
+	d.pruneTime = time.Now().Add(pruneDelay)
 	return d.lock.Sync()
 }
 
-// takeTree moves the oldest tree to treePath, or creates an empty one there, and returns its records.
+// takeTree moves the tree at oldPath to newPath, or creates an empty one there, and removes all that is not a file of records.
 // The new name keeps a late reader of the old one from seeing a mixture.
-func (d *directory) takeTree(treePath string) (recordset.Set, error) {
-	if len(d.trees) == treeCount {
-		oldest := d.trees[0]
-		d.trees = slices.Delete(d.trees, 0, 1)
-		return oldest.records, d.root.Rename(oldest.path, treePath)
+func (d *directory) takeTree(oldPath, newPath string, records *recordset.Set) (*treeUpdate, error) {
+	info, err := d.root.Lstat(oldPath)
+	switch {
+	case err != nil:
+		err = d.root.Mkdir(newPath, directoryMode)
+	case info.IsDir():
+		err = d.root.Rename(oldPath, newPath)
+	default:
+		err = errors.Join(d.root.Remove(oldPath), d.root.Mkdir(newPath, directoryMode))
 	}
-	if err := d.root.MkdirAll(treesName, directoryMode); err != nil {
-		return recordset.Set{}, err
+	if err != nil {
+		return nil, err
 	}
-	return recordset.Set{}, errors.Join(d.removeUnknownTrees(), d.root.Mkdir(treePath, directoryMode))
+	update := newTreeUpdate(d.root, newPath, records, d.stamps)
+	return update, update.removeOtherFiles("")
 }
 
-// removeUnknownTrees removes what an earlier process or a failed switch has left.
-func (d *directory) removeUnknownTrees() error {
-	entries, err := fs.ReadDir(d.root.FS(), treesName)
-	for _, entry := range entries {
-		entryPath := path.Join(treesName, entry.Name())
-		if entryPath != d.currentPath && !slices.ContainsFunc(d.trees, func(t tree) bool { return t.path == entryPath }) {
-			err = errors.Join(err, d.root.RemoveAll(entryPath))
-		}
+// pruneRetiredTrees erases the values that have been deleted or replaced, if that is due at now.
+func (d *directory) pruneRetiredTrees(now time.Time) {
+	if d.pruneTime.IsZero() || now.Before(d.pruneTime) || !d.isIntact() {
+		return
 	}
-	return err
-}
-
-// updateTree changes the files of next, which has the records previous, and returns the paths to sync.
-// It never writes to an existing file, which a reader may have open.
-func (d *directory) updateTree(next tree, previous recordset.Set, current tree) (changedPaths []string, err error) {
-	needsSync := map[string]bool{next.path: true}
-	var added []*recordset.Record
-	for key, record := range next.records.ListChanges(&previous) {
-		if record != nil {
-			added = append(added, record)
+	for index := range d.retired {
+		update, err := d.takeTree(d.retired[index].path, treesName+"/retired-"+rand.Text()[:8], cmp.Or(d.records, new(recordset.Set)))
+		if d.hasFailed = err != nil || update.syncChanges() != nil; d.hasFailed {
+			return
 		}
-		if previous.GetRecord(key) == nil {
-			continue
-		}
-		removed := key
-		for parent := path.Dir(key); parent != "." && delivery.FindLeaf(&next.records, parent, isAnyKey) == ""; parent = path.Dir(parent) {
-			removed = parent
-		}
-		if err := d.root.RemoveAll(path.Join(next.path, removed)); err != nil {
-			return nil, err
-		}
-		needsSync[path.Join(next.path, path.Dir(removed))] = true
+		d.retired[index].path = update.path
 	}
-	for _, record := range added {
-		filePath := path.Join(next.path, record.Key)
-		if parent := path.Dir(filePath); !needsSync[parent] {
-			if err := d.root.MkdirAll(parent, directoryMode); err != nil {
-				return nil, err
-			}
-			for ; len(parent) > len(next.path); parent = path.Dir(parent) {
-				needsSync[parent] = true
-			}
-		}
-		if existing := current.records.GetRecord(record.Key); existing != nil && existing.Version == record.Version {
-			err = d.root.Link(path.Join(current.path, record.Key), filePath)
-		} else {
-			needsSync[filePath], err = true, d.root.WriteFile(filePath, record.Value, fileMode)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return slices.Collect(maps.Keys(needsSync)), nil
-}
-
-func (d *directory) syncPaths(paths []string) error {
-	errs := make([]error, syncWorkerCount)
-	syncutil.RunTasks(syncWorkerCount, len(paths), func(workerIndex, pathIndex int) {
-		file, err := d.root.Open(paths[pathIndex])
-		if err == nil {
-			err = errors.Join(file.Sync(), file.Close())
-		}
-		errs[workerIndex] = cmp.Or(errs[workerIndex], err)
-	})
-	return cmp.Or(errs...)
+	d.pruneTime = time.Time{}
 }

@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -79,21 +78,19 @@ func TestEachSwitchShowsExactlyItsRecordsAndLeavesThePreviousTree(t *testing.T) 
 	require.Len(t, trees, treeCount)
 }
 
-func TestSwitchTouchesOnlyTheChangedFiles(t *testing.T) {
-	values := map[string]string{}
-	for index := range 100 {
-		values[fmt.Sprint("rules/", index)] = "allow"
-	}
-	d, snapshot := openTestDirectory(t, t.TempDir()), deliverytest.ApplyWrite(nil, values)
-	for range treeCount {
-		require.NoError(t, d.switchTree(snapshot))
-		snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"rules/0": "deny"})
-	}
-	// Only a switch that visits every file would restore this one.
-	require.NoError(t, d.root.Remove(d.trees[0].path+"/rules/99"))
+func TestSwitchWritesOnlyTheChangedFiles(t *testing.T) {
+	d, snapshot := openTestDirectory(t, t.TempDir()), deliverytest.ApplyWrite(nil, map[string]string{"rules/changed": "allow", "rules/unchanged": "allow"})
 	require.NoError(t, d.switchTree(snapshot))
-	require.Len(t, readTree(t, filepath.Join(d.root.Name(), currentName, "rules")), 100)
-	require.False(t, d.getSwitchTime().Before(d.trees[0].retireTime.Add(retentionPeriod)))
+	first, err := d.root.Stat("current/rules/unchanged")
+	require.NoError(t, err)
+	for range 2 * treeCount {
+		snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"rules/changed": "deny"})
+		require.NoError(t, d.switchTree(snapshot))
+		info, err := d.root.Stat("current/rules/unchanged")
+		require.NoError(t, err)
+		require.True(t, os.SameFile(first, info))
+	}
+	require.False(t, d.getSwitchTime().Before(d.retired[0].retireTime.Add(retentionPeriod)))
 }
 
 func TestNoKeyNamesAPathOutsideTheTree(t *testing.T) {

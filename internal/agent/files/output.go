@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
-// retryDelay follows a failure, unless the records change.
+// retryDelay follows a failure, unless the records change. It is also the interval at which the directory is checked.
 const retryDelay = time.Second
 
 // Options configures an Output.
@@ -36,11 +36,11 @@ type Output struct {
 	options         Options
 	snapshotChanged syncutil.Wakeup
 	hasFiles        atomic.Bool
-	// inheritedCursor is that of the files of an earlier process, or 0.
-	inheritedCursor uint64
-	// directory and switched, the snapshot that its link names, belong to Run.
-	directory *directory
-	switched  *delivery.Snapshot
+	inherited       *delivery.Inherited
+	// directory, needsReload and switched, the latest snapshot that its link has named, belong to Run.
+	needsReload bool
+	directory   *directory
+	switched    *delivery.Snapshot
 
 	mutex sync.Mutex
 	// activated has been switched to and reloaded. rejected is a later snapshot that has failed, or nil.
@@ -54,7 +54,14 @@ func Open(options Options) (*Output, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened, inheritedCursor: opened.cursor}, nil
+	o := &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened}
+	if opened.currentPath != "" {
+		o.inherited = &delivery.Inherited{ClusterID: opened.clusterID, Cursor: opened.cursor, HasKey: func(key string) bool {
+			info, err := os.Lstat(filepath.Join(options.Directory, currentName, key))
+			return err == nil && !info.IsDir()
+		}}
+	}
+	return o, nil
 }
 
 // Close follows the end of Run, and leaves the files.
@@ -63,14 +70,8 @@ func (o *Output) Close() error { return o.directory.close() }
 // HasFiles reports whether this process has made its first switch.
 func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 
-// WasRemoved reports whether the files of an earlier process had reached version, and key has no file.
-func (o *Output) WasRemoved(key string, version uint64) bool {
-	if version > o.inheritedCursor {
-		return false
-	}
-	_, err := o.directory.root.Stat(path.Join(currentName, key))
-	return errors.Is(err, fs.ErrNotExist)
-}
+// GetInherited describes the files of an earlier process, or returns nil if there were none.
+func (o *Output) GetInherited() *delivery.Inherited { return o.inherited }
 
 // SetSnapshot does not wait for the delivery, which may skip to a later snapshot.
 func (o *Output) SetSnapshot(snapshot *delivery.Snapshot) {
@@ -95,19 +96,31 @@ func (o *Output) GetActivation() client.Activation {
 
 // Run delivers snapshots until ctx ends.
 func (o *Output) Run(ctx context.Context) {
-	o.snapshotChanged.Wait(ctx)
-	for clock.Sleep(ctx, time.Until(o.directory.getSwitchTime())) {
+	for o.snapshotChanged.Wait(ctx); ctx.Err() == nil; syncutil.Wait(ctx, o.snapshotChanged, retryDelay) {
+		err := o.restoreDirectory()
+		if !clock.Sleep(ctx, time.Until(o.directory.getSwitchTime())) {
+			return
+		}
 		o.mutex.Lock()
 		snapshot := o.current
 		o.mutex.Unlock()
-		err := o.deliverSnapshot(ctx, snapshot)
-		o.recordOutcome(snapshot, err)
-		if err != nil && !errors.Is(err, errInvalidKey) {
-			syncutil.Wait(ctx, o.snapshotChanged, retryDelay)
-		} else {
-			o.snapshotChanged.Wait(ctx)
+		if err == nil {
+			err = o.deliverSnapshot(ctx, snapshot)
 		}
+		o.recordOutcome(snapshot, err)
+		o.directory.pruneRetiredTrees(time.Now())
 	}
+}
+
+// restoreDirectory makes the next delivery write all files, if the directory or its link has been replaced or removed.
+func (o *Output) restoreDirectory() error {
+	if o.directory.isIntact() {
+		return nil
+	}
+	o.mutex.Lock()
+	o.switched, o.activated = nil, nil
+	o.mutex.Unlock()
+	return o.directory.reopen()
 }
 
 func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapshot) error {
@@ -118,20 +131,45 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 		return fmt.Errorf("the files have cursor %d, and the agent's replica only %d", o.directory.cursor, snapshot.Position.Cursor)
 	}
 	// Files carry no validity time. Existing ones still get each change, which may be a revocation.
-	if snapshot.HasUnknownTTL && o.directory.currentPath == "" {
-		return errors.New("the TTL of a key may have passed, so the first files wait; if tidemark status says that TTLs are suspended, run tidemark admin resume-ttls")
+	if snapshot.HasUnknownTTL && o.inherited == nil && !o.HasFiles() {
+		return errors.New("the TTL of a key may have passed, so the first files wait; " + delivery.SuspensionAdvice)
 	}
 	if o.switched == nil || o.switched.Generation != snapshot.Generation {
-		if err := o.directory.switchTree(snapshot); err != nil {
+		err := o.directory.switchTree(snapshot)
+		if errors.Is(err, errInvalidKey) {
+			return errors.Join(err, o.removeEndedKeys(ctx, snapshot))
+		} else if err != nil {
 			return err
 		}
-		o.switched = snapshot
+		o.switched, o.needsReload = snapshot, true
 		o.hasFiles.Store(true)
 	}
-	if o.options.ReloadCommand == "" {
+	if err := o.reloadFiles(ctx); err != nil {
+		return err
+	}
+	if !o.directory.isIntact() {
+		return fmt.Errorf("the output directory %s or its link was replaced during the delivery", o.options.Directory)
+	}
+	return nil
+}
+
+// removeEndedKeys keeps a rejected snapshot from extending a TTL.
+func (o *Output) removeEndedKeys(ctx context.Context, rejected *delivery.Snapshot) error {
+	isSwitched, err := o.directory.removeEndedKeys(rejected)
+	if err != nil {
+		return err
+	}
+	o.needsReload = o.needsReload || isSwitched
+	return o.reloadFiles(ctx)
+}
+
+func (o *Output) reloadFiles(ctx context.Context) error {
+	if !o.needsReload || o.options.ReloadCommand == "" {
 		return nil
 	}
-	return runReloadCommand(ctx, o.options, o.switched.Position.Cursor)
+	err := runReloadCommand(ctx, o.options, o.directory.cursor)
+	o.needsReload = err != nil
+	return err
 }
 
 func (o *Output) recordOutcome(snapshot *delivery.Snapshot, err error) {

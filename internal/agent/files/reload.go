@@ -55,9 +55,10 @@ func runReloadCommand(ctx context.Context, options Options, cursor uint64) error
 		return fmt.Errorf("start the watchdog of the reload command: %w", err)
 	}
 	defer stopWatchdog()
+	executable, _ := os.Executable() // A command that needs it then looks on PATH.
 	var output outputTail
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", options.ReloadCommand)
-	command.Env = append(os.Environ(), "TIDEMARK_OUTPUT_DIR="+options.Directory, fmt.Sprint("TIDEMARK_CURSOR=", cursor))
+	command.Env = append(os.Environ(), "TIDEMARK_OUTPUT_DIR="+options.Directory, fmt.Sprint("TIDEMARK_CURSOR=", cursor), "TIDEMARK_EXECUTABLE="+executable)
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
 	command.Cancel = func() error { return syscall.Kill(-groupID, syscall.SIGKILL) }

@@ -1,0 +1,123 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/agent/delivery"
+	"github.com/dosmark/tidemark/internal/agent/delivery/deliverytest"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+)
+
+// K829.
+func TestFilesFollowThePathOfTheOutputDirectory(t *testing.T) {
+	for name, damage := range map[string]func(directoryPath string) error{
+		"replaced": func(directoryPath string) error {
+			return errors.Join(os.Rename(directoryPath, directoryPath+".old"), os.MkdirAll(directoryPath, 0o700))
+		},
+		"removed":      func(directoryPath string) error { return os.Rename(directoryPath, directoryPath+".old") },
+		"link removed": func(directoryPath string) error { return os.Remove(filepath.Join(directoryPath, currentName)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := Options{Directory: filepath.Join(t.TempDir(), "output")}
+			output, _ := startOutput(t, options)
+			snapshot := deliverytest.ApplyWrite(nil, map[string]string{"shop": "allow", "admin": "allow"})
+			waitForOutcome(t, output, snapshot)
+			require.NoError(t, damage(options.Directory))
+			snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"admin": deliverytest.Deleted})
+			output.SetSnapshot(snapshot)
+			require.Eventually(t, func() bool { return output.GetActivation().Position == snapshot.Position }, time.Minute, time.Millisecond)
+			require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(options.Directory, currentName)))
+		})
+	}
+}
+
+func TestDirectoryThatIsReplacedDuringTheReloadIsNotActivated(t *testing.T) {
+	command := `mv "$TIDEMARK_OUTPUT_DIR" "$(mktemp -d "$TIDEMARK_OUTPUT_DIR.XXXXXX")"`
+	output, _ := startOutput(t, Options{Directory: filepath.Join(t.TempDir(), "output"), ReloadCommand: command, ReloadTimeout: time.Minute})
+	require.Contains(t, waitForOutcome(t, output, deliverytest.ApplyWrite(nil, nil)).Problem, "was replaced")
+}
+
+// K834.
+func TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		options := Options{Directory: t.TempDir(), ReloadCommand: `cd "$TIDEMARK_OUTPUT_DIR"; ls current >loaded`, ReloadTimeout: time.Minute}
+		valid := deliverytest.ApplyWrite(nil, map[string]string{"lasting": "1"})
+		builder := recordset.NewBuilder(valid.Records)
+		for _, key := range []string{"ended", "later"} {
+			builder.PutRecord(&recordset.Record{Key: key, Value: []byte("1"), Version: 1, HasLease: true})
+		}
+		valid.Records = builder.Build()
+		output, stop := startOutput(t, options)
+		if waitForOutcome(t, output, valid); restarts {
+			stop()
+			output, _ = startOutput(t, options)
+		}
+		invalid := deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "added": "1", "lasting": deliverytest.Deleted, "ended": deliverytest.Deleted})
+		require.Contains(t, waitForOutcome(t, output, invalid).Problem, `"notes/"`)
+		require.Equal(t, map[string]string{".": "directory", "lasting": "1", "later": "1"}, readTree(t, filepath.Join(options.Directory, currentName)))
+		loaded, err := os.ReadFile(filepath.Join(options.Directory, "loaded"))
+		require.NoError(t, err)
+		require.Equal(t, "lasting\nlater\n", string(loaded))
+	}
+}
+
+// K836.
+func TestTreeOfAnEarlierProcessStaysForItsReaders(t *testing.T) {
+	directoryPath, snapshot := t.TempDir(), deliverytest.ApplyWrite(nil, map[string]string{"rules/a": "deny"})
+	d := openTestDirectory(t, directoryPath)
+	require.NoError(t, d.switchTree(snapshot))
+	inheritedPath, inherited := filepath.Join(directoryPath, d.currentPath), describeTree(snapshot)
+	require.NoError(t, d.close())
+
+	d, startTime := openTestDirectory(t, directoryPath), time.Now()
+	for index := range treeCount - 1 {
+		snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"counter": fmt.Sprint(index)})
+		require.NoError(t, d.switchTree(snapshot))
+		require.Equal(t, inherited, readTree(t, inheritedPath))
+	}
+	require.True(t, d.getSwitchTime().After(startTime.Add(retentionPeriod)))
+}
+
+// K837.
+func TestEachSwitchUndoesTheChangesOfOtherPrograms(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	snapshot := deliverytest.ApplyWrite(nil, map[string]string{"a/removed": "1", "a/edited": "1", "b/replaced": "1"})
+	switchAndCheck := func() {
+		for index := range 2 * treeCount {
+			snapshot = deliverytest.ApplyWrite(snapshot, map[string]string{"counter": fmt.Sprint(index)})
+			require.NoError(t, d.switchTree(snapshot))
+			require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(d.path, currentName)))
+		}
+	}
+	switchAndCheck()
+	require.NoError(t, errors.Join(
+		d.root.Remove("current/a/removed"), d.root.WriteFile("current/a/edited", []byte("edited"), 0o600), d.root.WriteFile("current/a/added", nil, 0o600),
+		d.root.RemoveAll("current/b"), d.root.Symlink("a", "current/b"), d.root.MkdirAll("current/c/d", 0o700), d.root.RemoveAll(d.retired[1].path)))
+	switchAndCheck()
+}
+
+// K862.
+func TestRetiredTreesLoseDeletedAndReplacedValues(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	var snapshot *delivery.Snapshot
+	for _, values := range []map[string]string{{"a/deleted": "secret", "replaced": "secret"}, {"other": "1"}, {"a/deleted": deliverytest.Deleted, "replaced": "2"}} {
+		snapshot = deliverytest.ApplyWrite(snapshot, values)
+		require.NoError(t, d.switchTree(snapshot))
+	}
+	listValues := func() []string { return slices.Collect(maps.Values(readTree(t, filepath.Join(d.path, treesName)))) }
+	d.pruneRetiredTrees(d.retired[1].retireTime.Add(retentionPeriod))
+	require.Contains(t, listValues(), "secret")
+	d.pruneRetiredTrees(time.Now().Add(pruneDelay))
+	require.NotContains(t, listValues(), "secret")
+	require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(d.path, currentName)))
+}

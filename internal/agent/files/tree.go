@@ -1,0 +1,167 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/dosmark/tidemark/internal/agent/delivery"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+)
+
+const (
+	syncWorkerCount = 16
+	// The mode of the output directory decides who reads the files.
+	directoryMode, fileMode = 0o755, 0o644
+	// temporaryFileMode tells the next process which keys have a TTL or a lease.
+	temporaryFileMode = 0o444
+	ownerWriteMode    = 0o200
+)
+
+// fileStamp identifies the file that this process has written for a version of a key. The trees share that file through hard links.
+type fileStamp struct {
+	version, inode  uint64
+	size, writeTime int64
+	mode            fs.FileMode
+}
+
+func newFileStamp(version uint64, info fs.FileInfo) fileStamp {
+	return fileStamp{version, info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano(), info.Mode()}
+}
+
+// treeUpdate makes a tree hold one file for each record, and nothing else. It examines every file, because any program may have changed
+// the tree while it was current. It never writes to an existing file, which a reader may have open.
+type treeUpdate struct {
+	root    *os.Root
+	path    string
+	records *recordset.Set
+	stamps  map[string]fileStamp
+	// hasFile is true for the keys whose files have been kept.
+	hasFile   map[string]bool
+	needsSync map[string]bool
+	// scanDuration is the time that listing the directories has taken.
+	scanDuration time.Duration
+}
+
+func newTreeUpdate(root *os.Root, treePath string, records *recordset.Set, stamps map[string]fileStamp) *treeUpdate {
+	return &treeUpdate{
+		root: root, path: treePath, records: records, stamps: stamps,
+		hasFile: make(map[string]bool, records.Count), needsSync: map[string]bool{treesName: true, treePath: true},
+	}
+}
+
+func (u *treeUpdate) isFileOf(record *recordset.Record, info fs.FileInfo) bool {
+	return record != nil && u.stamps[record.Key] == newFileStamp(record.Version, info)
+}
+
+func listDirectory(root *os.Root, directoryPath string) ([]fs.FileInfo, error) {
+	directory, err := root.Open(directoryPath)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdir(0)
+}
+
+// removeOtherFiles examines the directory of the keys below parent, which is "" for the whole tree.
+func (u *treeUpdate) removeOtherFiles(parent string) error {
+	directoryPath, startTime := path.Join(u.path, parent), time.Now()
+	infos, err := listDirectory(u.root, directoryPath)
+	u.scanDuration += time.Since(startTime)
+	for index := 0; index < len(infos) && err == nil; index++ {
+		info := infos[index]
+		switch key := path.Join(parent, info.Name()); {
+		case info.IsDir() && delivery.FindLeaf(u.records, key, isAnyKey) != "":
+			err = u.removeOtherFiles(key)
+		case u.isFileOf(u.records.GetRecord(key), info):
+			u.hasFile[key] = true
+		default:
+			u.needsSync[directoryPath], err = true, u.root.RemoveAll(path.Join(u.path, key))
+		}
+	}
+	return err
+}
+
+// addMissingFiles follows removeOtherFiles. It links the files that are intact in the tree at currentPath, and writes the others.
+func (u *treeUpdate) addMissingFiles(currentPath string) (err error) {
+	isCreated := map[string]bool{}
+	u.records.ScanPrefix("", func(record *recordset.Record) bool {
+		if u.hasFile[record.Key] {
+			return true
+		}
+		filePath := path.Join(u.path, record.Key)
+		if parent := path.Dir(filePath); !isCreated[parent] {
+			isCreated[parent], err = true, u.root.MkdirAll(parent, directoryMode)
+			for ; len(parent) > len(u.path); parent = path.Dir(parent) {
+				u.needsSync[parent] = true
+			}
+		}
+		if err == nil {
+			err = u.addFile(record, filePath, path.Join(currentPath, record.Key))
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath string) error {
+	if info, err := u.root.Lstat(existingPath); err == nil && u.isFileOf(record, info) {
+		return u.root.Link(existingPath, filePath)
+	}
+	mode := fs.FileMode(fileMode)
+	if record.HasLease {
+		mode = temporaryFileMode
+	}
+	if err := u.root.WriteFile(filePath, record.Value, mode); err != nil {
+		return err
+	}
+	info, err := u.root.Lstat(filePath)
+	if err == nil {
+		u.stamps[record.Key], u.needsSync[filePath] = newFileStamp(record.Version, info), true
+	}
+	return err
+}
+
+func (u *treeUpdate) syncChanges() error {
+	paths, errs := slices.Collect(maps.Keys(u.needsSync)), make([]error, syncWorkerCount)
+	syncutil.RunTasks(syncWorkerCount, len(paths), func(workerIndex, pathIndex int) {
+		file, err := u.root.Open(paths[pathIndex])
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		errs[workerIndex] = cmp.Or(errs[workerIndex], err)
+	})
+	return cmp.Or(errs...)
+}
+
+// readRecords returns the files of a tree that an earlier process has written, with version 0.
+func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
+	builder := recordset.NewBuilder(recordset.Set{})
+	var readDirectory func(directoryPath string) error // The package io/fs refuses names that are not UTF-8.
+	readDirectory = func(directoryPath string) error {
+		infos, err := listDirectory(root, directoryPath)
+		for index := 0; index < len(infos) && err == nil; index++ {
+			info, entryPath := infos[index], path.Join(directoryPath, infos[index].Name())
+			if info.IsDir() {
+				err = readDirectory(entryPath)
+			} else if info.Mode().IsRegular() {
+				record := &recordset.Record{Key: strings.TrimPrefix(entryPath, treePath+"/"), HasLease: info.Mode()&ownerWriteMode == 0}
+				record.Value, err = root.ReadFile(entryPath)
+				builder.PutRecord(record)
+			}
+		}
+		return err
+	}
+	if err := readDirectory(treePath); err != nil {
+		return nil, err
+	}
+	return new(builder.Build()), nil
+}

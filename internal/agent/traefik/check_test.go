@@ -1,0 +1,40 @@
+package traefik
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// K838.
+func TestFileThatTraefikWouldSkipIsNamed(t *testing.T) {
+	const first = "http: {routers: {admin: {rule: a, service: shop}}, services: {shop: {}}, middlewares: {office: {}}}"
+	for _, second := range []struct{ name, content, expected string }{
+		{"b.YAML", first + "\n---\n", ""},
+		{"b\xff.yml", "", ""},
+		{"b.pem", "-----BEGIN CERTIFICATE-----\nAAAA\n", ""},
+		{"b.json", `{"users": {"a": {"b": 1}}}`, ""},
+		{"b.yml", "http: {routers: {b: {service: noop@internal, middlewares: [office@file, other@docker]}}}", ""},
+		{"b.yml", "\ufeffHTTP:\r\n  Routers: {admin: {rule: b}, 7: {}}\r\n", `http.routers.admin differs in "a.yml" and "z/b.yml"`},
+		{"b.toml", "[http.middlewares.office.ipAllowList]", "http.middlewares.office differs"},
+		{"b.json", `{"http": {"routers": {"b": {}}}}`, `"z/b.json" is a configuration`},
+		{"b", "[tcp.routers.b]", `"z/b" is a configuration`},
+		{"b.yml", "http: {}\n---\nhttp: {routers: {b: {}}}", "first YAML document"},
+		{"b.yml", "{{ if true }}http: {}{{ end }}", "Go template"},
+		{"b.yml", "http: [", `"z/b.yml" is invalid`},
+		{"b.yml", "tcp: {routers: {b: {service: shop}}}", "missing tcp.services.shop"},
+		{"b.yml", "http: {routers: {b: {service: shop, middlewares: [office, home]}}}", "missing http.middlewares.home"},
+	} {
+		t.Chdir(t.TempDir())
+		require.NoError(t, os.WriteFile("a.yml", []byte(first), 0o600))
+		require.NoError(t, os.Mkdir("z", 0o700))
+		require.NoError(t, os.WriteFile("z/"+second.name, []byte(second.content), 0o600))
+		err := CheckFiles(".")
+		if second.expected == "" {
+			require.NoError(t, err, second.content)
+		} else {
+			require.ErrorContains(t, err, second.expected)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# K838: Traefik skips a definition, and the change is confirmed
+
+**Found by** a model tester, who repeated a router's name in a second file, and put a router into a `.json` key. The manual admitted the same for a router with a missing service.
+
+**Symptom.** `put --wait-fleet` exited with status 0, and Traefik did not block `/admin`.
+
+**Cause.** The marker of `reload-traefik` proves that Traefik has read the directory. Traefik only logs what it skips or disables.
+
+**Fix.** After the load, the script runs two checks. `tidemark agent check-traefik` finds what Traefik drops before its API could show it: differing definitions of one name, other extensions and further YAML documents. It also finds missing services and middlewares.
+Then the script reads each router's errors from Traefik's API, through a route with a random name in the marker's file. The files are loaded in any case, so one bad router does not hold back a revocation.
+
+**Cost.** Each reload runs one more program and three requests. Confirmations fail for Go templates, whose result depends on Traefik's environment.
+A Traefik without `api`, as in the earlier `traefik.yml`, still works, but then an invalid rule or middleware is not detected.
+
+**Tests.** `traefik.TestFileThatTraefikWouldSkipIsNamed` and `test.TestDefinitionThatTraefikSkipsFailsTheConfirmation`.
