@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -84,13 +83,5 @@ func (s *Service) runBarriers(ctx context.Context) {
 // GetSilenceDuration returns the time since the node last applied a batch. On slow disks a
 // node is stale, but not silent: writes are saved, and their results reach it.
 func (s *Service) GetSilenceDuration() time.Duration {
-	// The tracker may not have observed the head yet.
-	index := s.options.Store.GetHead().Index
-	for _, recent := range [...]uint64{index, index - 1} {
-		applyTime, isKnown := s.options.Liveness.GetApplyTime(recent)
-		if isKnown {
-			return s.options.Clock.GetElapsed() - applyTime
-		}
-	}
-	return math.MaxInt64
+	return s.options.Liveness.GetSilenceDuration(s.options.Store.GetHead().Index)
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,6 +11,7 @@ import (
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
 var errConcurrentChange = errors.New("another administrator's change was saved first; check tidemark admin permissions show, and then repeat yours")
@@ -27,6 +29,9 @@ func (s *Server) saveRequest(ctx context.Context, request forward.Request) error
 	reason := s.Voter.GetStatus().StaleReason
 	if reason != "" && s.Store.GetHead().Index == 0 { // A new cluster can wait for a voter indefinitely.
 		return newRedirectError(errors.New(reason), nil)
+	}
+	if s.Voter.HasLostWriter() {
+		return s.convertError(fmt.Errorf("%w, and reaches none: %s", consensus.ErrNotWriter, reason))
 	}
 	request.Client = auth.GetClient(ctx) // The writer authorizes it in order.
 	return s.convertResult(s.Forwarder.Write(ctx, request))
