@@ -128,7 +128,7 @@ func TestAgentsOutliveTheirReplicaAndARestore(t *testing.T) {
 
 	c.restoreVoters()
 	c.startHosts(c.voters...)
-	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore"+endpoint+"; tidemark admin permissions approve"+endpoint)
+	c.runScript(exitSuccess, "tidemark admin permissions approve"+endpoint+"; tidemark fleet remove replicas-before-restore"+endpoint)
 	output := c.runScript(exitUnconfirmed, "tidemark fleet wait --timeout 2s"+endpoint)
 	require.Contains(t, output, "0 of 2 agents", "the consumer still enforces a write that the restore has lost")
 

@@ -63,7 +63,7 @@ func TestOldReplicasRejoinARestoredClusterOnOneCommand(t *testing.T) {
 
 	c.restoreVoters()
 	c.startHosts(c.voters...)
-	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
+	c.runScript(exitSuccess, "tidemark admin permissions approve; tidemark fleet remove replicas-before-restore")
 	command := "tidemark fleet rejoin " + oldID
 	testnode.WaitUntil(t, "the old replica names the command", func() bool {
 		return strings.Contains(c.runScript(exitSuccess, "tidemark status --endpoint "+address+" || true"), command)
@@ -114,7 +114,7 @@ func TestOldReplicasRejoinThroughAMinorityOfTheirVoterAddresses(t *testing.T) {
 		return !strings.Contains(c.runScript(exitSuccess, "tidemark get a -o json --timeout 1s --endpoint "+address+" || true"), `"lost"`)
 	})
 	c.runScript(exitSuccess, "tidemark fleet rejoin "+oldID)
-	c.runScript(exitSuccess, "tidemark fleet remove replicas-before-restore; tidemark admin permissions approve")
+	c.runScript(exitSuccess, "tidemark admin permissions approve; tidemark fleet remove replicas-before-restore")
 	require.Contains(t, c.runScript(exitSuccess, "tidemark get a --linearizable --timeout 1m --endpoint "+address), "restored")
 	embedded, err = embed.Start(testnode.NewContext(t), options)
 	require.NoError(t, err)

@@ -204,6 +204,7 @@ func TestRestoredClusterAdmitsOnlyItsReviewerUntilTheApproval(t *testing.T) {
 	output := restored.runCommand("admin revoke --timeout 2s "+leaked.CertificateFile, "", exitUnconfirmed)
 	require.Regexp(t, "(?s)saved.*unconfirmed: "+peerpb.RestorePlaceholderName, output)
 
+	require.Contains(t, restored.runCommand("fleet remove "+peerpb.RestorePlaceholderName, "", exitRefused), "cannot register before")
 	restored.runCommand("admin permissions approve", "", exitSuccess)
 	restored.runCommand("fleet remove "+peerpb.RestorePlaceholderName, "", exitSuccess)
 	restored.runCommand("fleet wait", "", exitSuccess)

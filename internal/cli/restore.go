@@ -166,7 +166,7 @@ func describeNextSteps(source *backup.Backup, reviewer identity.Client) (steps s
 	if source.HasKeyWithTTL {
 		steps += "keys with a TTL are suspended until: tidemark admin resume-ttls --outage " + describeOutage(source) + "\n"
 	}
-	return steps + fmt.Sprintf("confirmations fail until every old replica is stopped, and then: tidemark fleet remove %s\n", peerpb.RestorePlaceholderName)
+	return steps + fmt.Sprintf("confirmations fail until every old replica and agent is stopped or has registered again, and then: tidemark fleet remove %s\n", peerpb.RestorePlaceholderName)
 }
 
 // describeOutage names the duration that the TTL clock of source lacks.

@@ -32,7 +32,7 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: restore the request IDs of lost writes",
-		[]edit{{continuousPackage + "/replay.go", " || entry.Cursor > r.result.Header.Cursor", ""}},
+		[]edit{{continuousPackage + "/replay.go", " || !applied.hasEntry(entry)", ""}},
 		continuousPackage + ".TestRestoreEndsWithinABatch",
 	},
 	{
@@ -42,8 +42,18 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: end a lease whose keys may remain",
-		[]edit{{continuousPackage + "/replay.go", "slices.DeleteFunc(changes, lease.IsEnd)", "slices.Clone(changes)"}},
+		[]edit{{continuousPackage + "/partial_batch.go", "return lease.IsEnd(change)", "return false"}},
 		continuousPackage + ".TestRestoreEndsWithinABatch",
+	},
+	{
+		"continuous backup: restore the lock of an omitted transaction",
+		[]edit{{continuousPackage + "/partial_batch.go", "return p.omitsLockChange(change)", "return false"}},
+		continuousPackage + ".TestRestoreWithinABatchHasTheLockOfItsCursor",
+	},
+	{
+		"continuous backup: restore a permission that follows an omitted write",
+		[]edit{{continuousPackage + "/partial_batch.go", "isOmitted && mayUpdateState(entry)", "false"}},
+		continuousPackage + ".TestRestoreWithinABatchOmitsALaterUpdate",
 	},
 	{
 		"continuous backup: keep purged text",

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dosmark/tidemark/internal/model/access"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -58,6 +59,10 @@ func (t *PositionTable) PlanRemoval(removal Removal, now time.Duration, random *
 		switch {
 		case row.table == clusterstate.Roster && row.IsPlaceholder() && !removal.MayRemovePlaceholders:
 			return RemovalPlan{}, fmt.Errorf("only an administrator may remove %q, which stands for nodes that the cluster does not know", row.Name)
+		case row.Name == peerpb.RestorePlaceholderName && row.IsPlaceholder() &&
+			access.Policy{Revocations: t.head.State.GetRows(clusterstate.Revocations)}.IsUnderReview():
+			return RemovalPlan{}, fmt.Errorf("%q stands for replicas and agents that cannot register before tidemark admin permissions approve; "+
+				"remove it once they have", row.Name)
 		case row.ServesStale && row.MaxStalenessNanos == 0 && !removal.IsDataErased:
 			return RemovalPlan{}, fmt.Errorf("node %q has --serve-stale, so it would answer from its old data if it started again "+
 				"while cut off; erase its data directory, then pass --data-erased", row.Name)

@@ -14,7 +14,6 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/cli/backup/objectstore"
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -209,13 +208,15 @@ func (r *replayer) applyBatches(batches []batch.Batch) (isFinished bool, _ error
 			return false, err
 		}
 		r.result.Header.Cursor, r.result.Cluster = next.GetPosition().Cursor, r.store.GetHead().Cluster
+		applied := partialBatch{Batch: next, cursor: next.GetPosition().Cursor}
 		if isFinished {
-			r.result.Header.Cursor, r.result.Cluster.State = target.Cursor, applyWithoutLeaseEnds(previous.State, next.GetStateChanges())
+			applied = newPartialBatch(next, target.Cursor)
+			r.result.Header.Cursor, r.result.Cluster.State = target.Cursor, previous.State.ApplyChanges(applied.listStateChanges()...)
 		}
 		if !next.GetTime().IsZero() {
 			r.result.Time = next.GetTime()
 		}
-		r.addRequestIDs(next)
+		r.addRequestIDs(applied)
 		if isFinished {
 			break
 		}
@@ -223,16 +224,11 @@ func (r *replayer) applyBatches(batches []batch.Batch) (isFinished bool, _ error
 	return isFinished, nil
 }
 
-// applyWithoutLeaseEnds is for a batch whose last entries are omitted. Those may delete the keys of a lease, which must then end again.
-func applyWithoutLeaseEnds(state *clusterstate.State, changes []clusterstate.Change) *clusterstate.State {
-	return state.ApplyChanges(slices.DeleteFunc(changes, lease.IsEnd)...)
-}
-
 // addRequestIDs omits an ID after the restored cursor, whose write would be reported as saved although it is lost.
-func (r *replayer) addRequestIDs(applied batch.Batch) {
+func (r *replayer) addRequestIDs(applied partialBatch) {
 	retained, uptime := r.result.RetainedRequests, r.result.Cluster.Uptime
 	for entry := range applied.GetEntries() {
-		if !entry.IsRetained || entry.Cursor > r.result.Header.Cursor {
+		if !entry.IsRetained || !applied.hasEntry(entry) {
 			continue
 		}
 		if _, exists := retained.Lookup(entry.RequestID); !exists { // A snapshot can have the IDs of later refusals.
