@@ -136,6 +136,30 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The newest state that can be restored is {{ $value | humanizeDuration }} old. The backup's log gives the reason.
+      - alert: TidemarkBackupSnapshotOverdue
+        expr: tidemark_backup_snapshot_age_seconds > tidemark_backup_snapshot_interval_seconds + 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup's newest snapshot is {{ $value | humanizeDuration }} old. The backup's log gives the reason.
+      - alert: TidemarkBackupGap
+        expr: tidemark_backup_gaps > 0 and time() - tidemark_backup_gap_timestamp_seconds < 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Cursors of the last day cannot be restored, and a restore omits the history before them. Start any stopped endpoint of the backup, which may have them.
+      - alert: TidemarkBackupDamaged
+        expr: tidemark_backup_damaged_objects > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup could not read {{ $value }} of its objects back. Its log names them.
+      - alert: TidemarkBackupFailing
+        expr: increase(tidemark_backup_failures_total[10m]) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup has been retrying for an hour. If deletions fail, expired and purged data stays. Its log gives the reason.
       - alert: TidemarkBackupMissing
         expr: absent(tidemark_backup_lag_seconds)
         for: 15m

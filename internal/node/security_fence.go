@@ -37,19 +37,23 @@ func (n *Node) checkFence(caller identity.Client, method string) error {
 	return n.checkRecoveryAccess(caller)
 }
 
-// checkRecoveryAccess returns servingstate.ErrStalenessBound unless the recovery file has the key of caller.
-// No revocation waits for a fenced node, so its own policy does not show that caller is still valid.
+// checkRecoveryAccess returns an error unless the recovery file has the key of caller.
+// No revocation waits for a fenced or starting node, so its own policy does not show that caller is still valid.
 func (n *Node) checkRecoveryAccess(caller identity.Client) error {
 	if n.permissions == nil || !n.permissions.GetPolicy().IsInJournal {
 		return nil // Such a cluster has no revocations.
 	}
+	refusal := servingstate.ErrStalenessBound
+	if !n.service.GetServingState().ExceedsStalenessBound {
+		refusal = servingstate.ErrStarting
+	}
 	path := filepath.Join(n.settings.DataDirectory, RecoveryFileName)
 	certificates, err := auth.LoadChain(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; %w", servingstate.ErrStalenessBound, err)
+		return fmt.Errorf("%w; %w", refusal, err)
 	}
 	if slices.ContainsFunc(certificates, func(listed *x509.Certificate) bool { return auth.ParseClient(listed).Certificate == caller.Certificate }) {
 		return nil
 	}
-	return fmt.Errorf("%w, so it cannot know whether %v is revoked; to recover its data, add that certificate to %s on the node", servingstate.ErrStalenessBound, caller, path)
+	return fmt.Errorf("%w, so it cannot know whether %v is revoked; to recover its data, add that certificate to %s on the node", refusal, caller, path)
 }

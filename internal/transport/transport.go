@@ -16,8 +16,8 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-// MaxResponseSize admits the largest batch, and the header of a snapshot whose grants and audit trail are at their limits.
-const MaxResponseSize = batch.MaxSize + 48<<20
+// MaxResponseSize admits the largest batch, and the header of a snapshot or the end of a backup, which hold the whole cluster state.
+const MaxResponseSize = batch.MaxSize + batch.MaxClusterStateSize
 
 // Dialer opens TCP connections. *net.Dialer implements it, and the fault layer wraps it.
 type Dialer interface {

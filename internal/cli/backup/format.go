@@ -29,8 +29,8 @@ import (
 
 const (
 	frameHeaderSize = 12
-	// maxFrameSize bounds the allocation for a corrupt size field.
-	maxFrameSize = 64 << 20
+	// maxFrameSize bounds the allocation for a corrupt size field. The largest frame holds the cluster state.
+	maxFrameSize = batch.MaxClusterStateSize
 )
 
 func formatFileHeader(version uint32) string { return fmt.Sprintf("tidemark backup %d\n", version) }

@@ -41,6 +41,9 @@ const (
 	HeaderSize = 100
 	// MaxSize leaves room for ordinary entries before one of the largest size.
 	MaxSize = kv.MaxEffectSize + 8<<20
+	// MaxClusterStateSize exceeds the encoding of a cluster state whose grants, agents, audit trail and
+	// schemas are at their limits, 80 MiB in all, and whose 250,000 leases have owners' names of 600 bytes.
+	MaxClusterStateSize = 256 << 20
 )
 
 const (

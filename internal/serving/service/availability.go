@@ -70,6 +70,13 @@ func (s *Service) WaitUntilStarted(ctx context.Context) {
 	}
 }
 
+// isRecoverable reports whether the node refuses only because its data may be old. After the loss of
+// a majority, a node that has restarted never passes a barrier, and may hold the only copy of saved writes.
+func (s *Service) isRecoverable(serving *servingstate.State, options *ReadOptions) bool {
+	return errors.Is(serving.Refusal, servingstate.ErrStalenessBound) ||
+		options.isForBackup && errors.Is(serving.Refusal, servingstate.ErrStarting) && !s.options.Store.GetHead().ClusterID.IsZero()
+}
+
 // waitUntilReadable returns the serving state in which a read may begin.
 func (s *Service) waitUntilReadable(ctx context.Context, options *ReadOptions) (*servingstate.State, error) {
 	var registered <-chan struct{}
@@ -78,7 +85,7 @@ func (s *Service) waitUntilReadable(ctx context.Context, options *ReadOptions) (
 		switch {
 		case serving.MayBeginRead():
 			return serving, s.checkClusterID(options.ClusterID)
-		case errors.Is(serving.Refusal, servingstate.ErrStalenessBound) && options.IgnoresStalenessBound && s.isAdministrator(ctx):
+		case s.isRecoverable(serving, options) && options.IgnoresStalenessBound && s.isAdministrator(ctx):
 			if s.options.CheckRecoveryAccess != nil {
 				if err := s.options.CheckRecoveryAccess(auth.GetClient(ctx)); err != nil {
 					return nil, err

@@ -105,6 +105,7 @@ func (s *Service) listExactLeaseRows(ctx context.Context, cluster batch.Cluster)
 
 // checkBackupAccess waits for options, and returns an error unless the caller may read every key on this node.
 func (s *Service) checkBackupAccess(ctx context.Context, options ReadOptions) (Header, error) {
+	options.isForBackup = true
 	return s.Read(ctx, options, func(view View) error { return view.checkRange(kv.NewPrefixRange(nil)) })
 }
 

@@ -35,6 +35,9 @@ type ReadOptions struct {
 	NoWait bool
 	// IsEmbedded marks a caller in the node's process, which holds the data and so may read all of it.
 	IsEmbedded bool
+
+	// isForBackup extends IgnoresStalenessBound to a node that has yet to pass its first barrier.
+	isForBackup bool
 }
 
 var errWouldWait = fmt.Errorf("%w: the read would have to wait", ErrUnavailable)

@@ -68,7 +68,7 @@ type Options struct {
 	Permissions *auth.Permissions
 	// Roster is nil on a node that belongs to no fleet, as in tests.
 	Roster *roster.Agent
-	// CheckRecoveryAccess returns an error unless the administrator may read while the node exceeds its staleness bound. It is nil only in tests.
+	// CheckRecoveryAccess returns an error unless the administrator may read while the node is fenced or starting. It is nil only in tests.
 	CheckRecoveryAccess func(administrator identity.Client) error
 	// EtcdProgressInterval is 0 for the etcd API's default.
 	EtcdProgressInterval time.Duration

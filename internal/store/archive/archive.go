@@ -201,6 +201,10 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	if head.Index == 0 && head.Position != batch.Genesis {
 		return false, nil // A restored store may yet join a cluster that has started at a lower cursor.
 	}
+	// A voter that is restored late learns the cluster's gap only after it has loaded its files.
+	if err := a.removeFiles(a.files, func(file *summary) bool { return hasDiscardedChanges(file, head) }); err != nil {
+		return false, err
+	}
 	a.startCursor = min(a.startCursor, head.Cursor)
 	if head.TrimIndex == 0 { // No change precedes the start of a restored journal.
 		a.startCursor = max(a.startCursor, head.TrimCursor)

@@ -127,6 +127,9 @@ func collectOffers(listings []*Listing, head *store.Head) (offered []offeredFile
 		}
 		for _, listed := range listing.Files {
 			file, _ := decodeFooter(listed.Footer)
+			if hasDiscardedChanges(file, head) {
+				continue
+			}
 			file.isDamaged.Store(listed.IsDamaged)
 			// Until a source carries out a purge, its later files can refer to records in those that the purge removes.
 			isDeferred := file.LastCursor > head.Cursor || listing.PurgeCursor < head.GetPurgeCursor()

@@ -26,6 +26,12 @@ func getOriginID(file *summary, head *store.Head) batch.ClusterID {
 	return head.ClusterID
 }
 
+// hasDiscardedChanges reports whether file comes from a restore of a later state than the one that head continues.
+func hasDiscardedChanges(file *summary, head *store.Head) bool {
+	sourceID := lineage.GetSourceID(head.State)
+	return !sourceID.IsZero() && file.clusterID == sourceID && file.LastCursor > GetRestoreGap(head).AfterCursor
+}
+
 // SkipRestoreGap returns an empty page if q is about to pass all of GetRestoreGap.
 // A query with a bound within the gap names a change that the restore has lost, so it must fail as trimmed.
 func (q *Query) SkipRestoreGap(head *store.Head) (_ Page, isSkipped bool) {
