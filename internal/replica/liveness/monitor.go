@@ -1,6 +1,9 @@
 package liveness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // MaxLag is how far a live replica may be behind the voter at the root of its
 // path. It includes the interval between two probes.
@@ -53,8 +56,11 @@ type LagMonitor struct {
 	provenUntil time.Duration
 }
 
-// maxPendingHeads bounds LagMonitor.pending. It covers many times MaxLag.
-const maxPendingHeads = 64
+// LagMonitor.pending holds the newest recentHeadCount reports, which cover many times MaxLag, and samples of the earlier ones.
+const (
+	recentHeadCount = 64
+	maxPendingHeads = 2 * recentHeadCount
+)
 
 // maxReportAge is the probe interval plus the longest one-way delay: the age that a report reaches in good health.
 const maxReportAge = 300 * time.Millisecond
@@ -78,9 +84,21 @@ type Lag struct {
 func (m *LagMonitor) ObserveReport(report Report) {
 	m.latest = report
 	if len(m.pending) == maxPendingHeads {
-		m.pending = m.pending[1:]
+		m.removeSample()
 	}
 	m.pending = append(m.pending, report)
+}
+
+// removeSample keeps the oldest report, which gives the lag, and keeps the samples after it about evenly spaced.
+func (m *LagMonitor) removeSample() {
+	getGap := func(index int) time.Duration { return m.pending[index+1].CreatedAt - m.pending[index-1].CreatedAt }
+	removedIndex := 1
+	for index := 2; index < len(m.pending)-recentHeadCount; index++ {
+		if getGap(index) < getGap(removedIndex) {
+			removedIndex = index
+		}
+	}
+	m.pending = slices.Delete(m.pending, removedIndex, removedIndex+1)
 }
 
 // MeasureLag returns the lag of a replica that has applied the batches through appliedIndex.

@@ -219,7 +219,7 @@ func (s *Selector) checkLink(l *link) {
 	case now-l.reportedAt > timeout:
 		s.failLink(l, errNoReport, reattachDelay)
 	case l.role == roleVoter && now-l.currentAt > stalledFeedTimeout:
-		s.failLink(l, errStalledFeed, stalledFeedDelay)
+		s.handleTrailingFeed(l)
 	}
 }
 
@@ -247,11 +247,11 @@ func (s *Selector) cancelReplaced() {
 	}
 	isSettled := s.primary != nil && s.primary.mode == ModePush && s.primary.subscription.GetReceivedIndex() >= s.local.AppliedIndex &&
 		!slices.ContainsFunc(s.links, func(l *link) bool { return l.mode == ModePush && l.subscription.GetReceivedIndex() == 0 })
-	hasLocalBacklog := s.hasLocalBacklog()
+	hasBacklog := s.hasLocalBacklog() || s.isRelay() && s.relay.backlog.exists
 	s.replaced = slices.DeleteFunc(s.replaced, func(old replacedSubscription) bool {
 		overlap := s.local.Now - old.replacedAt
 		isObsolete := s.isInstalling || overlap >= maxOverlap || isSettled && (!old.isFeed || overlap >= minFeedOverlap)
-		if isObsolete || old.isFeed && hasLocalBacklog || !old.isFeed && s.arePullsSuspended() {
+		if isObsolete || old.isFeed && hasBacklog || !old.isFeed && s.arePullsSuspended() {
 			old.Cancel()
 			return true
 		}

@@ -48,6 +48,7 @@ type relayState struct {
 	// secondFeed stands in for the other relay's feed, while there is no other relay.
 	// standbyFeed comes from a second voter region, if neither of the region's first two feeds does.
 	secondFeed, standbyFeed *link
+	backlog                 relayBacklog
 }
 
 func (s *Selector) isRelay() bool {
@@ -70,7 +71,8 @@ func (s *Selector) reconcileRelay() {
 		return // The only voter that had answered is no longer a member.
 	}
 	s.relay.usual.observePrimary(s.primary.peer.Address, s.local.Now)
-	hasLocalBacklog := s.hasLocalBacklog()
+	s.updateBacklog()
+	hasLocalBacklog := s.hasLocalBacklog() || s.relay.backlog.usesOtherRelay
 	if !hasLocalBacklog && !s.isAwaitingBetterVoter() {
 		s.followPrimary()
 	}
@@ -98,9 +100,13 @@ func (s *Selector) reconcileRelay() {
 // would bring the same backlog at the transport's full rate, and so delay the feeds that share a link with them (I11).
 func (s *Selector) hasLocalBacklog() bool {
 	return slices.ContainsFunc(s.links, func(l *link) bool {
-		isStreaming := l.role != roleVoter && l.mode == ModePush && s.local.Now-l.receivedAt <= maxReportAge
-		return isStreaming && l.GetHead().GetIndex() >= s.local.AppliedIndex+minBacklogLength && s.isLiveSource(l)
+		return s.isLocalStream(l) && l.GetHead().GetIndex() >= s.local.AppliedIndex+minBacklogLength && s.isLiveSource(l)
 	})
+}
+
+// isLocalStream reports whether l leads to another replica, from which batches arrive.
+func (s *Selector) isLocalStream(l *link) bool {
+	return l.role != roleVoter && l.mode == ModePush && s.local.Now-l.receivedAt <= maxReportAge
 }
 
 // isAwaitingBetterVoter keeps a new relay from crossing regions or loading the writer needlessly.
@@ -119,7 +125,7 @@ func (s *Selector) selectRedundantFeeds(voters []*link, partner *link) {
 	previousSecond, previousStandby := r.secondFeed, r.standbyFeed
 	r.secondFeed, r.standbyFeed = nil, nil
 	// A backlog crosses regions only once.
-	if !s.health.hasCaughtUp || partner != nil && s.wasPromotedEarlier(partner) {
+	if (!s.health.hasCaughtUp || r.backlog.exists) && !r.backlog.comparesFeeds || partner != nil && s.wasPromotedEarlier(partner) {
 		return
 	}
 	var second *peerpb.Peer

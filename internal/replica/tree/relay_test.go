@@ -22,6 +22,10 @@ type scriptedHost struct {
 	// otherRelay, once it is set, is in voters too. Its head is otherRelayLead batches past this replica's.
 	otherRelay     *peerpb.Peer
 	otherRelayLead uint64
+	// backlogLength is the number of batches that the voters have, and the region lacks.
+	backlogLength uint64
+	// feedLags has, for the name of a voter, the number of applied batches that its subscription has yet to deliver.
+	feedLags map[string]uint64
 }
 
 type scriptedVoter struct {
@@ -35,17 +39,20 @@ type scriptedVoter struct {
 }
 
 type scriptedSubscription struct {
-	host *scriptedHost
-	mode Mode
+	host     *scriptedHost
+	peerName string
+	mode     Mode
 }
 
-func (s *scriptedSubscription) GetReceivedIndex() uint64 { return s.host.local.AppliedIndex }
+func (s *scriptedSubscription) GetReceivedIndex() uint64 {
+	return s.host.local.AppliedIndex - s.host.feedLags[s.peerName]
+}
 
 func (s *scriptedSubscription) Cancel() { s.mode = modeNone }
 
 // newScriptedHost takes the delays, in milliseconds, of east-1, which is the writer, east-2, west-1, west-2 and europe-1.
 func newScriptedHost(region string, delays ...time.Duration) *scriptedHost {
-	h := &scriptedHost{local: LocalState{AppliedIndex: 1, IsLive: true, IsComplete: true}, voters: map[string]*scriptedVoter{}}
+	h := &scriptedHost{local: LocalState{AppliedIndex: 1, IsLive: true, IsComplete: true}, voters: map[string]*scriptedVoter{}, feedLags: map[string]uint64{}}
 	for index, name := range []string{"east-1", "east-2", "west-1", "west-2", "europe-1"} {
 		h.peers = append(h.peers, &peerpb.Peer{Name: name, Address: name, Region: name[:len(name)-2]})
 		h.voters[name] = &scriptedVoter{delay: delays[index] * time.Millisecond}
@@ -58,7 +65,7 @@ func newScriptedHost(region string, delays ...time.Duration) *scriptedHost {
 }
 
 func (h *scriptedHost) buildStatus(peer *peerpb.Peer) *peerpb.NodeStatus {
-	voter, index := h.voters[peer.Name], h.local.AppliedIndex
+	voter, index := h.voters[peer.Name], h.local.AppliedIndex+h.backlogLength
 	status := &peerpb.NodeStatus{
 		Peer: peer, IsVoter: true, Voters: h.peers, WriterName: "east-1", StaleReason: voter.staleReason,
 		Head: &peerpb.JournalPosition{Index: index}, BatchAges: []*peerpb.BatchAge{{Index: index, AgeNanos: int64(time.Second - voter.delay)}},
@@ -79,7 +86,7 @@ func (h *scriptedHost) sendReport(peer *peerpb.Peer) {
 	status := h.buildStatus(peer)
 	if peer == h.otherRelay {
 		status.IsVoter, status.Children, status.Path = false, nil, h.peers[3:4]
-		status.Head.Index += h.otherRelayLead
+		status.Head.Index = h.local.AppliedIndex + h.otherRelayLead
 	}
 	if onReport := h.voters[peer.Name].onReport; onReport != nil {
 		onReport(Report{NodeStatus: status, CreatedAt: h.local.Now})
@@ -125,7 +132,7 @@ func (h *scriptedHost) AttachToPeer(peer *peerpb.Peer, _ *peerpb.AttachRequest, 
 
 func (h *scriptedHost) SubscribeToPeer(peer *peerpb.Peer, mode Mode, _ func(error)) Subscription {
 	h.voters[peer.Name].subscriptionCount++
-	h.voters[peer.Name].subscription = &scriptedSubscription{host: h, mode: mode}
+	h.voters[peer.Name].subscription = &scriptedSubscription{host: h, peerName: peer.Name, mode: mode}
 	return h.voters[peer.Name].subscription
 }
 

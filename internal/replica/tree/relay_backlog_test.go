@@ -1,0 +1,85 @@
+package tree
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var usualFeeds = map[string]Mode{"west-1": ModePush, "west-2": ModePush, "europe-1": ModePush}
+
+// startBacklog returns a relay that has been current with a feed from west-1, and is now stale and far behind.
+func startBacklog(hasOtherRelay bool) *scriptedHost {
+	h := newScriptedHost("tokyo", 160, 160, 90, 90, 140)
+	if hasOtherRelay {
+		h.addOtherRelay()
+	}
+	h.runRounds(20)
+	h.backlogLength, h.local.IsLive = 10_000, false
+	h.runRounds(3)
+	return h
+}
+
+// shrinkBacklog applies two batches for each that the voters save.
+func (h *scriptedHost) shrinkBacklog(duration time.Duration) {
+	for range duration / ReportInterval {
+		h.local.AppliedIndex, h.backlogLength = h.local.AppliedIndex+1, h.backlogLength-1
+		h.runRounds(1)
+	}
+}
+
+func TestRelayTakesItsBacklogFromOneFeed(t *testing.T) {
+	h := startBacklog(false)
+	for range 3 * comparisonInterval / time.Second {
+		require.Equal(t, map[string]Mode{"west-1": ModePush}, h.getFeeds())
+		h.shrinkBacklog(time.Second)
+	}
+	h.local.IsLive = true
+	h.shrinkBacklog(time.Second)
+	require.Len(t, h.getFeeds(), 1, "a live relay can still have over a second of backlog")
+	h.local.AppliedIndex, h.backlogLength = h.local.AppliedIndex+h.backlogLength, 0
+	h.runRounds(1)
+	require.Equal(t, usualFeeds, h.getFeeds())
+}
+
+// The successor starts a round trip behind the replaced feed, and has no more bandwidth.
+func TestReplacedFeedOfABacklogEndsAtOnce(t *testing.T) {
+	h := startBacklog(false)
+	h.voters["west-1"].delay, h.feedLags["west-2"] = 400*time.Millisecond, 1
+	h.runRounds(3)
+	require.Equal(t, map[string]Mode{"west-2": ModePush}, h.getFeeds())
+}
+
+func TestRelayComparesItsFeedsIfTheBacklogDoesNotShrink(t *testing.T) {
+	for slowName, expectedName := range map[string]string{"west-1": "west-2", "west-2": "west-1"} {
+		h := startBacklog(false)
+		h.runRounds(int(comparisonInterval / ReportInterval))
+		require.Equal(t, usualFeeds, h.getFeeds())
+		h.feedLags[slowName] = 10
+		h.runRounds(int(comparisonDuration/ReportInterval) + 1)
+		require.Equal(t, map[string]Mode{expectedName: ModePush}, h.getFeeds())
+	}
+}
+
+func TestRelayWithABacklogOpensFurtherFeedsIfNoBatchArrives(t *testing.T) {
+	h := startBacklog(false)
+	for range stalledFeedTimeout/ReportInterval + 1 {
+		h.local.AppliedIndex--
+		h.runRounds(1)
+	}
+	require.Equal(t, usualFeeds, h.getFeeds())
+}
+
+func TestRelaysWithABacklogShareTheFasterFeed(t *testing.T) {
+	h := startBacklog(true)
+	h.feedLags["west-1"] = 10
+	h.shrinkBacklog(2 * stalledFeedTimeout)
+	require.Equal(t, map[string]Mode{"relay": ModePush}, h.getFeeds())
+	require.Equal(t, "west-1", h.view.Upstream.Peer.Name)
+	for range maxReportAge/ReportInterval + 1 {
+		h.local.AppliedIndex--
+		h.runRounds(1)
+	}
+	require.Equal(t, map[string]Mode{"relay": ModePush, "west-1": ModePush}, h.getFeeds())
+}
