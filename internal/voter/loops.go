@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -79,8 +80,7 @@ func (v *Voter) runStoreSync(ctx context.Context) {
 	}
 }
 
-// runStoreWriter serves the core's requests to apply, to catch up and to restart.
-// One goroutine does all three, so the store never changes while the core is replaced.
+// runStoreWriter serves the core's requests to apply and to catch up, and pauses so that the store never changes while the core is replaced.
 func (v *Voter) runStoreWriter(ctx context.Context) error {
 	for {
 		select {
@@ -101,8 +101,8 @@ func (v *Voter) runStoreWriter(ctx context.Context) error {
 			if err := v.catchUp(ctx); err != nil {
 				return err
 			}
-		case <-v.restartRequests:
-			v.reopenDisk(ctx)
+		case resumed := <-v.pauseRequests:
+			<-resumed
 		}
 	}
 }
@@ -150,26 +150,81 @@ func (v *Voter) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// reopenDisk makes one attempt to rejoin the quorum. The failed core
-// issues no disk task, and keeps publishing saved batches meanwhile.
-func (v *Voter) reopenDisk(ctx context.Context) {
+// pauseStoreWriter returns once runStoreWriter has no task, or the voter has stopped. It starts none until resume is called.
+func (v *Voter) pauseStoreWriter() (resume func()) {
+	resumed := make(chan struct{})
+	select {
+	case v.pauseRequests <- resumed:
+	case <-v.stopped:
+	}
+	return func() { close(resumed) }
+}
+
+// runDiskRecovery serves the core's requests to restart.
+func (v *Voter) runDiskRecovery(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.restartRequests:
+			if err := v.reopenDisk(ctx); err != nil {
+				v.options.Logger.Error("the disk still fails", "error", err)
+			}
+		}
+	}
+}
+
+// reopenDisk makes one attempt to rejoin the quorum. The failed core issues no disk task. It keeps
+// publishing saved batches meanwhile, however slow the disk is, because its clients wait for those.
+func (v *Voter) reopenDisk(ctx context.Context) error {
 	if v.disk != nil {
 		if err := v.disk.Close(); err != nil {
 			v.options.Logger.Warn("closing the failed log", "error", err)
 		}
 		v.disk = nil
 	}
-	position := v.options.Store.GetHead().Position
-	err := v.options.Store.ReplaceLostFiles(ctx)
-	if err == nil {
-		err = v.openDisk()
+	if err := v.options.Store.ReplaceLostFiles(ctx); err != nil {
+		return err
 	}
+	if _, err := v.options.Store.GetRecoveredHead(); err != nil {
+		return v.reopenWithStoreRecovery()
+	}
+	disk, recovered, err := v.openDisk()
 	if err != nil {
-		v.options.Logger.Error("the disk still fails", "error", err)
-		if v.options.Store.GetHead().Position != position { // The store has repeated its recovery, and is ahead of the core.
-			v.runCycle(v.adoptStoreHead)
+		return err
+	}
+	defer v.pauseStoreWriter()()
+	// The store has advanced since its sync. The new core syncs it before it resets the log, but counts its head at once as proof that nothing is lost.
+	if v.lacksConfirmedBatch(recovered) {
+		if _, err := v.options.Store.Sync(); err != nil {
+			return errors.Join(fmt.Errorf("sync the store: %w", err), disk.Close())
 		}
 	}
+	v.replaceCore(disk, recovered)
+	return nil
+}
+
+// lacksConfirmedBatch reports whether the recovered log ends before a batch that this voter may have acknowledged.
+func (v *Voter) lacksConfirmedBatch(recovered consensus.Recovered) (isLacking bool) {
+	last := recovered.Base
+	if count := len(recovered.Batches); count > 0 {
+		last = recovered.Batches[count-1].GetPosition()
+	}
+	v.lock.Run(func() { isLacking = last.GetID().IsBefore(v.resumeRecord.Confirmed.GetID()) })
+	return isLacking
+}
+
+// reopenWithStoreRecovery is for a store that could not read a file. It repeats its recovery, which may move its head.
+func (v *Voter) reopenWithStoreRecovery() error {
+	defer v.pauseStoreWriter()()
+	position := v.options.Store.GetHead().Position
+	disk, recovered, err := v.openDisk()
+	if err == nil {
+		v.replaceCore(disk, recovered)
+	} else if v.options.Store.GetHead().Position != position {
+		v.runCycle(v.adoptStoreHead)
+	}
+	return err
 }
 
 // runMonitor logs changes of the status and closes idle links.

@@ -115,6 +115,8 @@ type Voter struct {
 	catchUpRequests syncutil.Wakeup
 	restartRequests syncutil.Wakeup
 	haltErrors      chan error
+	// pauseRequests makes runStoreWriter wait until the received channel is closed.
+	pauseRequests chan chan struct{}
 	// storeSyncRequests makes runStoreSync sync without waiting for storeSyncSize or storeSyncAge.
 	storeSyncRequests syncutil.Wakeup
 	// stopped is closed when Run begins to return.
@@ -138,6 +140,7 @@ func New(options Options) (*Voter, error) {
 		catchUpRequests: syncutil.NewWakeup(),
 		restartRequests: syncutil.NewWakeup(),
 		haltErrors:      make(chan error, 1),
+		pauseRequests:   make(chan chan struct{}),
 		stopped:         make(chan struct{}),
 
 		acknowledgementTimer: acknowledgementTimer{},
@@ -148,12 +151,14 @@ func New(options Options) (*Voter, error) {
 	if options.ResumeFile != nil {
 		v.resumeRecord = options.ResumeFile.readRecord()
 	}
-	err := v.openDisk()
-	if vfs.IsDeviceError(err) {
+	switch disk, recovered, err := v.openDisk(); {
+	case err == nil:
+		v.replaceCore(disk, recovered)
+	case vfs.IsDeviceError(err):
 		// It follows the journal in memory until the disk works, as if it had failed while running.
 		v.replaceCore(nil, InspectDisk(v.getDiskOptions()))
 		v.core.Fail(err)
-	} else if err != nil {
+	default:
 		return nil, err
 	}
 	return v, nil
@@ -163,15 +168,11 @@ func (v *Voter) getDiskOptions() DiskOptions {
 	return DiskOptions{FS: v.options.FS, Config: v.options.Config, Store: v.options.Store, Salt: rand.Uint64(), SegmentSize: v.options.LogSegmentSize}
 }
 
-// openDisk recovers the log and replaces the core. The previous Disk must be closed.
-func (v *Voter) openDisk() error {
+// openDisk recovers the log. The previous Disk must be closed.
+func (v *Voter) openDisk() (*Disk, consensus.Recovered, error) {
 	options := v.getDiskOptions()
 	v.runCycle(func(core *Core) { options.DiscardsUnreadable = core.machine.IsLogRedundant() })
-	disk, recovered, err := OpenDisk(options)
-	if err == nil {
-		v.replaceCore(disk, recovered)
-	}
-	return err
+	return OpenDisk(options)
 }
 
 func (v *Voter) replaceCore(disk *Disk, recovered consensus.Recovered) {
@@ -215,7 +216,7 @@ func (v *Voter) Run(ctx context.Context) error {
 	})
 
 	group.Go(func() error { return v.runStoreWriter(ctx) })
-	for _, loop := range []func(context.Context){v.runDisk, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor} {
+	for _, loop := range []func(context.Context){v.runDisk, v.runDiskRecovery, v.runDeferredEvents, v.runStoreSync, v.runSecretSync, v.runMonitor} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -41,6 +41,8 @@ const (
 	deliveryTimeout = 2 * time.Second
 	// hungDiskTimeout is the duration of one disk task after which the disk has failed.
 	hungDiskTimeout = 5 * time.Second
+	// hungStoreTimeout replaces it for a task that syncs the store, which after a catch-up writes a backlog of segments and the whole index.
+	hungStoreTimeout = 2 * time.Minute
 	// isolationDuration is how long a voter stays Isolated after it has lost the writer's role to either timeout.
 	isolationDuration = 30 * time.Second
 

@@ -63,8 +63,12 @@ func (m *StateMachine) adoptHead(head Head) {
 
 // failHungDisk gives a disk that does not respond the same treatment as one that returns errors.
 func (m *StateMachine) failHungDisk() {
-	if m.writer == nil && m.disk.getOutstandingLatency(m.now) >= hungDiskTimeout {
-		m.Fail(fmt.Errorf("a write to the log has not completed within %v", hungDiskTimeout))
+	operation, timeout := "a write to the log", hungDiskTimeout
+	if !m.IsDiskIdle() && m.disk.outstanding.SyncStore {
+		operation, timeout = "a sync of the store", hungStoreTimeout
+	}
+	if m.writer == nil && m.disk.getOutstandingLatency(m.now) >= timeout {
+		m.Fail(fmt.Errorf("%s has not completed within %v", operation, timeout))
 	}
 }
 
