@@ -40,7 +40,7 @@ var agentMutations = []mutation{
 		[]edit{{hostConfirmationFile, "		return AgentExpired\n	case !isCovered", "		return AgentLive\n	case !isCovered"}},
 		hostTest + "RowOutlivesItsHost"},
 	{"agents: wait for those of other keys",
-		[]edit{{hostConfirmationFile, "c.target.Keys.OverlapsSet(&row.keys)", "true"}},
+		[]edit{{hostConfirmationFile, "row.keys.OverlapsSet(c.target.Keys)", "true"}},
 		hostTest + "DeadAgentDelaysNoWriteToOtherKeys"},
 	{"agents: show the reason to a caller without their grants",
 		[]edit{{hostConfirmationFile, "hasOwnText && group", "group"}},

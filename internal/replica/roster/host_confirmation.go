@@ -38,7 +38,7 @@ type AgentResult struct {
 // selectsAgent leaves out a row that was added after the start, since that agent delivers nothing from before the target.
 func (c *Confirmation) selectsAgent(row *agentRow) bool {
 	regions := c.target.Regions
-	return row.addedVersion <= c.startVersion && (len(regions) == 0 || slices.Contains(regions, row.Region)) && (c.target.Keys == nil || c.target.Keys.OverlapsSet(&row.keys))
+	return row.addedVersion <= c.startVersion && (len(regions) == 0 || slices.Contains(regions, row.Region)) && (c.target.Keys == nil || row.keys.OverlapsSet(c.target.Keys))
 }
 
 func (c *Confirmation) getAgentState(row *agentRow) AgentState {
@@ -161,7 +161,7 @@ func (c *Confirmation) addAgents(result *Result) {
 }
 
 func (t Target) mayReadAgent(row *agentRow) bool {
-	return t.MayRead == nil || !slices.ContainsFunc(row.Prefixes, func(prefix []byte) bool { return !t.MayRead(kv.NewPrefixRange(prefix)) })
+	return t.MayRead == nil || !slices.ContainsFunc(slices.Collect(row.keys.ListPrefixes()), func(prefix []byte) bool { return !t.MayRead(kv.NewPrefixRange(prefix)) })
 }
 
 // describeAgent explains a state other than AgentLive. The agent's own text can quote its keys and values.

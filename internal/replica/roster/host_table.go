@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/kv"
@@ -38,8 +37,9 @@ type hostTable struct {
 // agentRow is one version of a row.
 type agentRow struct {
 	*peerpb.AgentEntry
-	key  string
-	keys kv.RangeSet
+	key string
+	// keys replaces AgentEntry.Prefixes, which take several times the bytes that the quota counts.
+	keys kv.PrefixSet
 	host *host
 	// addedVersion is the version of the cluster state in which this node first saw a row with the key.
 	version, addedVersion uint64
@@ -52,7 +52,7 @@ type host struct {
 	key    processKey
 	agents btree.Map[string, *agentRow]
 	// keys is the union of the agents' keys, or nil until it is needed.
-	keys *kv.RangeSet
+	keys *kv.PrefixSet
 	// maxVersion is at least the version of each row.
 	maxVersion uint64
 	// These are from the latest report. groups is keyed by serial.
@@ -103,12 +103,7 @@ func (t *hostTable) addAgent(row *agentRow, heartbeatCount int) {
 		h = &host{slot: slot{record: new(record)}, key: key}
 		t.hosts, t.hostsByKeys[key] = append(t.hosts, h), h
 	}
-	for _, prefix := range row.Prefixes {
-		row.keys.AddRange(kv.NewPrefixRange(prefix))
-		if h.keys != nil {
-			h.keys.AddRange(kv.NewPrefixRange(prefix))
-		}
-	}
+	row.keys, row.Prefixes, h.keys = kv.NewPrefixSet(row.Prefixes), nil, nil
 	row.host, t.agents[row.key] = h, row
 	h.agents.Set(row.key, row)
 	h.maxVersion, h.record.activeHeartbeatCount = max(h.maxVersion, row.version), heartbeatCount
@@ -132,13 +127,9 @@ func (h *host) holdsAnyKey(keys *kv.RangeSet) bool {
 	if h.keys == nil {
 		var prefixes [][]byte
 		for _, row := range h.agents.Values() {
-			prefixes = append(prefixes, row.Prefixes...)
+			prefixes = slices.AppendSeq(prefixes, row.keys.ListPrefixes())
 		}
-		slices.SortFunc(prefixes, slices.Compare) // Each range is then added at the end.
-		h.keys = new(kv.RangeSet)
-		for _, prefix := range prefixes {
-			h.keys.AddRange(kv.NewPrefixRange(prefix))
-		}
+		h.keys = new(kv.NewPrefixSet(prefixes))
 	}
 	return h.keys.OverlapsSet(keys)
 }
@@ -192,8 +183,8 @@ func (t *PositionTable) planAgentExpiries(memberTimeout time.Duration) (updates 
 			continue
 		}
 		change, size := newUpdate(t.head.State), 0
-		h.agents.Scan(func(key string, row *agentRow) bool {
-			expired := proto.CloneOf(row.AgentEntry)
+		h.agents.Scan(func(key string, _ *agentRow) bool {
+			expired := peerpb.DecodeAgentEntry(t.hostTable.rows.GetValue(key))
 			expired.HostId, expired.ReportUptimeNanos = 0, int64(t.head.Uptime-silence)
 			change.setRow(clusterstate.Agents, key, expired.Encode())
 			size += len(key) + expired.SizeVT()

@@ -55,6 +55,7 @@ type Host struct {
 	pending    []*Session
 	lastSerial uint32
 	quota      ownership.AgentQuota
+	shares     ownerShares
 
 	// rowVersion is the version of the cluster state at the latest step that has changed hosted.
 	rowVersion uint64
@@ -70,6 +71,7 @@ type position struct{ index, cursor uint64 }
 
 // hostedRow is a row that names the process.
 type hostedRow struct {
+	// AgentEntry lacks its prefixes, which take several times their bytes in value.
 	*peerpb.AgentEntry
 	key, value string
 	// session is nil unless the row's registration has an open stream.
@@ -108,6 +110,7 @@ func (h *Host) Advance(head *store.Head, requestIndex uint64) (_ *peerpb.HostPos
 	if now >= h.checkpointTime {
 		h.awaited = selectLater(h.awaited, h.checkpoint)
 		h.checkpoint, h.checkpointTime = current, now+checkpointInterval
+		h.shares.forgetPaidWrites(now)
 	}
 	if h.hasNews || now >= h.reviewTime {
 		h.hasNews, h.reviewTime = false, now+reviewInterval
@@ -135,6 +138,10 @@ func (h *Host) observeRows(now time.Duration) (isChanged bool) {
 		entry := peerpb.DecodeAgentEntry(value)
 		isHosted := entry.GetHostId() == h.options.Entry.MemberId
 		isChanged = isChanged || wasHosted || isHosted
+		if isHosted {
+			entry.Prefixes = nil
+			h.shares.recordWrite(key, value, now)
+		}
 		if wasHosted && isHosted && isSameRegistration(previous.AgentEntry, entry) {
 			previous.AgentEntry, previous.value = entry, value
 			if previous.session != nil {
@@ -144,10 +151,12 @@ func (h *Host) observeRows(now time.Duration) (isChanged bool) {
 		}
 		if wasHosted {
 			h.hosted.Delete(key)
+			h.shares.addRowCount(key, -1)
 			previous.session.loseRow(entry)
 		}
 		if isHosted {
 			h.hosted.Set(key, &hostedRow{AgentEntry: entry, key: key, value: value, reportTime: now})
+			h.shares.addRowCount(key, 1)
 		}
 	}
 	h.rows = rows

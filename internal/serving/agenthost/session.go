@@ -18,8 +18,6 @@ import (
 const (
 	maxNameSize    = 255
 	maxProblemSize = 300
-	// maxAgentCount bounds the rows of one host, and so its reports.
-	maxAgentCount = 10_000
 )
 
 // Stream is implemented by *mirroring.Subscription.
@@ -127,11 +125,11 @@ func (s *Session) beginRegistration(registration *api.AgentRegistration) error {
 		Prefixes: s.stream.ListPrefixes(), ProcessId: registration.ProcessId, Sequence: registration.Sequence, RivalId: registration.RivalId,
 		HostId: own.MemberId, HostName: own.Name, Region: own.Region, Serial: h.lastSerial,
 	}
-	switch {
+	switch err := h.checkAgentCount(s); {
 	case !s.stream.HasCommit():
 		s.refuseRegistration("the stream has had no commit, or has lost a grant")
-	case h.hosted.Len()+len(h.pending) >= maxAgentCount:
-		s.refuseRegistration(fmt.Sprintf("node %s has %d agents, which is the limit", own.Name, maxAgentCount))
+	case err != nil:
+		s.refuseRegistration(err.Error())
 	default:
 		h.pending = append(h.pending, s)
 		h.options.NotifyAdvance()
@@ -151,7 +149,7 @@ func (s *Session) TakeStatus() *api.AgentStatus { return s.status.Swap(nil) }
 
 // observeRow follows each change of row.
 func (s *Session) observeRow() {
-	s.hasFormerPrefixes = !slices.EqualFunc(s.row.Prefixes, s.entry.Prefixes, bytes.Equal)
+	s.hasFormerPrefixes = !slices.EqualFunc(peerpb.DecodeAgentEntry(s.row.value).Prefixes, s.entry.Prefixes, bytes.Equal)
 	s.sendStatus(&api.AgentStatus{State: api.AgentState_AGENT_STATE_REGISTERED, Index: s.registrationIndex, ConsumerCount: s.row.ConsumerCount})
 }
 

@@ -38,7 +38,7 @@ func (h *Host) selectAction(row *hostedRow, owner string, now time.Duration) row
 		return removeRow
 	case h.memberTimeout != 0 && now-row.reportTime >= h.memberTimeout:
 		return expireRow
-	case s.hasReplacedFormerPrefixes() || s.hasOtherConsumerCount():
+	case s.hasReplacedFormerPrefixes() || s.hasOtherConsumerCount() && h.shares.mayWrite(s.owner, now):
 		return rewriteRow
 	}
 	return keepRow
@@ -88,6 +88,9 @@ func (h *Host) NewUpdate(head *store.Head) *peerpb.StateUpdate {
 		StateUpdate: new(peerpb.StateUpdate), rows: head.State.GetRows(clusterstate.Agents), budget: h.quota.NewBudget(head.Cluster), keys: map[string]bool{},
 	}
 	h.removePending(func(s *Session) bool {
+		if !h.shares.mayWrite(s.owner, now) {
+			return false
+		}
 		err := s.addRegistration(&update, owner)
 		if err != nil {
 			s.refuseRegistration(err.Error())
@@ -128,7 +131,7 @@ func (s *Session) addRegistration(update *updateBuilder, owner string) (err erro
 }
 
 func (r *hostedRow) encodeAction(action rowAction, owner string, reportUptime time.Duration) string {
-	entry := proto.CloneOf(r.AgentEntry)
+	entry := peerpb.DecodeAgentEntry(r.value)
 	switch {
 	case action == removeRow:
 		return ""

@@ -20,6 +20,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/delta"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/ttlclock"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -131,6 +132,7 @@ type testMirror struct {
 	*Subscription
 	node              *testNode
 	start             *api.SubscribeStart
+	client            admission.Client
 	denial, err       error
 	isNotified        bool
 	hasBeenReleased   bool
@@ -171,7 +173,7 @@ func (n *testNode) startMirror(prefixes ...string) *testMirror {
 func (m *testMirror) openStream() (err error) {
 	m.err, m.staged, m.applied = nil, nil, nil
 	m.Subscription, err = m.node.hub.Open(&api.SubscribeRequest{Start: m.start, HeartbeatTime: m.readClock()}, Caller{
-		CheckGrants: func() error { return m.denial }, Notify: func() { m.isNotified = true }, Release: func() { m.hasBeenReleased = true },
+		Client: m.client, CheckGrants: func() error { return m.denial }, Notify: func() { m.isNotified = true }, Release: func() { m.hasBeenReleased = true },
 	})
 	return err
 }

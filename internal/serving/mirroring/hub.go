@@ -263,6 +263,6 @@ func (h *Hub) GetStats() Stats {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	stats := h.stats
-	stats.WaitingCount, stats.BacklogSize = len(h.snapshots.resuming)+len(h.snapshots.empty), h.backlogSize
+	stats.WaitingCount, stats.BacklogSize = h.snapshots.waiting.GetLength(), h.backlogSize
 	return stats
 }

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// snapshotSlotCount snapshots begin at a time, in the order of their arrival, so that each ends soon and few hold buffers.
+	// snapshotSlotCount snapshots begin at a time, so that each ends soon and few hold buffers.
 	snapshotSlotCount = 8
 	// snapshotSlotTimeout passes on the slot of a large snapshot or a slow mirror. The snapshot continues without it.
 	snapshotSlotTimeout = 250 * time.Millisecond
+	// emptyMirrorCost is the number of turns that each client's resuming mirrors get before one of a mirror without records.
+	emptyMirrorCost = 16
 )
 
 // MissingValuesError lists the values that a snapshot needs next, and that the node must fetch from a peer.
@@ -38,10 +40,16 @@ type snapshot struct {
 	hasBegun    bool
 }
 
-// snapshotQueue orders the mirrors that need a snapshot. Those that have records go first: they cost less, and their leases are running out.
+// snapshotQueue orders the mirrors that need a snapshot. Clients take turns. Mirrors that
+// have records get most of them: they cost less, and their leases are running out.
 type snapshotQueue struct {
-	resuming, empty []*Subscription
-	slots           []*snapshot
+	waiting admission.Queue[snapshotFlow, *Subscription]
+	slots   []*snapshot
+}
+
+type snapshotFlow struct {
+	client     admission.Client
+	isResuming bool
 }
 
 func (h *Hub) requestSnapshot(s *Subscription, now time.Duration) {
@@ -49,11 +57,11 @@ func (h *Hub) requestSnapshot(s *Subscription, now time.Duration) {
 		return
 	}
 	s.isQueued = true
-	if s.baseCursor != 0 {
-		h.snapshots.resuming = append(h.snapshots.resuming, s)
-	} else {
-		h.snapshots.empty = append(h.snapshots.empty, s)
+	flow, cost := snapshotFlow{s.caller.Client, s.baseCursor != 0}, emptyMirrorCost
+	if flow.isResuming {
+		cost = 1
 	}
+	h.snapshots.waiting.PushItem(flow, s, cost)
 	h.admitSnapshots(now)
 }
 
@@ -63,13 +71,8 @@ func (h *Hub) admitSnapshots(now time.Duration) {
 	queue.slots = slices.DeleteFunc(queue.slots, func(active *snapshot) bool {
 		return active.subscription.snapshot != active || now >= active.slotEndTime
 	})
-	for len(queue.slots) < snapshotSlotCount && len(queue.resuming)+len(queue.empty) > 0 {
-		waiting := &queue.resuming
-		if len(queue.resuming) == 0 {
-			waiting = &queue.empty
-		}
-		s := (*waiting)[0]
-		(*waiting)[0], *waiting = nil, (*waiting)[1:]
+	for len(queue.slots) < snapshotSlotCount && queue.waiting.GetLength() > 0 {
+		s := queue.waiting.PopItem()
 		if !s.isSending() {
 			continue
 		}

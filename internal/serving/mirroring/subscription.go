@@ -10,6 +10,7 @@ import (
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/lineage"
 	"github.com/dosmark/tidemark/internal/model/servingstate"
+	"github.com/dosmark/tidemark/internal/serving/admission"
 	"github.com/dosmark/tidemark/internal/store"
 )
 
@@ -24,6 +25,8 @@ const (
 
 // Caller connects a subscription to its stream. No function may block, or call the hub.
 type Caller struct {
+	// Client names the caller in the queue for snapshots.
+	Client admission.Client
 	// CheckGrants returns an error unless the policy in force lets the caller read every prefix. The hub's mutex guards its calls.
 	CheckGrants func() error
 	// Notify says that TakeResponse may have a result. It can be called after Close.

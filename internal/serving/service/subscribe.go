@@ -103,7 +103,9 @@ func (s *Service) openSubscription(ctx context.Context, stream MirrorStream, add
 		return nil, err
 	}
 	checker := &grantChecker{access: s.options.Permissions.GetAccess(ctx), prefixes: prefixes}
-	subscription, err := s.mirrors.Open(request, mirroring.Caller{CheckGrants: checker.checkGrants, Notify: notify, Release: grant.Release})
+	subscription, err := s.mirrors.Open(request, mirroring.Caller{
+		Client: admission.GetCall(ctx).GetClient(), CheckGrants: checker.checkGrants, Notify: notify, Release: grant.Release,
+	})
 	if err != nil {
 		grant.Release()
 	}
