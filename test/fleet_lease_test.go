@@ -59,7 +59,8 @@ func TestSilentMembersExpireWithoutAnOperator(t *testing.T) {
 	fleet := s.runFleetCommand(0, "fleet")
 	require.Len(t, fleet.Nodes, len(s.listNodes())-2)
 	require.Len(t, fleet.Expired, 2)
-	require.Len(t, s.runFleetCommand(0, "verify").Expired, 2)
+	require.Len(t, s.runFleetCommand(1, "verify").Expired, 2)
+	require.Len(t, s.runFleetCommand(0, "verify --accept-expired").Expired, 2)
 
 	s.restartNodes(killedReplica)
 	s.healFaults()

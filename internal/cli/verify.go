@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -18,18 +19,18 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Compare state digests across the fleet",
 		Long: `Have every endpoint and every member of the roster recompute its state digest, and compare
-its position with the voters' journal. Exits with 1 if a node differs, lags or does not answer.
-An expired member is listed, and is checked only if it is an endpoint.
+its position with the voters' journal. Exits with 1 if a node differs, lags, does not answer or has expired.
 --timeout bounds only the first contact, because a scan takes time in proportion to the data.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	withValues := command.Flags().Bool("values", false, "also read every value and check its hash; corrupt ones are then repaired")
+	acceptsExpired := command.Flags().Bool("accept-expired", false, "succeed although expired nodes are not checked, and may serve old data")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runWithFleet(command.Context(), func(pool *transport.Pool, fleet []replica.FleetNode) error {
 			nodes, expired := replica.SplitExpired(fleet)
 			findings := replica.VerifyFleet(command.Context(), pool, nodes, *withValues)
-			return printFindings(command.OutOrStdout(), flags.isJSON(), findings, statuspage.DescribeExpired(expired))
+			return printFindings(command.OutOrStdout(), flags.isJSON(), findings, statuspage.DescribeExpired(expired), *acceptsExpired)
 		})
 	}
 	return command
@@ -53,15 +54,16 @@ func summarizeUnreachable(output io.Writer, findings []replica.Finding) (others 
 }
 
 // printFindings returns an error if a node is not shown to agree with the voters.
-func printFindings(output io.Writer, asJSON bool, findings []replica.Finding, expired []statuspage.Row) (err error) {
+func printFindings(output io.Writer, asJSON bool, findings []replica.Finding, expired []statuspage.Row, acceptsExpired bool) (err error) {
 	failedCount := 0
 	for _, finding := range findings {
 		if finding.Verdict != replica.VerdictAgrees && finding.Verdict != replica.VerdictIncomplete {
 			failedCount++
 		}
 	}
+	hasUnchecked := len(expired) > 0 && !acceptsExpired
 	if asJSON {
-		err = jsonl.WriteLine(output, map[string]any{"consistent": failedCount == 0, "nodes": findings, "expired": expired})
+		err = jsonl.WriteLine(output, map[string]any{"consistent": failedCount == 0 && !hasUnchecked, "nodes": findings, "expired": expired})
 	} else {
 		printRegionSummaries(output, "expired, not checked", expired)
 		findings := summarizeUnreachable(output, findings)
@@ -79,6 +81,8 @@ func printFindings(output io.Writer, asJSON bool, findings []replica.Finding, ex
 	}
 	if err == nil && failedCount > 0 {
 		err = fmt.Errorf("%d of %d nodes differ, lag or do not answer", failedCount, len(findings))
+	} else if err == nil && hasUnchecked {
+		err = errors.New("expired nodes were not checked, and may serve old data; reconnect or remove them, or pass --accept-expired")
 	}
 	return err
 }
