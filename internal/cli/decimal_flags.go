@@ -19,12 +19,14 @@ func (v decimalValue) Set(text string) error {
 	return v.Value.Set(number.String())
 }
 
-// requireDecimalFlags wraps every integer flag of command and of its descendants.
+// requireDecimalFlags wraps every integer flag and comma-separated list of command and of its descendants.
 func requireDecimalFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
 		case "int", "int32", "int64", "uint", "uint32", "uint64":
 			flag.Value = decimalValue{flag.Value}
+		case "stringSlice":
+			flag.Value = trimmedList{flag.Value}
 		}
 	})
 	for _, child := range command.Commands() {

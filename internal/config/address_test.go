@@ -16,3 +16,8 @@ func TestReplicaRefusesAnAdvertisedAddressThatNoNodeCanDial(t *testing.T) {
 		require.ErrorContains(t, settings.Validate(), "advertise", settings.Advertise)
 	}
 }
+
+func TestReplicaRefusesASeedWithWhiteSpace(t *testing.T) {
+	settings := Replica{Common: Common{DataDirectory: "data"}, Region: "east", Join: []string{"a:7460", " b:7460"}}
+	require.ErrorContains(t, settings.Validate(), `" b:7460" contains white space`)
+}

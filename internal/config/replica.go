@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
+	"unicode"
 )
 
 // Replica holds a replica's settings.
@@ -38,6 +40,9 @@ func (r *Replica) Validate() error {
 	for _, address := range r.Join {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("join %w", err)
+		}
+		if strings.ContainsFunc(address, unicode.IsSpace) {
+			return fmt.Errorf("join address %q contains white space", address)
 		}
 	}
 	if err := validateDialAddress(r.Advertise); r.Advertise != "" && err != nil {
