@@ -6,6 +6,6 @@
 
 **Cause.** The writer dropped expired keys only up to the first unexpired one, which decides a comparison. A condition on the key count also counted those after it.
 
-**Fix.** Such a condition visits all its keys. It leaves out the expired ones, and is refused if one is suspended.
+**Fix.** Such a condition visits all its keys. It leaves out the expired ones, and is refused if one is suspended. A revert's plan, which had matched the writer's count, leaves them out too.
 
 **Test.** `sequencer.TestKeyCountLeavesOutExpiredKeysAndDependsOnSuspendedOnes`.

@@ -125,7 +125,7 @@ func (v View) planRevert(query RevertQuery) (plan RevertPage, err error) {
 
 func (v View) readRevertPage(query RevertQuery) (RevertPage, error) {
 	v.RetainState()
-	keyCount, err := v.service.options.Store.Count(query.Keys, v.cursor) // The writer also counts expired keys, until it deletes them.
+	keyCount, err := v.countUnexpired(query.Keys)
 	if err != nil {
 		return RevertPage{}, err
 	}
