@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/changeset"
 	"github.com/dosmark/tidemark/internal/cli/jsonl"
 	"github.com/dosmark/tidemark/internal/model/kv"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 )
 
 // planFlags are the flags of the commands that save a changeset.Plan.
@@ -52,8 +54,8 @@ type planResult struct {
 func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan changeset.Plan, missingFlag error) error {
 	if _, isWithinLimits := plan.BuildPush(); !isWithinLimits && !f.allowsParts {
 		missingFlag = cmp.Or(missingFlag, newRefusal(
-			"the change of %d keys exceeds one atomic push, which holds %d keys and %d bytes, or %d keys under a prefix of over %d; pass --in-parts to save it in several writes",
-			len(plan.Changes), kv.MaxPushOperationCount, kv.MaxPushSize, kv.MaxOperationCount, kv.MaxScannedKeyCount))
+			"the change of %d keys exceeds one atomic push, which holds %d keys and %d bytes, or %d keys under a prefix of over %d keys or %d bytes of keys; pass --in-parts to save it in several writes",
+			len(plan.Changes), kv.MaxPushOperationCount, kv.MaxPushSize, kv.MaxOperationCount, kv.MaxScannedKeyCount, kv.MaxEffectSize))
 	}
 	schemaError := f.checkSchemas(command.Context(), c, plan)
 	if schemaError != nil && !errors.Is(schemaError, client.ErrRefused) {
@@ -72,10 +74,20 @@ func (f *planFlags) runPlan(command *cobra.Command, c *client.Client, plan chang
 		return f.reportPlan(command, plan, planResult{}, missingFlag)
 	}
 	result, err := f.savePlan(command, c, plan)
+	if isScanRefusal(err) && !plan.ExceedsScanLimit {
+		plan.ExceedsScanLimit = true
+		return f.runPlan(command, c, plan, nil)
+	}
 	if err == nil && f.needsConfirmation() {
 		result.confirmation, err = f.confirmPrefix(command.Context(), c, plan.Base.Prefix, result.cursor)
 	}
 	return f.reportPlan(command, plan, result, err)
+}
+
+// isScanRefusal reports whether the writer has refused a push because its conditions cover too many bytes of keys.
+func isScanRefusal(err error) bool {
+	refusal, isWriteError := errors.AsType[*client.WriteError](err)
+	return isWriteError && errors.Is(err, client.ErrRefused) && strings.Contains(refusal.Reason, forward.ErrTooLarge.Error())
 }
 
 // checkSchemas refuses the whole plan for a value that a node would refuse only with its part.

@@ -39,6 +39,8 @@ type Plan struct {
 	Changes []Change
 	// GuardsPrefix makes a push depend on the other keys under the prefix too, where a condition can cover them.
 	GuardsPrefix bool
+	// ExceedsScanLimit is set once the writer has refused a condition on the prefix for the size of its keys.
+	ExceedsScanLimit bool
 }
 
 func (p Plan) sortChanges() {
@@ -63,7 +65,7 @@ func (p Plan) BuildPush() (push client.Transaction, isWithinLimits bool) {
 		keySize, valueSize = keySize+len(change.Key), valueSize+len(change.Value)
 	}
 	fitsKeyConditions := len(p.Changes) <= kv.MaxOperationCount && 2*keySize+valueSize <= kv.MaxPushSize
-	fitsPrefixCondition := len(p.Changes) <= kv.MaxPushOperationCount && p.Base.KeyCount <= kv.MaxScannedKeyCount &&
+	fitsPrefixCondition := !p.ExceedsScanLimit && len(p.Changes) <= kv.MaxPushOperationCount && p.Base.KeyCount <= kv.MaxScannedKeyCount &&
 		2*len(p.Base.Prefix)+keySize+valueSize <= kv.MaxPushSize
 	if !fitsKeyConditions && !fitsPrefixCondition {
 		return client.Transaction{}, false
