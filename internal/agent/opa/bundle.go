@@ -120,7 +120,7 @@ func listBundleFiles(target *offer, prefixes []string) (_ []bundleFile, rootList
 			}
 			return true
 		}
-		files = append(files, bundleFile{record.Key, value})
+		files = append(files, bundleFile{strings.ReplaceAll(record.Key, "%", "%25"), value}) // OPA decodes the name.
 		roots.addRoot(getPackagePath(value))
 		return true
 	})

@@ -60,6 +60,13 @@ func TestNoRootIsEmptyOrCoversTheManifests(t *testing.T) {
 	require.Equal(t, []string{"a", "system/log", "team ~;,", "team-zürich", "tidemark", "é/é"}, readRoots(t, encoded))
 }
 
+// K944.
+func TestPercentSignInTheNameOfAModuleIsEscaped(t *testing.T) {
+	encoded, err := encodeChange("a/", nil, map[string]string{"a/100%.rego": "package a"})
+	require.NoError(t, err)
+	require.Equal(t, "package a", string(readBundleFile(t, encoded, "a/100%25.rego")))
+}
+
 func TestKeyThatFormsNoTreeIsNamed(t *testing.T) {
 	for _, invalid := range []struct{ key, value, expected string }{
 		{"a", "1", `key "a" has a value, and is also a parent of key "a/b"`},
