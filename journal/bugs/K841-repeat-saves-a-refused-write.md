@@ -16,3 +16,5 @@ Any other refusal of a first attempt is `unknown` with `attempt_refused`. The Go
 
 **Test.** `forward.TestRefusedFirstAttemptClosesItsID`, `TestFirstAttemptReportsARepeatThatOvertookItsClose`, `native.TestRefusalThatClosesNoIDIsReportedAsUnknown` and `client.TestRefusedFirstAttemptIsFinalAndHidesItsID`.
 Three tests of `forward` and one row of `test/options_test.go` asserted the early refusal, and now assert its absence.
+
+The later answers changed the simulator's schedules, so that none of the 40 seeds of `TestDeltaSeeds` reached the path "subscriber lacked a base". No check had failed. The test now runs 160 seeds, which include those 40; 17 of them reach it.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const quickDeltaSeedCount = 40
+const quickDeltaSeedCount = 160
 
 var deltaSeedCount = flag.Uint64("delta-seeds", quickDeltaSeedCount, "number of seeds to simulate with edits that travel as deltas")
 
