@@ -62,6 +62,10 @@ func TestEveryRouteStaysWithinAMemoryCap(t *testing.T) {
 		})
 	}
 	t.Run("together", f.runLoadsTogether)
+	checkPeakSizes(t, s)
+}
+
+func checkPeakSizes(t *testing.T, s *scenario) {
 	for _, node := range s.cluster.GetNodes() {
 		process, err := procfs.NewProc(node.PID)
 		require.NoError(t, err)
@@ -104,16 +108,7 @@ type routeFixture struct {
 func newRouteFixture(s *scenario, name string) *routeFixture {
 	f := &routeFixture{scenario: s, target: s.getNode(name)}
 	f.metrics.Transport = &http.Transport{TLSClientConfig: f.target.TLS.Clone()}
-	authority, err := auth.OpenAuthority(filepath.Join(f.target.DataDirectory, "..", "..", "tls"))
-	require.NoError(s.t, err)
-	issueConfig := func(role auth.Role) *tls.Config {
-		files, err := authority.IssueCertificate(auth.Identity{Role: role, Name: "load"}, nil, 24*time.Hour)
-		require.NoError(s.t, err)
-		credentials, err := auth.LoadCredentials(files)
-		require.NoError(s.t, err)
-		return credentials.NewClientConfig(auth.RoleVoter, auth.RoleReplica)
-	}
-	f.administrator, f.client = issueConfig(auth.RoleAdministrator), issueConfig(auth.RoleClient)
+	f.administrator, f.client = f.issueConfig(auth.RoleAdministrator, "load", false), f.issueConfig(auth.RoleClient, "load", false)
 	connection, err := s.getNetwork().Connect(f.target.Address)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })

@@ -138,6 +138,7 @@ func (n *Node) newServers() (*servers, error) {
 	if n.voter == nil {
 		options = append(options, grpc.StaticStreamWindowSize(replicaStreamWindowSize), rpc.WithMaxConnectionAge(n.maxConnectionAge))
 		options = append(options, grpc.ChainUnaryInterceptor(n.redirectAdminCall))
+		limiter.MaxConnectionAge = n.maxConnectionAge
 	}
 	credentials := transport.NewCredentials(limiter.DetectMixedClients(n.credentials.NewServerConfig(tls.RequireAndVerifyClientCert)))
 	grpcServer, clientRegistrar := limiter.NewServer(n.connections.TrackGRPC(credentials), options...)

@@ -34,6 +34,8 @@ const (
 	RevocationsAndSettings Category = iota
 	AdministratorGrants
 	ManagerGrants
+	// Schemas are apart because each entry holds a whole schema.
+	Schemas
 )
 
 // Entry is one saved change.

@@ -9,9 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spiffe/go-spiffe/v2/spiffetls/tlsconfig"
-	"github.com/spiffe/go-spiffe/v2/workloadapi"
-
 	"github.com/dosmark/tidemark/internal/config"
 )
 
@@ -66,11 +63,11 @@ func OpenWorkloadConfig(ctx context.Context, address, caFile string) (_ *tls.Con
 	if _, err := getRoots(); err != nil {
 		return nil, nil, fmt.Errorf("the cluster's CA file: %w", err)
 	}
-	certificates, err := workloadapi.NewX509Source(ctx, workloadapi.WithClientOptions(workloadapi.WithAddr(address)))
+	certificates, err := openWorkloadSource(ctx, address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("get a certificate from the Workload API at %q: %w", address, err)
 	}
-	return newClientConfig(getRoots, tlsconfig.GetClientCertificate(certificates), RoleVoter, RoleReplica), certificates, nil
+	return newClientConfig(getRoots, certificates.selectCertificate, RoleVoter, RoleReplica), certificates, nil
 }
 
 func loadClusterRoots(caFile string) (*trustRoots, error) {

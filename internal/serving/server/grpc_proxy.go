@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
@@ -45,6 +47,8 @@ func getAddressPair(socket net.Conn) addressPair {
 type proxyUpstream struct {
 	handler    http.Handler
 	closePipes context.CancelFunc
+	// retirementTime is when the connection has about Limiter.MaxConnectionAge.
+	retirementTime time.Time
 }
 
 // DetectMixedClients returns tlsConfig, which must have GetConfigForClient or be nil, for a server with ProxyGRPC.
@@ -66,6 +70,9 @@ func (l *Limiter) ProxyGRPC(httpServer *http.Server, address net.Addr) net.Liste
 	handler := httpServer.Handler
 	httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		upstream, isMixed := l.proxy.upstreams.Load(request.Context().Value(socketKey{}))
+		if isMixed && l.MaxConnectionAge != 0 && time.Now().After(upstream.(*proxyUpstream).retirementTime) {
+			writer.Header().Set("Connection", "close") // The HTTP/2 server then sends GOAWAY, and lets the open streams continue.
+		}
 		if isMixed && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
 			upstream.(*proxyUpstream).handler.ServeHTTP(writer, request)
 		} else {
@@ -89,7 +96,8 @@ func (l *Limiter) dispatchMixedConnection(secured net.Conn, info credentials.Aut
 		},
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	l.proxy.upstreams.Store(secured, &proxyUpstream{closePipes: closePipes, handler: &httputil.ReverseProxy{
+	age := l.MaxConnectionAge - l.MaxConnectionAge/10 + rand.N(l.MaxConnectionAge/5+1) // gRPC has the same jitter.
+	l.proxy.upstreams.Store(secured, &proxyUpstream{closePipes: closePipes, retirementTime: time.Now().Add(age), handler: &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", "pipe"
 			// ReverseProxy's wrapper ignores Close, so a stream that the server has ended would last until the client's next message.

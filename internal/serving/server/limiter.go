@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -47,6 +48,8 @@ const (
 type Limiter struct {
 	// CheckMethod, if set, precedes each call between nodes, and takes the place of the server's interceptors on a connection with rpc.DirectProtocol.
 	CheckMethod MethodCheck
+	// MaxConnectionAge is the argument of rpc.WithMaxConnectionAge, for the connections that ProxyGRPC takes.
+	MaxConnectionAge time.Duration
 
 	controller *admission.Controller
 	logger     *slog.Logger

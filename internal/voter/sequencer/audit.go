@@ -34,6 +34,13 @@ func getGrantCategory(client *peerpb.Client) audit.Category {
 	return audit.AdministratorGrants
 }
 
+func getRowCategory(rows []clusterstate.Change) audit.Category {
+	if len(rows) > 0 && rows[0].Table == clusterstate.Schemas {
+		return audit.Schemas
+	}
+	return audit.RevocationsAndSettings
+}
+
 // describeChanges names the revocations, settings and schemas that update changes.
 func describeChanges(state *clusterstate.State, update *peerpb.StateUpdate) []string {
 	var parts []string

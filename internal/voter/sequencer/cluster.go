@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/lease"
@@ -26,7 +25,7 @@ func (s *Sequencer) orderStateUpdate(update *peerpb.StateUpdate, client *peerpb.
 			return outcome, reason
 		}
 	}
-	s.recordAuditEntries(audit.RevocationsAndSettings, client, describeChanges(state, update))
+	s.recordAuditEntries(getRowCategory(rows), client, describeChanges(state, update))
 	s.builder.ChangeState(rows...)
 	s.downtime = lease.GetDowntime(s.builder.GetCluster().State)
 	return batch.OutcomeApplied, nil
