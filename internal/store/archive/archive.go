@@ -122,8 +122,6 @@ type Archive struct {
 	// builder is nil, or continues through cursor.
 	builder     *fileBuilder
 	savedMarker startMarker
-	// reservedSize is the space that is left free between two transactions. One transaction may take half of it.
-	reservedSize int64
 }
 
 // Open opens or creates an archive. Call it before the store trims anything.
@@ -230,6 +228,9 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 		a.cursor = max(a.cursor, head.TrimCursor)
 	}
 	err = a.followStore(head)
+	if errors.Is(err, errPurged) {
+		return true, nil // The next call discards the file.
+	}
 	if errors.Is(err, store.ErrTrimmed) {
 		return false, nil // The next call leaves a gap.
 	}
@@ -286,7 +287,7 @@ func (a *Archive) beginFile(head *store.Head) error {
 		},
 		saved: a.options.Store.Reader, writer: writer, referenceCursor: a.getReferenceCursor(head),
 		deltas: map[revisionKey]batch.Delta{}, bases: map[revisionKey]chainedValue{},
-		fullSize: getFullFileSize(a.maxSize), copyLimit: min(a.maxSize/referenceDivisor, a.reservedSize/2),
+		fullSize: getFullFileSize(a.maxSize), copyLimit: a.getCopyLimit(), enforceLimits: a.enforceLimitsInTransaction, purgeCursor: a.purgeCursor,
 	}
 	return nil
 }
@@ -339,8 +340,8 @@ func (a *Archive) publishContents() {
 	if a.maxSize <= 0 {
 		next.startCursor = 0 // This voter says nothing about the others' retention.
 	}
-	if a.builder != nil && len(a.builder.entries) > 0 {
-		next.unfinished, next.unfinishedEntries = new(a.builder.summary), a.builder.entries
+	if a.builder != nil && a.builder.appendedSize > 0 {
+		next.unfinished, next.unfinishedEntries = new(a.builder.summary), a.builder.entries[:a.builder.appendedSize]
 	}
 	a.published.Store(next)
 	a.changed.Broadcast()

@@ -410,7 +410,7 @@ func TestArchiveStaysWithinItsSizeAndLeavesSpaceFree(t *testing.T) {
 	f.space.AvailableSize = 100 << 10
 	require.Zero(t, writeBatches())
 	require.Greater(t, f.store.GetHead().TrimCursor, f.journal.GetCursor()-100, "an archive without space pins nothing")
-	_, err = f.readAll(f.newQuery(allKeys, f.journal.GetCursor()-1))
+	_, err = f.readAll(f.newQuery(allKeys, f.store.GetHead().TrimCursor-1))
 	require.ErrorIs(t, err, ErrNotArchived)
 	require.NotErrorIs(t, err, ErrExpired, "another voter may have space")
 }
@@ -435,6 +435,7 @@ func TestLargeDeleteDoesNotFillTheDisk(t *testing.T) {
 	changes, err := f.readAll(f.newQuery(allKeys, cursor-1))
 	require.NoError(t, err)
 	require.Len(t, changes, len(deletes))
+	f.trimUnarchivedChanges()
 	_, err = f.undoChanges(cursor - 1)
 	require.ErrorIs(t, err, ErrNotArchived)
 }

@@ -22,6 +22,9 @@ const (
 	copyStepSize   = 64 << 10
 )
 
+// errPurged ends the work on a file that a purge has overtaken.
+var errPurged = errors.New("the history was purged meanwhile")
+
 // fileBuilder writes the newest file. Values go to the disk at once, and the index when the file is finished.
 type fileBuilder struct {
 	summary
@@ -33,9 +36,16 @@ type fileBuilder struct {
 	fullSize int64
 	// copyLimit bounds the copies of the transaction that began at the file size transactionOffset. One delete can replace gigabytes.
 	copyLimit, transactionOffset int64
+	// enforceLimits frees space and updates copyLimit. It is called within a transaction, once the file has grown by followSize since enforcedSize.
+	enforceLimits func() error
+	enforcedSize  int64
+	// purgeCursor is that of the latest purge before the file began.
+	purgeCursor uint64
 	// entries is in the order of the changes. Queries share it, so it is only appended to.
 	entries      []byte
 	entryOffsets []uint32
+	// appendedSize is the length of entries through LastCursor. Later ones belong to a call of appendBatch in progress.
+	appendedSize int
 	replaced     [store.PrefetchLength]replacedRecord
 	// deltas has those of the current batch, and bases the file's large values.
 	deltas map[revisionKey]batch.Delta
@@ -53,21 +63,21 @@ type replacedRecord struct {
 
 // appendBatch adds the transactions of b after LastCursor and through endCursor: one, and more until the file is full. After an error it has added none.
 func (f *fileBuilder) appendBatch(b batch.Batch, endCursor uint64) error {
-	entriesSize, entryCount, unixNanoseconds := len(f.entries), len(f.entryOffsets), EncodeTime(b.GetTime())
+	entryCount, unixNanoseconds := len(f.entryOffsets), EncodeTime(b.GetTime())
 	if err := f.loadDeltas(b); err != nil {
 		return err
 	}
 	changes := b.GetChangeSet().Changes
 	lastCursor, err := f.appendChanges(changes[batch.CountChangesThrough(changes, f.LastCursor):batch.CountChangesThrough(changes, endCursor)], unixNanoseconds)
 	if err != nil {
-		f.entries, f.entryOffsets = f.entries[:entriesSize], f.entryOffsets[:entryCount]
+		f.entries, f.entryOffsets = f.entries[:f.appendedSize], f.entryOffsets[:entryCount]
 		clear(f.bases) // A value without an entry would never be verified.
 		return err
 	}
 	if entryCount == 0 {
 		f.firstUptime, f.minTime = b.GetUptime(), unixNanoseconds
 	}
-	f.LastCursor, f.lastUptime = lastCursor, b.GetUptime()
+	f.LastCursor, f.lastUptime, f.appendedSize = lastCursor, b.GetUptime(), len(f.entries)
 	f.minTime, f.maxTime = min(f.minTime, unixNanoseconds), max(f.maxTime, unixNanoseconds)
 	return nil
 }
@@ -115,6 +125,9 @@ func (f *fileBuilder) readReplacedRecords(group []batch.SavedChange, openCursor 
 		}
 	}
 	return syncutil.RunInParallel(len(readIndexes), func(number int) error {
+		if err := checkPurge(f.saved, f.purgeCursor); err != nil {
+			return err
+		}
 		change, record := &group[readIndexes[number]], &f.replaced[readIndexes[number]]
 		record.value, record.err = f.saved.GetStoredValue(change.Key, change.Cursor-1, record.value.Data)
 		return nil
@@ -123,8 +136,13 @@ func (f *fileBuilder) readReplacedRecords(group []batch.SavedChange, openCursor 
 
 // appendChange completes e, which has the position and the time, and adds it.
 func (f *fileBuilder) appendChange(e entry, change *batch.SavedChange, replaced *replacedRecord) (err error) {
+	if err := f.enforceRetention(); err != nil {
+		return err
+	}
 	switch {
+	case !replaced.Exists() || replaced.Version > f.referenceCursor:
 	case !replaced.needsCopy || f.exceedsCopyLimit():
+		f.truncatedCursor = change.Cursor
 	case errors.Is(replaced.err, store.ErrValueMissing):
 		f.missingRecordCount++ // Another voter's file will replace this one.
 	case replaced.err != nil:
@@ -138,11 +156,28 @@ func (f *fileBuilder) appendChange(e entry, change *batch.SavedChange, replaced 
 	if err != nil {
 		return err
 	}
-	e.key, e.author, e.previousVersion = change.Key, change.Author, replaced.Version
-	if change.Exists() {
-		e.kind, e.valueHash, e.valueSize = getPutKind(change.Lease), change.ValueHash, uint64(change.Value.Size)
-	}
+	e.setChange(change, replaced.Version)
 	return f.addEntry(&e, change.Value)
+}
+
+// enforceRetention lets neither the disk fill nor a purge wait during a transaction, which can take minutes.
+func (f *fileBuilder) enforceRetention() error {
+	if f.getCurrentSize()-f.enforcedSize < followSize {
+		return nil
+	}
+	f.enforcedSize = f.getCurrentSize()
+	if err := checkPurge(f.saved, f.purgeCursor); err != nil {
+		return err
+	}
+	return f.enforceLimits()
+}
+
+// checkPurge returns errPurged if a purge has followed the one at purgeCursor.
+func checkPurge(saved *store.Reader, purgeCursor uint64) error {
+	if saved.GetHead().GetPurgeCursor() > purgeCursor {
+		return errPurged
+	}
+	return nil
 }
 
 func (f *fileBuilder) exceedsCopyLimit() bool {

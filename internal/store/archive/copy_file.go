@@ -28,7 +28,9 @@ func (a *Archive) copyFile(ctx context.Context, source Source, offered *summary,
 	}
 	file := new(*offered)
 	file.name, file.isDamaged = copiedName, new(atomic.Bool)
-	if err := a.writeCopy(ctx, source, file, needed); err != nil {
+	if err := a.writeCopy(ctx, source, file, needed, purgeCursor); errors.Is(err, errPurged) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	corrupt, err := a.findCorruptExtents(ctx, file, unlimited)
@@ -46,13 +48,16 @@ func (a *Archive) copyFile(ctx context.Context, source Source, offered *summary,
 	return nil
 }
 
-func (a *Archive) writeCopy(ctx context.Context, source Source, file *summary, needed []extent) error {
+func (a *Archive) writeCopy(ctx context.Context, source Source, file *summary, needed []extent, purgeCursor uint64) error {
 	writer, err := a.directory.Create(file.name)
 	if err != nil {
 		return err
 	}
 	for offset := uint64(0); offset < file.getBodySize(); offset += ChunkSize {
 		data, err := a.mergeChunk(ctx, source, file.footer, extent{offset: offset, size: min(ChunkSize, file.getBodySize()-offset)}, needed)
+		if err == nil && offset+ChunkSize < file.getBodySize() { // After the last chunk, installCopy checks that.
+			err = checkPurge(a.options.Store.Reader, purgeCursor)
+		}
 		if err != nil {
 			writer.Abort()
 			return err

@@ -196,6 +196,8 @@ func TestCopyReplacesACorruptFileWhole(t *testing.T) {
 		_, _ = cryptorand.Read(value)
 		f.put(fmt.Sprint("key ", index%64), string(value))
 	}
+	f.advanceTime(2 * time.Minute)
+	f.runMaintenance()
 	require.NoError(t, f.checkCorruptFileIsCopiedWhole(1))
 }
 

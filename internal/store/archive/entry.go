@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/compression"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -39,6 +40,14 @@ type entry struct {
 	author          []byte
 	kind            uint8
 	valueLocation
+}
+
+// setChange completes e, which has only the position and the time.
+func (e *entry) setChange(change *batch.SavedChange, previousVersion uint64) {
+	e.key, e.author, e.previousVersion = change.Key, change.Author, previousVersion
+	if change.Exists() {
+		e.kind, e.valueHash, e.valueSize = getPutKind(change.Lease), change.ValueHash, uint64(change.Value.Size)
+	}
 }
 
 // valueLocation describes the value of a put.

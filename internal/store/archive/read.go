@@ -83,7 +83,10 @@ func (r *pageReader) readNextFile() (err error) {
 	if r.unfinished != nil && r.unfinished.containsCursor(cursor) {
 		return r.readFile(r.unfinished)
 	}
-	return cmp.Or(err, r.newAbsenceError(cursor))
+	if err != nil {
+		return err
+	}
+	return r.readRetainedBatch(cursor)
 }
 
 // skipChangesBeforeSince finishes a descending query if every remaining change is known to be older than Since, even if it is removed.
@@ -215,11 +218,7 @@ func (r *pageReader) readReplaced(file *summary, e *entry) (value []byte, isAbse
 		return nil, true, nil
 	}
 	if file == r.unfinished {
-		value, hasLease, err := r.readFromStore(e.key, e.Cursor-1)
-		if hasLease {
-			return nil, true, nil
-		}
-		return value, false, err
+		return r.readReplacedFromStore(e)
 	}
 	target := revision{key: e.key, cursor: e.previousVersion}
 	value, isAbsent, err = readRecord(&r.current, file, target)
@@ -230,12 +229,24 @@ func (r *pageReader) readReplaced(file *summary, e *entry) (value []byte, isAbse
 		value, isAbsent, err = readRecord(&r.referenced, earlier, target)
 	}
 	if errors.Is(err, ErrNotArchived) {
+		if value, isAbsent, err := r.readReplacedFromStore(e); err == nil {
+			return value, isAbsent, nil
+		}
 		err = r.newAbsenceError(target.cursor)
 		if file.missingRecordCount > 0 {
 			err = fmt.Errorf("the record that cursor %d replaced: %w", e.Cursor, ErrGap)
 		}
 	}
 	return value, isAbsent, err
+}
+
+// readReplacedFromStore is readReplaced for a change that the store retains.
+func (r *pageReader) readReplacedFromStore(e *entry) (value []byte, isAbsent bool, err error) {
+	value, hasLease, err := r.readFromStore(e.key, e.Cursor-1)
+	if hasLease {
+		return nil, true, nil
+	}
+	return value, false, err
 }
 
 // readRecord is readReplaced within one file.

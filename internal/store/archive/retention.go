@@ -20,18 +20,32 @@ const (
 	minSwingSize = 512 << 20
 )
 
-// enforceRetention sets maxSize, and removes the oldest files while they exceed a limit.
 func (a *Archive) enforceRetention(head *store.Head) error {
 	if err := a.enforcePurge(head); err != nil {
 		return err
 	}
+	return a.enforceLimits(head)
+}
+
+// getCopyLimit bounds the replaced records of one transaction, so that one delete cannot displace the history of all other keys.
+func (s *state) getCopyLimit() int64 { return s.maxSize / referenceDivisor }
+
+// enforceLimitsInTransaction is fileBuilder.enforceLimits.
+func (a *Archive) enforceLimitsInTransaction() error {
+	err := a.enforceLimits(a.options.Store.GetHead())
+	a.builder.copyLimit = a.getCopyLimit()
+	a.publishContents()
+	return err
+}
+
+// enforceLimits sets maxSize, and removes the oldest files while they exceed a limit.
+func (a *Archive) enforceLimits(head *store.Head) error {
 	space, err := a.options.GetSpace()
 	if err != nil {
 		return err
 	}
 	size := a.computeSize()
-	a.reservedSize = cmp.Or(a.options.MinFreeBytes, space.GetReservedSize())
-	usableSize := size + space.AvailableSize - a.reservedSize
+	usableSize := size + space.AvailableSize - cmp.Or(a.options.MinFreeBytes, space.GetReservedSize())
 	a.maxSize = min(a.options.MaxBytes, usableSize)
 	if a.isShortOfSpace && (head.Uptime >= a.recopyUptime || usableSize > a.shortageSize+minSwingSize+a.options.Store.GetStats().DiskBytes) {
 		a.isShortOfSpace, a.recopyUptime = false, 0
@@ -105,7 +119,7 @@ func getFullFileSize(maxSize int64) int64 { return min(maxFileSize, maxSize/minF
 func (a *Archive) enforcePurge(head *store.Head) error {
 	purgeCursor := head.GetPurgeCursor()
 	isPurged := func(file *summary) bool { return file.AfterCursor < purgeCursor }
-	isNewPurge := a.maxSize > 0 && a.purgeCursor < purgeCursor // After a start, maxSize is 0.
+	isNewPurge := (a.maxSize > 0 || a.builder != nil) && a.purgeCursor < purgeCursor // After a start, maxSize is 0.
 	if isNewPurge || slices.ContainsFunc(a.files, isPurged) {
 		a.discardFile()
 		if err := a.removeFiles(a.files, func(file *summary) bool { return isPurged(file) || file.AfterCursor >= head.TrimCursor }); err != nil {

@@ -28,6 +28,8 @@ type Stats struct {
 	FailureCount int
 	// Backlog is the result of GetBacklog.
 	Backlog float64
+	// TruncatedCursor is 0, or that of the newest retained change that has replaced more values than the archive has kept.
+	TruncatedCursor uint64
 	// DamagedFileCount is the number of files that wait for a repair.
 	DamagedFileCount int
 	// Gaps is the changes within the retention that no voter had when the latest call of CopyFiles asked.
@@ -46,7 +48,11 @@ func (a *Archive) GetStats() Stats {
 	}
 	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && current.isStarting(head)
 	stats.Backlog, _ = a.GetBacklog()
+	if current.unfinished != nil {
+		stats.TruncatedCursor = current.unfinished.truncatedCursor
+	}
 	for _, file := range current.files {
+		stats.TruncatedCursor = max(stats.TruncatedCursor, file.truncatedCursor)
 		stats.OldestCursor, stats.DiskBytes = min(stats.OldestCursor, file.AfterCursor), stats.DiskBytes+file.getSize()
 		if file.isDamaged.Load() {
 			stats.DamagedFileCount++
@@ -87,7 +93,10 @@ func (s Stats) ListWarnings() (warnings []string) {
 		warnings = append(warnings, s.CheckCopies().Error()+"; erase no other voter's disk until that ends")
 	}
 	if s.LacksSpace {
-		warnings = append(warnings, "the disk lacks space, so this voter keeps less history than is configured, or none; free some, or lower bytes or min_free_bytes under [history]")
+		warnings = append(warnings, "the disk lacks space, so this voter keeps less history than is configured, or none; enlarge the volume, or lower bytes or min_free_bytes under [history]")
+	}
+	if s.TruncatedCursor != 0 {
+		warnings = append(warnings, fmt.Sprintf("revert may not undo all of the change at cursor %d, whose old values exceed an eighth of the archive's size", s.TruncatedCursor))
 	}
 	if s.Failure != nil {
 		warnings = append(warnings, "this voter cannot archive the history: "+s.Failure.Error())

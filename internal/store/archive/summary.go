@@ -43,6 +43,8 @@ type summary struct {
 	priorMaxTime int64
 	// missingRecordCount is the number of replaced records whose values the store lacked.
 	missingRecordCount uint64
+	// truncatedCursor is 0, or that of the last transaction whose replaced records exceeded the copy limit.
+	truncatedCursor uint64
 }
 
 // isWhole reports whether no other file can have more of this one's span.
@@ -67,7 +69,11 @@ func (s *summary) getSize() int64 { return int64(s.getBodySize()) + 2*vfs.BlockS
 
 func (s *summary) encodeFooter() []byte {
 	footer := appendUvarints(s.clusterID[:], s.AfterCursor, s.LastCursor, uint64(s.firstUptime), uint64(s.lastUptime), uint64(s.minTime), uint64(s.maxTime))
-	return appendUvarints(appendExtent(footer, s.blockList), uint64(s.priorMaxTime), s.missingRecordCount)
+	footer = appendUvarints(appendExtent(footer, s.blockList), uint64(s.priorMaxTime), s.missingRecordCount)
+	if s.truncatedCursor != 0 {
+		footer = appendUvarints(footer, s.truncatedCursor)
+	}
+	return footer
 }
 
 func decodeFooter(footer []byte) (*summary, error) {
@@ -79,6 +85,9 @@ func decodeFooter(footer []byte) (*summary, error) {
 	s.blockList = readExtent(&decoder)
 	if decoder.HasRemaining() { // The previous release neither writes nor reads these fields.
 		s.priorMaxTime, s.missingRecordCount = int64(decoder.ReadUvarint()), decoder.ReadUvarint()
+	}
+	if decoder.HasRemaining() { // Earlier releases ignore this field.
+		s.truncatedCursor = decoder.ReadUvarint()
 	}
 	return s, decoder.GetError()
 }
