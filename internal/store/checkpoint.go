@@ -16,6 +16,8 @@ const (
 	journalBytesPerCheckpointByte = 4
 	// liveBytesPerObsoleteByte, with minGarbagePercent, keeps a small disk within 1.5 times the live data.
 	liveBytesPerObsoleteByte = 8
+	// spareBytesPerObsoleteByte leaves a quarter of the spare space free, since other garbage takes up to half.
+	spareBytesPerObsoleteByte = 4
 	// maxReplayIntervals, times Options.CheckpointInterval, keeps restarts quick at any data size.
 	maxReplayIntervals = 8
 	// Small changes cost more to replay than their size suggests: each as much as
@@ -45,7 +47,7 @@ type checkpoint struct {
 // isCheckpointDue weighs the cost of a checkpoint against the replay that it
 // saves and the space that it frees.
 func (p *planner) isCheckpointDue(trimmed []trimmedSegment) bool {
-	minBytes, obsoleteLimit := p.getMinCheckpointGain(), p.getObsoleteLimit()
+	minBytes, obsoleteLimit := p.getMinCheckpointGain(), p.getObsoleteLimit(trimmed)
 	defer p.mutex.RLock().Unlock()
 	base := p.journal.getBase()
 	previous := &p.checkpointCut
@@ -71,8 +73,14 @@ func (p *planner) getMinCheckpointGain() int64 {
 }
 
 // getObsoleteLimit returns the size of the obsolete segments at which a checkpoint is due at the latest.
-func (p *planner) getObsoleteLimit() int64 {
-	return max(p.getMinCheckpointGain(), p.GetHead().LiveBytes/liveBytesPerObsoleteByte)
+// On a small disk it follows the spare space, so that space remains for the writes during a slow checkpoint.
+func (p *planner) getObsoleteLimit(trimmed []trimmedSegment) int64 {
+	limit := max(p.getMinCheckpointGain(), p.GetHead().LiveBytes/liveBytesPerObsoleteByte)
+	if p.options.GetSpareDiskSize == nil {
+		return limit
+	}
+	minLimit := max(p.options.CheckpointInterval/spareBytesPerObsoleteByte, journalBytesPerCheckpointByte*p.estimateCheckpointSize())
+	return min(limit, max(minLimit, p.measureSpareBytes(trimmed)/spareBytesPerObsoleteByte))
 }
 
 func (p *planner) estimateCheckpointSize() int64 {
@@ -159,7 +167,7 @@ func (c *checkpoint) commitFile() error {
 		err = errors.Join(err, p.directory.Remove(p.checkpoints[0]))
 	}
 	for _, obsolete := range c.obsolete {
-		err = errors.Join(err, p.directory.Remove(obsolete.Name))
+		err = errors.Join(err, obsolete.Remove())
 	}
 	if prefix := c.obsoletePrefix; prefix.Segment != nil {
 		err = errors.Join(err, p.ignoreCorruption(prefix.Segment.Name, prefix.Segment.ErasePrefix(prefix.Size)))

@@ -29,9 +29,13 @@ func (s *state) getSpareDiskSize() int64 {
 
 // getGarbageLimit returns the garbage at which compaction starts: half of the space that would be spare without any.
 func (p *planner) getGarbageLimit(trimmed []trimmedSegment) int64 {
-	head := p.GetHead()
-	spareBytes := p.getSpareDiskSize() + sumGarbageBytes(trimmed) - head.MissingBytes
-	return min(max(spareBytes/2, head.LiveBytes*minGarbagePercent/100), head.LiveBytes*maxGarbagePercent/100)
+	liveBytes := p.GetHead().LiveBytes
+	return min(max(p.measureSpareBytes(trimmed)/2, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
+}
+
+// measureSpareBytes returns the space that would be spare without any garbage.
+func (p *planner) measureSpareBytes(trimmed []trimmedSegment) int64 {
+	return p.getSpareDiskSize() + sumGarbageBytes(trimmed) - p.GetHead().MissingBytes
 }
 
 // sumGarbageBytes leaves out the garbage that no task can free.
@@ -53,7 +57,7 @@ func (t trimmedSegment) computeVictimScore(newestID uint32) float64 {
 // selectVictims returns the IDs of the segments to compact, if any.
 // Victims stay on disk until a checkpoint, so it selects no more than make one due.
 func (p *planner) selectVictims(trimmed []trimmedSegment) (victims []uint32) {
-	liveBytes, remainingBytes := p.GetHead().LiveBytes, p.getObsoleteLimit()-sumObsoleteBytes(trimmed)
+	liveBytes, remainingBytes := p.GetHead().LiveBytes, p.getObsoleteLimit(trimmed)-sumObsoleteBytes(trimmed)
 	garbageLimit := p.getGarbageLimit(trimmed) + liveBytes*(maxGarbageJitterPermille-p.drawJitter(2*maxGarbageJitterPermille, 0))/1000
 	trimmed = slices.DeleteFunc(trimmed, func(t trimmedSegment) bool { return t.liveBytes == 0 || t.hasUnreadable })
 	// Each compaction leaves one partial segment, which must not trigger the next.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -119,10 +121,23 @@ func (f osFile) GetSize() (int64, error) {
 
 func (f osFile) Map(size int) ([]byte, func() error, error) {
 	data, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-	if err == nil {
-		_ = unix.Madvise(data, unix.MADV_RANDOM) // Advice; without it a fault only takes longer.
+	if err != nil {
+		return nil, nil, f.wrapError("mmap", err)
 	}
-	return data, func() error { return unix.Munmap(data) }, f.wrapError("mmap", err)
+	_ = unix.Madvise(data, unix.MADV_RANDOM) // Advice; without it a fault only takes longer.
+	mapping := &osMapping{data}
+	runtime.AddCleanup(mapping, func(data []byte) { _ = unix.Munmap(data) }, data)
+	return data, mapping.releaseFile, nil
+}
+
+// osMapping owns a range of addresses.
+type osMapping struct{ data []byte }
+
+// releaseFile keeps the addresses reserved, so that a concurrent read faults and cannot reach another mapping.
+func (m *osMapping) releaseFile() error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&m.data[0]), uintptr(len(m.data)), unix.PROT_NONE, unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	runtime.KeepAlive(m)
+	return os.NewSyscallError("mmap", err)
 }
 
 func (osFile) IsCached(mapping []byte, offset, size int) bool { return IsCached(mapping, offset, size) }

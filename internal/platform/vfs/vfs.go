@@ -47,7 +47,9 @@ type File interface {
 	// Map maps the first size bytes read-only. size may exceed the file's size,
 	// but bytes past the end must not be touched. A mapping outlives Close and Remove.
 	// A page fault reads one page from the device, without read-ahead.
-	Map(size int) (data []byte, unmap func() error, err error)
+	// After release, which frees the blocks of a removed file, a read of data may fault.
+	// data must not be touched at all once release is unreachable for the garbage collector.
+	Map(size int) (data []byte, release func() error, err error)
 	// IsCached is the function of that name for a mapping of this file. It is false for a simulated file.
 	IsCached(mapping []byte, offset, size int) bool
 }

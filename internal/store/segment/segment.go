@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -16,17 +17,18 @@ import (
 // Segment is a log or values file. It grows in memory, is flushed to disk as a
 // whole, and after Evict is read through a memory mapping.
 //
-// Reads may run at any time, and wait for no I/O of others. The file is unmapped when the
-// garbage collector finds the Segment unreachable, so a reader can finish even
-// if compaction has removed the file. Appends must be serialized by the caller.
+// Reads may run at any time, and wait for no I/O of others. After Remove they may fail, and
+// the reader must look its value up again. Appends must be serialized by the caller.
 type Segment struct {
 	Name
 	directory *Directory
 	memory    atomic.Pointer[memoryImage] // nil after Evict
 	mapping   atomic.Pointer[[]byte]      // the whole file; nil before Flush
-	readCost  atomic.Int64
-	isLoaded  atomic.Bool
-	contents  contents
+	// releaseMapping is set before mapping, whose addresses stay reserved while it is reachable.
+	releaseMapping func() error
+	readCost       atomic.Int64
+	isLoaded       atomic.Bool
+	contents       contents
 
 	flushMutex sync.Mutex
 	// evictMutex is held for reading during a read from the memory of a values segment, which Evict reuses.
@@ -81,14 +83,17 @@ func (s *Segment) mapFile() error {
 		return err
 	}
 	// A file that was truncated to nothing is mapped as well: reads report it as corrupt.
-	mapping, unmap, err := file.Map(max(int(size), 1))
+	mapping, release, err := file.Map(max(int(size), 1))
 	if err != nil {
 		return err
 	}
-	runtime.AddCleanup(s, func(unmap func() error) { _ = unmap() }, unmap)
+	s.releaseMapping = release
 	s.mapping.Store(new(mapping[:size]))
 	return nil
 }
+
+// Remove deletes the file of a flushed segment. Its mapping would keep the blocks allocated until a garbage collection.
+func (s *Segment) Remove() error { return errors.Join(s.directory.Remove(s.Name), s.releaseMapping()) }
 
 // AppendBatch adds b to a log segment and returns its offset.
 func (s *Segment) AppendBatch(b batch.Batch) uint32 {
@@ -194,7 +199,7 @@ func (s *Segment) AppendRange(buffer []byte, offset, size uint32) ([]byte, error
 		return buffer, nil
 	}
 	if !s.isRangeCached(int(offset), int(size)) {
-		// The mapping still serves a file that compaction has removed, and reports other errors.
+		// The mapping reports any error.
 		if result, err := s.appendFromFile(buffer, int64(offset), int(size)); err == nil {
 			return result, nil
 		}
