@@ -11,7 +11,7 @@ const (
 	minThrottledBacklog = 1.0 / 8
 	backlogPerHalving   = 1.0 / 32
 	maxThrottledRate    = 1 << 30
-	// minThrottledRate is below the throughput of any working archive, and lets barriers and administrators' commands pass.
+	// minThrottledRate is below the throughput of any working archive.
 	minThrottledRate = 64 << 10
 )
 
@@ -20,26 +20,42 @@ const (
 type archiveThrottle struct {
 	// rate is 0 while there is no limit.
 	rate float64
-	// debtSize is the bytes that were ordered ahead of rate, at updateTime.
-	debtSize   float64
+	// debtSizes is the bytes of each lane that were ordered ahead of rate, at updateTime.
+	debtSizes  [laneCount]float64
 	updateTime time.Duration
 }
 
+// throttleLane is a share of the rate. A lane has at least half, so that the debt of one large write does not stop the small ones.
+type throttleLane int
+
+const (
+	liveLane throttleLane = iota
+	bulkLane
+	laneCount
+)
+
 func (t *archiveThrottle) observeBacklog(backlog float64, now time.Duration) {
-	t.debtSize, t.updateTime = max(t.debtSize-t.rate*(now-t.updateTime).Seconds(), 0), now
+	budget, debts := t.rate*(now-t.updateTime).Seconds(), t.debtSizes
+	for lane := range laneCount {
+		t.debtSizes[lane] = max(debts[lane]-budget+min(debts[1-lane], budget/2), 0)
+	}
+	t.updateTime = now
 	if backlog <= minThrottledBacklog {
-		t.rate, t.debtSize = 0, 0
+		t.rate, t.debtSizes = 0, [laneCount]float64{}
 		return
 	}
 	t.rate = max(maxThrottledRate*math.Exp2((minThrottledBacklog-backlog)/backlogPerHalving), minThrottledRate)
 }
 
-func (t *archiveThrottle) recordOrdered(size int) { t.debtSize += float64(size) }
+func (t *archiveThrottle) recordOrdered(lane throttleLane, size int) {
+	t.debtSizes[lane] += float64(size)
+}
 
-// getReadyTime returns when the writer may order the next request. One batch may be filled at once.
-func (t *archiveThrottle) getReadyTime() time.Duration {
+// getReadyTime returns when the writer may order the next request of lane. One batch may be filled at once.
+func (t *archiveThrottle) getReadyTime(lane throttleLane) time.Duration {
 	if t.rate == 0 {
 		return 0
 	}
-	return t.updateTime + time.Duration(t.debtSize/t.rate*float64(time.Second)) - batchInterval
+	size := t.debtSizes[lane] + min(t.debtSizes[lane], t.debtSizes[1-lane])
+	return t.updateTime + time.Duration(size/t.rate*float64(time.Second)) - batchInterval
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dosmark/tidemark/internal/model/identity"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
 // Clients offer 1 MiB in each millisecond, and the writer learns the backlog once a second.
@@ -39,4 +41,21 @@ func TestWriterSettlesAtTheRateOfTheArchives(t *testing.T) {
 			require.GreaterOrEqual(t, float64(flow.orderedSize), archiveRate*duration.Seconds(), "the archives are never idle")
 		}
 	}
+}
+
+func TestControlRequestsPassTheThrottleAndTakeTurnsWithWrites(t *testing.T) {
+	flow := newFlowController()
+	submit := func(size int, write *peerpb.ForwardedWrite) *Submission {
+		submission := &Submission{Size: size, Request: sequencer.Request{ForwardRequest: &peerpb.ForwardRequest{Writes: []*peerpb.ForwardedWrite{write}}}}
+		flow.enqueueSubmission(submission, 0)
+		return submission
+	}
+	barrier, put := &peerpb.ForwardedWrite{Kind: &peerpb.ForwardedWrite_Barrier{Barrier: true}}, &peerpb.ForwardedWrite{}
+	flow.throttle.observeBacklog(1, 0)
+	firstPut, secondPut := submit(256<<10, put), submit(1, put)
+	barriers := []*Submission{submit(1, barrier), submit(1, barrier), submit(1, barrier)}
+	for _, expected := range []*Submission{barriers[0], firstPut, barriers[1], barriers[2], nil} {
+		require.Same(t, expected, flow.takeSubmission(0))
+	}
+	require.Same(t, secondPut, flow.takeSubmission(5*time.Second))
 }

@@ -40,10 +40,13 @@ type Submission struct {
 //  2. Bulk writes are paced to the throughput of the paths to other clients' nodes, and of a region that falls behind.
 //  3. While the voters' archives fall behind, all writes are throttled.
 //
+// Control requests (peerpb.ForwardRequest.IsControl) obey only the first, and take turns with the others.
 // Within a class, clients get equal shares. Each forwarder's window passes the wait on to its node. See journal/flow-control.md.
 type flowController struct {
-	live, bulk admission.Queue[identity.Client, *Submission]
-	window     admission.Window
+	live, bulk, control admission.Queue[identity.Client, *Submission]
+	// followsControl is true if the latest request was from control.
+	followsControl bool
+	window         admission.Window
 	// pacer follows feedback, and regionPacer follows regions.
 	pacer, regionPacer  pacer
 	isRegionLimitingAll bool
@@ -99,16 +102,21 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 	submission.arrivalTime = now
 	client := submission.GetWriteClient(0).Decode()
 	f.feedback.observeSubmission(submission, client, &f.history, now)
-	if submission.IsBulk {
+	switch {
+	case submission.IsBulk:
 		f.bulk.PushItem(client, submission, submission.Size)
-	} else {
+	case submission.IsControl():
+		f.control.PushItem(client, submission, submission.Size)
+	default:
 		f.live.PushItem(client, submission, submission.Size)
 	}
 }
 
 // getReadyTime returns when takeSubmission has a result. isKnown is false if that depends on a further input.
 func (f *flowController) getReadyTime() (readyTime time.Duration, isKnown bool) {
-	readyTime = min(f.getLiveReadyTime(), f.getBulkReadyTime())
+	if f.control.GetLength() == 0 {
+		readyTime = min(f.getLiveReadyTime(), f.getBulkReadyTime())
+	}
 	return readyTime, readyTime != noDelay && f.orderedSize-f.appliedSize < f.window.GetSize()
 }
 
@@ -117,9 +125,9 @@ func (f *flowController) getLiveReadyTime() time.Duration {
 	case f.live.GetLength() == 0:
 		return noDelay
 	case f.isRegionLimitingAll:
-		return max(f.throttle.getReadyTime(), f.regionPacer.readyTime)
+		return max(f.throttle.getReadyTime(liveLane), f.regionPacer.readyTime)
 	default:
-		return f.throttle.getReadyTime()
+		return f.throttle.getReadyTime(liveLane)
 	}
 }
 
@@ -127,7 +135,7 @@ func (f *flowController) getBulkReadyTime() time.Duration {
 	if f.bulk.GetLength() == 0 {
 		return noDelay
 	}
-	return max(f.throttle.getReadyTime(), f.regionPacer.readyTime, f.pacer.readyTime)
+	return max(f.throttle.getReadyTime(bulkLane), f.regionPacer.readyTime, f.pacer.readyTime)
 }
 
 // takeSubmission returns the request that the writer must order next, or nil if all must wait.
@@ -137,14 +145,18 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 		return nil
 	}
 	var submission *Submission
-	isBulkReady := now >= f.getBulkReadyTime()
-	if isBulkReady && (f.live.GetLength() == 0 || f.passingSize >= f.bulk.PeekItem().Size) {
-		submission, f.passingSize = f.bulk.PopItem(), 0
+	lane, isLiveReady, isBulkReady := liveLane, now >= f.getLiveReadyTime(), now >= f.getBulkReadyTime()
+	f.followsControl = f.control.GetLength() > 0 && (!f.followsControl || !isLiveReady && !isBulkReady)
+	switch {
+	case f.followsControl:
+		submission = f.control.PopItem()
+	case isBulkReady && (!isLiveReady || f.passingSize >= f.bulk.PeekItem().Size):
+		submission, lane, f.passingSize = f.bulk.PopItem(), bulkLane, 0
 		if f.hasOtherClients && submission.Size > minImportWriteSize*max(len(submission.GetWrites()), 1) {
 			f.pacer.startImport(f.liveRate)
 		}
 		f.pacer.recordPaced(submission.Size, now)
-	} else {
+	default:
 		submission = f.live.PopItem()
 		if now-submission.arrivalTime > pacerInterval {
 			f.feedback.discardSamples(submission.GetSession())
@@ -157,13 +169,17 @@ func (f *flowController) takeSubmission(now time.Duration) *Submission {
 		f.regionPacer.recordPaced(submission.Size, now)
 	}
 	f.orderedSize += submission.Size
-	f.throttle.recordOrdered(submission.Size)
+	if !f.followsControl { // Nothing limits their rate, so their debt could stop the other writes.
+		f.throttle.recordOrdered(lane, submission.Size)
+	}
 	return submission
 }
 
 // popSubmission ignores the rules. It returns nil if no request waits.
 func (f *flowController) popSubmission() *Submission {
 	switch {
+	case f.control.GetLength() > 0:
+		return f.control.PopItem()
 	case f.live.GetLength() > 0:
 		return f.live.PopItem()
 	case f.bulk.GetLength() > 0:

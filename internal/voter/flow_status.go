@@ -26,7 +26,13 @@ func (f *flowController) recordWait(now time.Duration) {
 	if f.live.GetLength()+f.bulk.GetLength() == 0 {
 		return
 	}
-	reason, readyTime := flowlimit.Archive, f.throttle.getReadyTime()
+	reason, readyTime := flowlimit.Archive, time.Duration(0)
+	if f.live.GetLength() > 0 {
+		readyTime = f.throttle.getReadyTime(liveLane)
+	}
+	if f.bulk.GetLength() > 0 {
+		readyTime = max(readyTime, f.throttle.getReadyTime(bulkLane))
+	}
 	if f.regionPacer.readyTime > readyTime {
 		reason, readyTime = flowlimit.SlowRegion, f.regionPacer.readyTime
 	}

@@ -132,8 +132,18 @@ var historyFileMutations = []mutation{
 	},
 	{
 		"history: order writes faster than the voters archive them",
-		[]edit{{flowControlFile, "f.throttle.recordOrdered(submission.Size)", ""}},
+		[]edit{{flowControlFile, "f.throttle.recordOrdered(lane, submission.Size)", "_ = lane"}},
 		"voter.TestWriterSettlesAtTheRateOfTheArchives",
+	},
+	{
+		"history: send a barrier behind throttled writes",
+		[]edit{{"serving/forward/streams.go", "case pending.write.IsControl() &&", "case false &&"}},
+		"voter.TestBarrierAndLeaseCallPassTheWritesThatTheArchivesHoldBack",
+	},
+	{
+		"history: throttle barriers and lease calls",
+		[]edit{{flowControlFile, "case submission.IsControl():", "case false:"}},
+		"voter.TestControlRequestsPassTheThrottleAndTakeTurnsWithWrites",
 	},
 	{
 		"history: count a failed archive as one without a backlog",

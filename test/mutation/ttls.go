@@ -197,7 +197,7 @@ var ttlMutations = []mutation{
 	},
 	{
 		"lease: queue a keep-alive behind its client's import",
-		[]edit{{"serving/forward/session.go", "p.size > maxSmallWriteSize, p.Lease != nil}", "p.size > maxSmallWriteSize, false}"}},
+		[]edit{{"serving/forward/session.go", "p.size > maxSmallWriteSize, p.Lease != nil}", "p.size > maxSmallWriteSize, false}"}, {"serving/forward/streams.go", "case pending.write.IsControl() &&", "case false &&"}},
 		"serving/forward.TestKeepAlivePassesItsClientsImport",
 	},
 	{

@@ -66,6 +66,7 @@ func (c *connectionSet) connectToWriter(ctx context.Context) {
 		c.membership, c.epoch = head.Membership, head.Epoch
 		c.ctx, c.cancel = context.WithCancel(ctx)
 		c.startStreams(liveClass, transport.ClassJournal, 1)
+		c.startStreams(controlClass, transport.ClassJournal, 1)
 	}
 	if needsBulkStreams && !c.hasBulkStreams {
 		c.hasBulkStreams = true

@@ -32,7 +32,7 @@ const (
 var gatherLimits = [...]struct {
 	count   int
 	timeout time.Duration
-}{liveClass: {64, time.Millisecond}, bulkClass: {256, 5 * time.Millisecond}}
+}{liveClass: {64, time.Millisecond}, bulkClass: {256, 5 * time.Millisecond}, controlClass: {64, time.Millisecond}}
 
 var errStopped = fmt.Errorf("%w: the node is stopping", ErrUnavailable)
 
@@ -76,7 +76,7 @@ func New(options Options) *Forwarder {
 	vmCounter := vmgeneration.GetSystemCounter()
 	return &Forwarder{
 		options: options, session: NewSession(rand.Uint64()), vmCounter: vmCounter, generation: vmCounter.GetGeneration(),
-		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup()}, reportDue: syncutil.NewWakeup(),
+		sendable: [...]syncutil.Wakeup{syncutil.NewWakeup(), syncutil.NewWakeup(), syncutil.NewWakeup()}, reportDue: syncutil.NewWakeup(),
 		expectedWriters: make(chan *peerpb.Peer, 1),
 	}
 }
@@ -151,13 +151,16 @@ func (f *Forwarder) updateSession(update func(*Session)) {
 		f.session.restartAfterRevert(rand.Uint64() + generation + uint64(f.options.Clock.GetElapsed()))
 	}
 	update(f.session)
-	completions, isLiveDue, isBulkDue := f.session.TakeCompletions(), f.scheduleSend(liveClass), f.scheduleSend(bulkClass)
-	f.mutex.Unlock()
-	if isLiveDue {
-		f.sendable[liveClass].Notify()
+	completions := f.session.TakeCompletions()
+	var isDue [writeClassCount]bool
+	for class := range writeClassCount {
+		isDue[class] = f.scheduleSend(class)
 	}
-	if isBulkDue {
-		f.sendable[bulkClass].Notify()
+	f.mutex.Unlock()
+	for class := range writeClassCount {
+		if isDue[class] {
+			f.sendable[class].Notify()
+		}
 	}
 	for _, completion := range completions {
 		completion.Callback(completion.Result)

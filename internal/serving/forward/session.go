@@ -28,7 +28,7 @@ const (
 )
 
 // resendIntervals is far above each class's commit latency, because a broken stream triggers a resend by itself.
-var resendIntervals = [writeClassCount]time.Duration{liveClass: 2 * time.Second, bulkClass: 10 * time.Second}
+var resendIntervals = [writeClassCount]time.Duration{liveClass: 2 * time.Second, bulkClass: 10 * time.Second, controlClass: 2 * time.Second}
 
 // Session is the forwarding protocol as a state machine without I/O. Callbacks
 // do not run inside its methods: the caller collects them with TakeCompletions.
@@ -130,7 +130,7 @@ type Completion struct {
 func NewSession(id uint64) *Session {
 	return &Session{
 		id: id, firstSequence: 1, pendingSizes: map[sizeAccount]int{}, closeCounts: map[scopedRequestID]int{},
-		windows: [...]sendWindow{{size: initialWindowSize}, {size: initialWindowSize}}, path: newPathState(),
+		windows: [...]sendWindow{{size: initialWindowSize}, {size: initialWindowSize}, {size: initialWindowSize}}, path: newPathState(),
 	}
 }
 
@@ -155,6 +155,7 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	}
 	s.pendingCount++
 	s.windows[liveClass].resetIfIdle(initialWindowSize, now)
+	s.windows[controlClass].resetIfIdle(initialWindowSize, now)
 	s.windows[bulkClass].resetIfIdle(min(s.windows[liveClass].size, initialWindowSize), now)
 	s.pendingSizes[pending.getSizeAccount()] += pending.size
 	pending.class = s.selectWriteClass(pending, s.pendingSizes[pending.getSizeAccount()], now)
@@ -194,6 +195,9 @@ func (s *Session) TakeMessage(now time.Duration) *peerpb.ForwardRequest {
 
 // TakeLiveMessage is TakeMessage without bulk writes.
 func (s *Session) TakeLiveMessage(now time.Duration) *peerpb.ForwardRequest {
+	if message := s.takeClassMessage(controlClass, now); message != nil {
+		return message
+	}
 	return s.takeClassMessage(liveClass, now)
 }
 

@@ -337,8 +337,8 @@ func TestOtherClientsAndBarriersPassAHeavyClient(t *testing.T) {
 		submitPut("heavy", 10_000)
 	}
 	barrier, small := session.Submit(Request{}, nil, 0), submitPut("light", 100)
-	live := session.takeClassMessage(liveClass, 1).Writes
-	require.Equal(t, []uint64{barrier, small}, []uint64{live[0].Sequence, live[1].Sequence})
+	control, live := session.TakeMessage(1).Writes, session.TakeMessage(1).Writes
+	require.Equal(t, []uint64{barrier, small}, []uint64{control[0].Sequence, live[0].Sequence})
 	require.LessOrEqual(t, session.sendQueues[liveClass].GetLength(), session.sendQueues[bulkClass].GetLength())
 	require.Equal(t, liveClass, session.findRequest(submitPut("light", 200_000)).class)
 	require.Equal(t, bulkClass, session.findRequest(submitPut("light", 200_000)).class)

@@ -18,6 +18,8 @@ type writeClass int
 const (
 	liveClass writeClass = iota
 	bulkClass
+	// controlClass has its own stream on the live connection, since the writer stops reading a stream whose writes it holds back.
+	controlClass
 	writeClassCount
 	// progressClass has a stream, but no writes.
 	progressClass
@@ -37,6 +39,8 @@ const (
 func (s *Session) selectWriteClass(pending *pendingRequest, clientPendingSize int, now time.Duration) writeClass {
 	live, bulk := &s.windows[liveClass], &s.windows[bulkClass]
 	switch {
+	case pending.write.IsControl() && !pending.write.GetCloseRequest():
+		return controlClass
 	case pending.size > maxSmallWriteSize && clientPendingSize > maxMessageSize:
 		return bulkClass
 	case bulk.resultTime == 0 && float64(live.pendingSize+pending.size) <= live.size:
