@@ -21,8 +21,8 @@ The node polls every 100 ms and sends its stored bytes. The follower compresses 
 | Question | Rejected | Chosen |
 |---|---|---|
 | A snapshot's index is known only at its end | A local spool needs a volume. A multipart upload leaves parts that no listing shows, with purged text in them | Objects of 4 MiB under a random ID, and then a manifest |
-| Two followers | Conditional puts on the next index: not every store has them, and followers that start from different snapshots never collide | Names with the first and last index, so equal names have equal content. The newest follower writes its ID into `head`, and the other exits |
-| The newest objects are lost | A listing cannot show that, so the restore would silently be older | `head` is rewritten after each object. That makes three requests a second |
+| Two followers | Conditional puts on the next index: not every store has them, and followers that start from different snapshots never collide | Names with the first and last index, so equal names have equal content. The newest follower writes [its generation](bugs/K825-old-follower-wins.md), and the other exits |
+| The newest objects are lost | A listing cannot show that, so the restore would silently be older | `head` is rewritten after each object. With the reads, that makes five requests a second |
 | An idle cluster has 20 heartbeats a second | An object each second | One in 10 s, unless something changes |
 | The library | The AWS SDK, which was not measured | minio-go: about 1 MB of symbols. Its default chain ends at the instance metadata address, so only a source that the environment names is used |
 
@@ -41,7 +41,7 @@ The first version also cut at patched values *before* the purge, which would hav
 | Replay into the voter's store, and reset its position | One copy, but the store would need a rewind for a cursor within a batch |
 | **Replay into a scratch store with a real archive, and restore from a scan of it** | Chosen. It takes three times as long as a file |
 
-Within a batch, the order of entries and cluster state changes is not recorded. A restore applies all of those changes except the end of a lease, whose keys may remain.
+Within a batch, the order of entries and cluster state changes is not recorded. [K843](bugs/K843-restore-within-a-batch.md) says which of those a restore applies.
 
 The restored history ends at cursor N, and the new cluster starts at the time in microseconds. Queries must skip that gap, but a bound inside it names a lost write, and must read as trimmed.
 The first plan put both ends into a row at the restore. That fails, because each voter proposes its own start cursor and their digests must be equal. The first writer now completes the row.
@@ -71,3 +71,8 @@ These are single runs. A backup includes reading it back. A restore includes its
 - Objects hold whole values, not [deltas](../docs/deltas.md): a delta's base can precede the snapshot. One upload at a time then bounds the rate of large edits.
 - The history from before the first snapshot, or before a gap, is not restored, although the voters' archives may have had it.
 - Nothing ran against AWS itself, or with a web identity.
+
+## A backup that outlasts its certificate
+A node closes each connection whose certificate has expired, so a copy fails if it outlasts the certificate with which it began, even after a renewal. That can happen with an SVID of one hour.
+It breaks no promise and loses nothing: the command exits with an error, a file keeps its previous content, a restore refuses the truncated stream, and a follower starts again with the new certificate.
+Keeping the connection would let an expired key read every value. Resuming on a new one needs the node to keep the keys that have changed during the copy, across connections and identities, which is not built.

@@ -13,6 +13,6 @@ This downloads at most the journal between two snapshots, unless a clock was wro
 
 `TestRestoreToATimeEndsBeforeTheFirstLaterBatch` had asserted the old result for a clock that steps back. Its times now only increase, and the new test covers the step.
 
-**Remainder.** The search ends at a damaged object, and cannot see the times in a gap or before its first snapshot. A clock that is wrong and never steps back across `T` gives the state at `T` by that clock.
+[K935](K935-time-restore-misses-a-step.md) covers the steps that this search could not see.
 
 **Test.** `cli/backup/continuous.TestRestoreRefusesATimeThatTheWritersClockPassedTwice`.

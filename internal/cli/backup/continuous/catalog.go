@@ -93,7 +93,7 @@ func (r repository) loadCatalogOnce(ctx context.Context) (*catalog, error) {
 		var first, second uint64
 		switch {
 		case parseName(object.Name, journalNameFormat, &first, &second) && first <= second:
-			c.journal = append(c.journal, journalObject{firstIndex: first, lastIndex: second, size: object.Size})
+			c.journal = append(c.journal, journalObject{firstIndex: first, lastIndex: second, size: object.Size, storeTime: object.ModificationTime.Unix()})
 		case parseName(object.Name, partNameFormat, &first, &second):
 			c.uploads[first] = append(c.uploads[first], object)
 		case strings.HasPrefix(object.Name, objectstore.TemporaryPrefix):

@@ -10,10 +10,14 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
 
+// maxClockDifference allows for the permitted error of two clocks, and for an upload.
+const maxClockDifference = 15 * time.Second
+
 // checkTimeIsUnique returns an error if a batch or a snapshot after restored has a time up to target. The writer's clock
 // has then stepped back, and nothing tells whether it was wrong before or after that step.
 //
-// The search ends at the first snapshot that follows target also by the follower's clock, or at a damaged object.
+// The search ends at the first snapshot that follows target also by the follower's clock. Batches that it cannot read may hide a step,
+// which is harmless only if the store's clock shows that the writer's was right when it passed target.
 func (r repository) checkTimeIsUnique(ctx context.Context, c *catalog, target time.Time, restored batch.Position) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -33,6 +37,7 @@ func (r repository) checkTimeIsUnique(ctx context.Context, c *catalog, target ti
 	journal := slices.DeleteFunc(slices.Clone(c.journal), func(object journalObject) bool {
 		return object.lastIndex <= restored.Index || object.firstIndex > endIndex
 	})
+	readIndex, isClockConfirmed := restored.Index, false
 	for batches, err := range r.readJournal(ctx, journal, c.clusterID) {
 		if isDamage(err) {
 			break
@@ -42,9 +47,20 @@ func (r repository) checkTimeIsUnique(ctx context.Context, c *catalog, target ti
 		for _, next := range batches {
 			recordState(next.GetPosition(), next.GetTime())
 		}
+		newest := batches[len(batches)-1]
+		if readIndex == restored.Index && batches[0].GetIndex() == journal[0].firstIndex {
+			isClockConfirmed = newest.GetTime().Sub(time.Unix(journal[0].storeTime, 0)).Abs() <= maxClockDifference
+		}
+		if batches[0].GetIndex() <= readIndex+1 {
+			readIndex = max(readIndex, newest.GetIndex())
+		}
 	}
 	if last.Index == restored.Index {
-		return nil
+		if readIndex >= min(endIndex, c.getEndIndex()) || isClockConfirmed {
+			return nil
+		}
+		return fmt.Errorf("the writer's clock passed %s at cursor %d, but the store's clock does not confirm that, and batch %d is missing or corrupt, "+
+			"so it may have stepped back; select a state with --to-cursor", formatTime(target), restored.Cursor, readIndex+1)
 	}
 	return fmt.Errorf("the writer's clock has stepped back, so it passed %s more than once: first at cursor %d, and last at cursor %d; select a state with --to-cursor",
 		formatTime(target), restored.Cursor, last.Cursor)

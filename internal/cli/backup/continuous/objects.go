@@ -81,6 +81,8 @@ func (m manifest) getName() string { return fmt.Sprintf(manifestNameFormat, m.Po
 type journalObject struct {
 	firstIndex, lastIndex uint64
 	size                  int64
+	// storeTime is the modification time in the listing, in Unix seconds.
+	storeTime int64
 }
 
 func (o journalObject) getName() string {

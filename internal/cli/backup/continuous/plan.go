@@ -75,7 +75,9 @@ func (c *catalog) planRestore(target Target, historySize int64, historyAge time.
 		if endIndex < newestIndex && historySize >= 0 {
 			p.missingIndex = endIndex + 1
 		}
-		if endIndex < newestIndex || sumSizes(chain) > historySize || p.snapshot.Time.Before(historyStart) {
+		// If the follower's clock had passed the target by this snapshot, the writer's may have too, and then have stepped back.
+		mayFollowTarget := !target.Time.IsZero() && p.snapshot.UploadTime.After(target.Time)
+		if endIndex < newestIndex || !mayFollowTarget && (sumSizes(chain) > historySize || p.snapshot.Time.Before(historyStart)) {
 			break
 		}
 		p.snapshot = earlier
