@@ -118,6 +118,7 @@ func (r *restoration) loadContent(command *cobra.Command, settings *config.Voter
 	if r.source.objects != nil {
 		cluster.State = cluster.State.ApplyChanges(lineage.Gap{SourceCursor: r.opened.Header.GetCursor()}.EncodeRow())
 	}
+	cluster.State = lineage.ApplyRestoreID(cluster.State, r.opened.Header.GetCursor())
 	return store.Content{Cursor: r.startCursor, Cluster: cluster, Records: r.opened.ReadRecords, RetainedRequests: r.selectRequestIDs(command.ErrOrStderr())}, nil
 }
 

@@ -28,7 +28,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 	return &peerpb.VoterReport{
 		Name: report.Name, Address: report.Address, Incarnation: report.Incarnation[:], TimestampNs: int64(report.Timestamp),
 		EchoIncarnation: report.Echo.Incarnation[:], EchoTimestampNs: int64(report.Echo.Timestamp),
-		ClusterId: report.ClusterID[:], ReplacementCount: report.ReplacementCount,
+		ClusterId: report.ClusterID[:], ReplacementCount: report.ReplacementCount, RestoreId: report.RestoreID,
 		Epoch: report.Epoch, Role: uint32(report.Role), Vote: report.Vote[:],
 		SeeksWriter: report.SeeksWriter, ForcesQuorum: report.ForcesQuorum,
 		Ack: report.Ack, Positions: positions, Matched: report.Matched, LagNs: int64(report.Lag),
@@ -68,7 +68,7 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 		},
 		AckHash: ackHash, LacksHashes: len(m.AckHash) == 0, ForkEpoch: m.ForkEpoch, Branch: consensus.Branch(m.Branch), ChosenVoter: m.ChosenVoter,
 		Disk:      batch.DiskID(m.Disk),
-		ClusterID: batch.ClusterID(m.ClusterId), ReplacementCount: m.ReplacementCount,
+		ClusterID: batch.ClusterID(m.ClusterId), ReplacementCount: m.ReplacementCount, RestoreID: m.RestoreId,
 		Epoch: m.Epoch, Role: consensus.Role(m.Role), Vote: batch.Incarnation(m.Vote),
 		SeeksWriter: m.SeeksWriter, ForcesQuorum: m.ForcesQuorum, Ack: m.Ack,
 		Writer: consensus.Contact{Name: m.WriterName, Address: m.WriterAddress}, RetiredVoter: m.RetiredVoter, HasLateAcks: m.HasLateAcks,

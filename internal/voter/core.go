@@ -154,7 +154,8 @@ func getHead(s *store.Store) consensus.Head {
 	head := s.GetHead()
 	return consensus.Head{
 		ClusterID: head.ClusterID, Position: head.Position, Membership: head.Membership,
-		Complete: head.IsComplete(), LacksRequests: head.LacksRequests, SourceID: lineage.GetSourceID(head.State),
+		Complete: head.IsComplete(), LacksRequests: head.LacksRequests,
+		SourceID: lineage.GetSourceID(head.State), RestoreID: lineage.GetRestoreID(head.State),
 	}
 }
 

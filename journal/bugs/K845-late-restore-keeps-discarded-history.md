@@ -7,5 +7,6 @@
 **Cause.** The archive compared a file with the restore's gap only at its start, before the voter had adopted the cluster's gap. A copy did not compare at all.
 
 **Fix.** The archive removes, and never copies, a file of the source cluster that extends beyond the cluster's gap. The other voters supply the earlier changes.
+That now matters only in a cluster that an earlier release restored, because [K936](K936-voter-of-another-restore.md) keeps such a voter from joining any other.
 
 **Test.** `archive.TestVoterThatIsRestoredLateDropsTheHistoryOfDiscardedWrites`.

@@ -90,11 +90,13 @@ func TestRecordArchive(t *testing.T) {
 	cluster, err := testcluster.StartCluster(directory)
 	require.NoError(t, err)
 	writer := connectClient(t, cluster.Endpoints)
+	stopFollower := startFollower(t, cluster.Endpoints[0], filepath.Join(directory, continuousDirectoryName))
 	for _, transaction := range transactions {
 		_, err := writer.Transact(ctx, transaction)
 		require.NoError(t, err)
 	}
 	require.Zero(t, cli.Run([]string{"admin", "set", "max-staleness", "1h", "--endpoint", cluster.Endpoints[0]}, nil, t.Output(), t.Output()))
+	stopFollower(uint64(len(transactions) + 1))
 	backupArguments := []string{"backup", filepath.Join(directory, backupFileName), "--endpoint", cluster.Endpoints[0]}
 	require.Zero(t, cli.Run(backupArguments, nil, t.Output(), t.Output()))
 

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/wire"
@@ -19,6 +21,7 @@ const (
 	lineageKey = "lineage"
 	sourceKey  = "restored-from"
 	gapKey     = "restore-gap"
+	restoreKey = "restore-id"
 )
 
 // GetID returns the lineage ID of the cluster clusterID, whose cluster state is state.
@@ -34,6 +37,18 @@ func ApplyRestore(sourceID string, state *clusterstate.State, isDrill bool) *clu
 		lineageRow.Value = GetID(sourceID, state)
 	}
 	return state.ApplyChanges(lineageRow, clusterstate.Change{Table: clusterstate.Settings, Key: sourceKey, Value: sourceID}, Gap{}.EncodeRow())
+}
+
+// ApplyRestoreID records a hash of the restored state, which is state with the keys at sourceCursor.
+func ApplyRestoreID(state *clusterstate.State, sourceCursor uint64) *clusterstate.State {
+	id := xxh3.HashSeed(binary.AppendUvarint(nil, sourceCursor), state.GetDigest())
+	return state.ApplyChanges(clusterstate.Change{Table: clusterstate.Settings, Key: restoreKey, Value: string(binary.AppendUvarint(nil, id))})
+}
+
+// GetRestoreID returns 0 if the cluster was not restored, or by a release that recorded no hash.
+func GetRestoreID(state *clusterstate.State) uint64 {
+	id, _ := binary.Uvarint([]byte(state.GetRow(clusterstate.Settings, restoreKey).Value))
+	return id
 }
 
 // Gap is the cursors that a restore with history has skipped. The keys are the same at both ends.

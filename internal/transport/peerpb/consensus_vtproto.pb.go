@@ -61,6 +61,14 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.RestoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.LacksHistorySpace {
 		i--
 		if m.LacksHistorySpace {
@@ -764,6 +772,9 @@ func (m *VoterReport) SizeVT() (n int) {
 	}
 	if m.LacksHistorySpace {
 		n += 3
+	}
+	if m.RestoreId != 0 {
+		n += 10
 	}
 	if m.Diagnosis != nil {
 		l = m.Diagnosis.SizeVT()
@@ -1991,6 +2002,16 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksHistorySpace = bool(v != 0)
+		case 58:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diagnosis", wireType)

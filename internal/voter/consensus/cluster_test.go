@@ -114,8 +114,9 @@ type testDisk struct {
 	confirmedCount int
 	store          []batch.Batch
 	// restored is the head of an empty store, if that is a backup.
-	restored batch.Position
-	sourceID batch.ClusterID
+	restored  batch.Position
+	sourceID  batch.ClusterID
+	restoreID uint64
 	// lacksRequests is Head.LacksRequests. A catch-up clears it.
 	lacksRequests bool
 }
@@ -126,7 +127,7 @@ func (d testDisk) cloneDisk() testDisk {
 }
 
 func (d *testDisk) getHead() Head {
-	head := Head{Position: cmp.Or(d.restored, batch.Genesis), SourceID: d.sourceID, Complete: true, LacksRequests: d.lacksRequests}
+	head := Head{Position: cmp.Or(d.restored, batch.Genesis), SourceID: d.sourceID, RestoreID: d.restoreID, Complete: true, LacksRequests: d.lacksRequests}
 	for _, b := range d.store {
 		head.ClusterID, head.Position = b.GetClusterID(), b.GetPosition()
 		if membership := b.GetMembership(); membership != nil {

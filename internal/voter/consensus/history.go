@@ -23,6 +23,8 @@ func checkHistory(log *memoryLog, local, report *Report) (mustHalt bool, err err
 		return false, fmt.Errorf("voter %s has cluster ID %v, expected %v", report.Name, report.ClusterID, local.ClusterID)
 	case isRestored(local.Last) && isRestored(report.Last) && local.Last.Digest != report.Last.Digest:
 		return false, fmt.Errorf("voters %s and %s were restored from different backups", local.Name, report.Name)
+	case isOtherRestore(local, report):
+		return false, fmt.Errorf("voters %s and %s hold different restores; erase the one with the unwanted state, and restore it with the other's URL and flags", local.Name, report.Name)
 	case missesReplacement(local, report):
 		return true, fmt.Errorf("%w: this voter saved %v without a voter replacement that %s saved before %v; wipe its data directory",
 			ErrDiverged, local.Watermark, report.Name, saved)
@@ -57,6 +59,12 @@ func mustYieldToWriter(local, report *Report) bool {
 
 // isRestored reports whether a log that ends at last holds a backup and nothing else.
 func isRestored(last batch.Position) bool { return last.Index == 0 && last != batch.Genesis }
+
+// isOtherRestore reports whether two voters began with different restored states, and one has yet to join a cluster.
+// It would otherwise give up its state for the other's, which may be that of an abandoned restore.
+func isOtherRestore(a, b *Report) bool {
+	return a.RestoreID != 0 && b.RestoreID != 0 && a.RestoreID != b.RestoreID && (a.ClusterID.IsZero() || b.ClusterID.IsZero())
+}
 
 // isSameBackup reports whether two logs hold the same backup and nothing else. Each restore chooses its own cursor.
 func isSameBackup(a, b batch.Position) bool {

@@ -19,8 +19,9 @@ type memoryLog struct {
 	watermark batch.Position
 	// clusterID is zero until batch 1 is saved.
 	clusterID batch.ClusterID
-	// sourceID is Head.SourceID.
-	sourceID batch.ClusterID
+	// sourceID and restoreID are those of Head.
+	sourceID  batch.ClusterID
+	restoreID uint64
 	// records holds the membership in force at the watermark, which is nil at
 	// index 0, and then each unsaved one.
 	records []membershipRecord
@@ -218,7 +219,7 @@ func (l *memoryLog) adoptHead(head Head) (kept bool) {
 	if head.Position == l.watermark {
 		l.clusterID, l.records[0].Membership = head.ClusterID, head.Membership
 	}
-	l.sourceID = head.SourceID
+	l.sourceID, l.restoreID = head.SourceID, head.RestoreID
 	return kept
 }
 

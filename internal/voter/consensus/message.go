@@ -54,6 +54,8 @@ type Report struct {
 	// ClusterID and ReplacementCount are those of the journal at Watermark.
 	ClusterID        batch.ClusterID
 	ReplacementCount uint64
+	// RestoreID is Head.RestoreID. Earlier releases send 0.
+	RestoreID uint64
 
 	// Epoch is the highest epoch that the sender has seen. It accepts and
 	// acknowledges nothing from a lower one.

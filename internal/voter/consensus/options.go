@@ -183,6 +183,8 @@ type Head struct {
 	Position  batch.Position
 	// SourceID is the cluster whose backup the store was restored from, or zero. That cluster is foreign even while ClusterID is zero.
 	SourceID batch.ClusterID
+	// RestoreID identifies the state that was restored, or is 0. It is constant within a cluster.
+	RestoreID uint64
 	// Membership is nil at index 0.
 	Membership *batch.Membership
 	// Complete is false if the store lacks values.

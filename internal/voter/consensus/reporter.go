@@ -22,7 +22,7 @@ type reporter struct {
 // updateOwnReport makes this voter's entry in peers current.
 func (m *StateMachine) updateOwnReport() {
 	report := &m.self.report
-	report.Incarnation, report.ClusterID = m.state.Incarnation, m.log.clusterID
+	report.Incarnation, report.ClusterID, report.RestoreID = m.state.Incarnation, m.log.clusterID, m.log.restoreID
 	if saved := m.log.getSavedRecord(); saved.Membership != nil {
 		report.ReplacementCount = saved.ReplacementCount
 	}
