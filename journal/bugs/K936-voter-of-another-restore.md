@@ -2,8 +2,8 @@
 
 **Found by** a second reading of K319, which called this part a choice.
 
-**Symptom.** An operator restores again, to another state, and one voter keeps the first restore. It has the longest log, so it is elected, and the others adopt its state without a warning.
-Restoring the voters one at a time had no effect at all, since each joined the running cluster.
+**Symptom.** An operator restores again, to another state. A voter that is restored while the others still run joins their cluster, and gives up its state without a warning.
+If only one voter keeps the first restore, the others elect no writer, and their status names no cause.
 
 **Cause.** Voters compared their restored states only before the first election. A report said nothing about the state with which its cluster had begun.
 
@@ -14,4 +14,4 @@ Two voters with different hashes reject each other unless both have a cluster ID
 
 **Remainder.** Two restores of the same state have the same hash, as K319 explains. Earlier releases record none.
 
-**Tests.** `consensus.TestVoterOfAnAbandonedRestoreDoesNotReplaceTheNewOne` and `TestRestoredVoterDoesNotJoinTheClusterOfAnotherRestore`. `experiments/restore/late_restore.py` shows it on processes.
+**Tests.** `consensus.TestVoterOfAnAbandonedRestoreDoesNotBlockTheNewOne` and `TestRestoredVoterDoesNotJoinTheClusterOfAnotherRestore`. `experiments/restore/late_restore.py` shows it on processes.

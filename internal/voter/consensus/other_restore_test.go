@@ -26,7 +26,7 @@ func startAbandonedRestore(t *testing.T, names string) *testCluster {
 	return c
 }
 
-func TestVoterOfAnAbandonedRestoreDoesNotReplaceTheNewOne(t *testing.T) {
+func TestVoterOfAnAbandonedRestoreDoesNotBlockTheNewOne(t *testing.T) {
 	c := startAbandonedRestore(t, "ABCD")
 	require.Contains(t, c.getMachine("A").GetStatus().StaleReason, "voters A and E hold different restores")
 	require.NoError(t, c.requestForcedQuorum("A"))
