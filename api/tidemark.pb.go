@@ -4838,7 +4838,10 @@ type AgentRegistration struct {
 	// Greater than that of each earlier registration of the process, on any stream, and so at least 1.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The latest AgentStatus.other_process_id that was not 0, if any.
-	RivalId       uint64 `protobuf:"fixed64,5,opt,name=rival_id,json=rivalId,proto3" json:"rival_id,omitempty"`
+	RivalId uint64 `protobuf:"fixed64,5,opt,name=rival_id,json=rivalId,proto3" json:"rival_id,omitempty"`
+	// Optional random bytes. If process_id is the first 8 bytes of their SHA-256, little-endian and with the lowest bit set,
+	// the registration also replaces the row that this process has under an earlier name of its certificate.
+	ProcessSecret []byte `protobuf:"bytes,6,opt,name=process_secret,json=processSecret,proto3" json:"process_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4906,6 +4909,13 @@ func (x *AgentRegistration) GetRivalId() uint64 {
 		return x.RivalId
 	}
 	return 0
+}
+
+func (x *AgentRegistration) GetProcessSecret() []byte {
+	if x != nil {
+		return x.ProcessSecret
+	}
+	return nil
 }
 
 // AgentStatus is the state of the latest registration of a stream.
@@ -6175,14 +6185,15 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"deregister\x18\x05 \x01(\bR\n" +
 	"deregister\x12*\n" +
 	"\x0econsumer_count\x18\x06 \x01(\rH\x00R\rconsumerCount\x88\x01\x01B\x11\n" +
-	"\x0f_consumer_count\"\xa0\x01\n" +
+	"\x0f_consumer_count\"\xc7\x01\n" +
 	"\x11AgentRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\brival_id\x18\x05 \x01(\x06R\arivalId\"\xfa\x01\n" +
+	"\brival_id\x18\x05 \x01(\x06R\arivalId\x12%\n" +
+	"\x0eprocess_secret\x18\x06 \x01(\fR\rprocessSecret\"\xfa\x01\n" +
 	"\vAgentStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.tidemark.v1.AgentStateR\x05state\x12\x14\n" +

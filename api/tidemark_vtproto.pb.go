@@ -4056,6 +4056,13 @@ func (m *AgentRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ProcessSecret) > 0 {
+		i -= len(m.ProcessSecret)
+		copy(dAtA[i:], m.ProcessSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProcessSecret)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.RivalId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RivalId))
@@ -6443,6 +6450,10 @@ func (m *AgentRegistration) SizeVT() (n int) {
 	}
 	if m.RivalId != 0 {
 		n += 9
+	}
+	l = len(m.ProcessSecret)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17283,6 +17294,40 @@ func (m *AgentRegistration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RivalId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessSecret = append(m.ProcessSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.ProcessSecret == nil {
+				m.ProcessSecret = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,15 +2,16 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/dosmark/tidemark/internal/mirror"
+	"github.com/dosmark/tidemark/internal/model/identity"
 )
 
 // maxAgentNameSize is the limit of api.AgentRegistration.Name.
@@ -46,7 +47,8 @@ func (o *AgentOptions) convertOptions() *mirror.AgentOptions {
 	if o == nil {
 		return nil
 	}
-	return &mirror.AgentOptions{Name: o.Name, DirectoryID: o.DirectoryID, ProcessID: rand.Uint64() | 1}
+	secret := []byte(rand.Text())
+	return &mirror.AgentOptions{Name: o.Name, DirectoryID: o.DirectoryID, ProcessID: identity.DeriveProcessID(secret), ProcessSecret: secret}
 }
 
 // MirrorPosition identifies a state of a Mirror. Within one cluster, Index orders the states.

@@ -7,9 +7,18 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
-// WaitForChange returns the first view that has another state than previous, which may be the zero value. A renewal of the
-// lease is a new state too. It waits while the Mirror refuses a read of all its keys, and fails only with ctx's error or ErrClosed.
+// WaitForChange returns the first view that has another state than previous, which may be the zero value. A renewal of the lease is a new state too.
+// It waits while the Mirror refuses a read of all its keys, or cannot tell whether the TTL of a changed key has passed. It fails only with ctx's error or ErrClosed.
 func (m *Mirror) WaitForChange(ctx context.Context, previous View) (View, error) {
+	view, err := m.WaitForView(ctx, previous)
+	for err == nil && view.state.CheckChangedTTLs(previous.getRecords(), view.readTime) != nil {
+		view, err = m.WaitForView(ctx, view)
+	}
+	return view, err
+}
+
+// WaitForView is WaitForChange for a caller that handles ErrTTLUnknown itself, by calling View.GetTTL for each changed key.
+func (m *Mirror) WaitForView(ctx context.Context, previous View) (View, error) {
 	for {
 		changed := m.changed.GetChannel()
 		view := m.takeView()
@@ -29,11 +38,14 @@ func (m *Mirror) WaitForChange(ctx context.Context, previous View) (View, error)
 
 // ListChanges returns, in key order, the net change of each key since previous, which is a view
 // of the same cluster or the zero value. Its cost follows the number of changes.
-func (v View) ListChanges(previous View) []Event {
-	if previous.state == nil {
-		return listEvents(v, new(recordset.Set))
+// It includes the keys whose TTL is unknown, so take v from WaitForChange, which returns no view with such a change.
+func (v View) ListChanges(previous View) []Event { return listEvents(v, previous.getRecords()) }
+
+func (v View) getRecords() *recordset.Set {
+	if v.state == nil {
+		return new(recordset.Set)
 	}
-	return listEvents(v, &previous.state.Records)
+	return &v.state.Records
 }
 
 // GetTTL returns what remains of the TTL of a key from ListChanges, or 0 if it has none. exists is false once the TTL has passed.

@@ -22,7 +22,8 @@ type MirrorUpdate struct {
 	// Events holds, in key order, the net change of each key since the previous update. In the first update it holds every
 	// record. A deletion has the Cursor of View. The end of a TTL is an event once the key's deletion is saved.
 	Events []Event
-	// Refusal is set while the Mirror refuses reads, and such an update has no events. Stop using derived data until it is nil.
+	// Refusal is set while the Mirror refuses reads, or cannot tell whether the TTL of a changed key has passed. Such an update has no events.
+	// Stop using derived data until it is nil.
 	Refusal error
 }
 
@@ -51,7 +52,11 @@ func (m *Mirror) Watch(ctx context.Context) iter.Seq2[MirrorUpdate, error] {
 				update.Stale, update.StaleReason = true, state.LastStaleReason
 			}
 			staleCount = state.StaleCount
-			if update.Refusal = state.GetWholeRefusal(update.readTime); update.Refusal == nil {
+			update.Refusal = state.GetWholeRefusal(update.readTime)
+			if update.Refusal == nil {
+				update.Refusal = state.CheckChangedTTLs(&delivered, update.readTime)
+			}
+			if update.Refusal == nil {
 				update.Events = listEvents(update.View, &delivered)
 				delivered = state.Records
 			}

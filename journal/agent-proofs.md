@@ -37,6 +37,30 @@ A process that restarts with a shorter `--opa-validity` assumes that value for i
 | A name for each OPA in its URL | Two OPAs with one configuration file would share it, so it is the same assumption with more to configure |
 | The greatest delivered cursor in `--data-dir` | The flag is optional, and OPA's directory can outlast the agent's |
 
+## A run with real consumers
+
+```sh
+TIDEMARK_BINARY=bin/tidemark go run ./experiments/enforcement -revocations deploy -output run -voters 3 -replicas 2 -overlap 2 -duration 240s
+```
+
+Six agents each have three writers, which put a rule under a new key, delete it, and repeat each write until it is confirmed. The keys use every byte that the consumer allows, and some longer characters.
+Up to two faults at a time kill, stop or pause an agent, one consumer or the whole host, for up to 13 s. After each confirmed deletion the run asks every consumer of that agent, and waits through a pause for the answer.
+It also asks every 50 ms for one of the last four revoked rules, and at the end for all. No query depends on `data.tidemark.valid`.
+
+Seed 1, at commit ab9b1a15 on three cores, had 252 faults of single programs:
+
+| Consumers | Polling | `persist` | `--opa-count` | Confirmed revocations | Failed confirmations | Answers | With a revoked rule |
+|---|---|---|---|---|---|---|---|
+| Two OPAs 1.22.4 | Long | No | No | 282 | 296 | 7,539 | 0 |
+| Two OPAs 1.22.4 | Long | Yes | Yes | 362 | 390 | 7,798 | 0 |
+| Two OPAs 1.22.4 | Periodic | No | Yes | 179 | 280 | 7,882 | 0 |
+| Two OPAs 1.22.4 | Periodic | Yes | No | 167 | 217 | 8,784 | 0 |
+| Two OPAs 1.14.1 | Long | Yes | No | 323 | 349 | 8,147 | 0 |
+| Traefik 3.7 | | | | 297 | 381 | 4,332 | 0 |
+
+One consumer was also asked after each confirmed put, and had the rule in 1,607 of 1,610 cases. The other three did not show it, which is expected of an OPA that is down or has just started.
+The same program reported 326 failures in 60 s of faults on bde1430. An earlier run without faults found [K944](bugs/K944-percent-sign-in-a-module-key.md).
+
 ## Cost
 
 - Without `--opa-count`, confirmations of an agent's keys fail for up to `--opa-validity` (30 s) after a restart of one of its OPAs. The chart's example sets the count.

@@ -158,7 +158,7 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	}
 	isRefusing, isRegistered, lastRefusalReason := true, false, ""
 	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.
-	_, _ = mirror.WaitForChange(ctx, client.View{})
+	_, _ = mirror.WaitForView(ctx, client.View{})
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		view, err := mirror.GetView()
@@ -193,7 +193,7 @@ func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 			timeout = min(timeout, max(time.Until(expiry), minExpiryDelay))
 		}
 		wait, cancel := context.WithTimeout(ctx, timeout)
-		_, _ = mirror.WaitForChange(wait, view) // The next view must be taken after its startTime.
+		_, _ = mirror.WaitForView(wait, view) // The next view must be taken after its startTime.
 		cancel()
 	}
 }

@@ -28,6 +28,7 @@ var ErrNotRegistered = errors.New("the agent is not registered yet")
 type AgentOptions struct {
 	Name                   string
 	DirectoryID, ProcessID uint64
+	ProcessSecret          []byte
 }
 
 // Position identifies a State.
@@ -227,7 +228,7 @@ func (m *Machine) addAgentReport(s *stream, request *api.SubscribeRequest, now t
 	if m.canRegister() && now >= a.attemptTime {
 		a.sequence++
 		a.stream, a.isRegistered, a.attemptTime = s, false, now+registrationTimeout
-		registration = &api.AgentRegistration{Name: a.Name, DirectoryId: a.DirectoryID, ProcessId: a.ProcessID, Sequence: a.sequence, RivalId: a.rivalID}
+		registration = &api.AgentRegistration{Name: a.Name, DirectoryId: a.DirectoryID, ProcessId: a.ProcessID, Sequence: a.sequence, RivalId: a.rivalID, ProcessSecret: a.ProcessSecret}
 	}
 	if s != a.stream || request == nil && registration == nil && (!a.hasNews || now < a.reportTime) {
 		return request

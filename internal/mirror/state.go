@@ -171,6 +171,19 @@ func (s *State) HasExpired(record *recordset.Record, now time.Duration) bool {
 	return record == nil && err == nil
 }
 
+// CheckChangedTTLs returns ErrTTLUnknown if a record that previous lacks may or may not exist at now.
+func (s *State) CheckChangedTTLs(previous *recordset.Set, now time.Duration) error {
+	if lower, upper := s.ttlClock.readBounds(now); upper-lower < maxEarlyExpiryMilliseconds {
+		return nil
+	}
+	for _, record := range s.Records.ListChanges(previous) {
+		if _, _, err := s.applyTTL(record, now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *State) applyTTL(record *recordset.Record, now time.Duration) (_ *recordset.Record, remainingTTL time.Duration, _ error) {
 	if record == nil || record.TTLDeadline == 0 {
 		return record, 0, nil

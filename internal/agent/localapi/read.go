@@ -56,7 +56,7 @@ func (s *Server) waitForView(ctx context.Context, options *api.ReadOptions) (cli
 		if staleness, isKnown := view.GetStaleness(); !needsProof || isKnown && staleness <= waitedDuration+maxStaleness {
 			return view, nil
 		}
-		if _, err = mirror.WaitForChange(ctx, view); err != nil {
+		if _, err = mirror.WaitForView(ctx, view); err != nil {
 			return client.View{}, convertError(err)
 		}
 	}

@@ -175,8 +175,13 @@ func (m *machine) getOfferTime(p *poll, active *offer) (_ time.Time, isDue bool)
 		return c.retryTime, true
 	case active != nil && active.snapshot.Generation == m.current.Generation && !m.needsOverlapProof(active):
 		extension := m.getValidUntil().Sub(active.validUntil)
-		if extension > -maxValidityJitter && extension < m.getValidity()/renewalsPerValidity {
+		if extension > -maxValidityJitter && extension < minOfferInterval {
 			return time.Time{}, false
+		}
+		// Under a short staleness bound, the active bundle would expire before the extension is that large.
+		renewalTime := active.validUntil.Add(-m.getValidity() / 2)
+		if extension > 0 && extension < m.getValidity()/renewalsPerValidity && renewalTime.After(c.offerTime.Add(minOfferInterval)) {
+			return renewalTime, true
 		}
 	}
 	return c.offerTime.Add(minOfferInterval), true

@@ -333,3 +333,19 @@ func TestRevisionIsTheFirstOfSeveralETags(t *testing.T) {
 	require.Equal(t, active, parseIfNoneMatch(`"`+active.String()+`", "6-abc-1f-11-4e-a1"`))
 	require.Zero(t, parseIfNoneMatch(`"7-v1"`))
 }
+
+// K945. The proofs of a distant replica are over half as old as the bound.
+func TestBundleThatIsAboutToExpireGetsEvenASmallExtension(t *testing.T) {
+	h := newHost()
+	h.snapshot.StalenessBound = time.Second
+	opa := h.startOPA(t)
+	renewProof := func(elapsed time.Duration) {
+		h.now, h.snapshot = h.now.Add(elapsed), new(*h.snapshot)
+		h.snapshot.SafeTime = h.snapshot.SafeTime.Add(100 * time.Millisecond)
+		h.setSnapshot(h.snapshot, h.journalCount)
+	}
+	renewProof(200 * time.Millisecond)
+	require.False(t, opa.receiveResponse())
+	renewProof(600 * time.Millisecond)
+	require.True(t, opa.receiveResponse())
+}

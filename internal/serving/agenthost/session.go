@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dosmark/tidemark/api"
+	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/mirroring"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -42,6 +43,8 @@ type Session struct {
 	// key and entry are the row that the latest registration asks for, without the host's owner and any former prefixes.
 	key   string
 	entry *peerpb.AgentEntry
+	// hasProcessSecret is true if the registration has proven that it is from the process that chose entry.ProcessId.
+	hasProcessSecret bool
 	// row is nil unless a step has had that registration, and no later step lacks it. registrationIndex is the first such step.
 	row               *hostedRow
 	registrationIndex uint64
@@ -119,6 +122,7 @@ func (s *Session) beginRegistration(registration *api.AgentRegistration) error {
 		return errors.New("the stream has a registered agent already")
 	}
 	s.detach()
+	s.hasProcessSecret = identity.DeriveProcessID(registration.ProcessSecret) == registration.ProcessId
 	h.lastSerial++
 	own := h.options.Entry
 	s.key, s.entry = key, &peerpb.AgentEntry{

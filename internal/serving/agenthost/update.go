@@ -61,6 +61,8 @@ type updateBuilder struct {
 	budget *ownership.AgentBudget
 	keys   map[string]bool
 	size   int
+	// keysByName has the keys of rows without their owner. It is nil until findRenamedRow needs it.
+	keysByName map[string][]string
 }
 
 func (u *updateBuilder) isFull() bool {
@@ -110,6 +112,38 @@ func (h *Host) NewUpdate(head *store.Head) *peerpb.StateUpdate {
 	return update.StateUpdate
 }
 
+// findRenamedRow returns the key of a row that the process of s has registered under another certificate name, or "".
+func (s *Session) findRenamedRow(update *updateBuilder) string {
+	trimOwner := func(key string) string {
+		owner, _ := peerpb.ParseAgentKey(key)
+		return key[len(owner):]
+	}
+	if update.keysByName == nil {
+		update.keysByName = map[string][]string{}
+		for key := range update.rows.ListFrom("") {
+			name := trimOwner(key)
+			update.keysByName[name] = append(update.keysByName[name], key)
+		}
+	}
+	for _, key := range update.keysByName[trimOwner(s.key)] {
+		if key != s.key && peerpb.DecodeAgentEntry(update.rows.GetValue(key)).GetProcessId() == s.entry.ProcessId {
+			return key
+		}
+	}
+	return ""
+}
+
+// takeRenamedRow makes this node the host of a row, because only a host's name may remove it. The registration follows in a later update.
+func (s *Session) takeRenamedRow(update *updateBuilder, key string, entry *peerpb.AgentEntry, owner string) error {
+	if entry.HostId == s.entry.HostId {
+		return nil // selectAction rewrites it.
+	}
+	s.host.lastSerial++
+	entry.HostId, entry.HostOwner, entry.HostName, entry.Region = s.entry.HostId, owner, s.entry.HostName, s.entry.Region
+	entry.Serial, entry.ReportUptimeNanos = s.host.lastSerial, 0
+	return update.setRow(key, entry.Encode())
+}
+
 // addRegistration keeps the prefixes of the row that it replaces, since the consumers may still enforce those.
 func (s *Session) addRegistration(update *updateBuilder, owner string) (err error) {
 	if update.isFull() || update.keys[s.key] {
@@ -119,15 +153,30 @@ func (s *Session) addRegistration(update *updateBuilder, owner string) (err erro
 	if current.GetProcessId() == s.entry.ProcessId && current.Sequence >= s.entry.Sequence {
 		return nil // The next step has the registration, or the agent has since registered on another stream.
 	}
+	var renamedKey string
+	if s.hasProcessSecret && s.entry.Sequence > 1 && current.GetProcessId() != s.entry.ProcessId {
+		renamedKey = s.findRenamedRow(update)
+	}
+	renamed := peerpb.DecodeAgentEntry(update.rows.GetValue(renamedKey))
+	switch {
+	case renamed == nil:
+	case update.keys[renamedKey] || renamed.Sequence >= s.entry.Sequence:
+		return nil
+	case renamed.HostOwner != owner:
+		return s.takeRenamedRow(update, renamedKey, renamed, owner)
+	}
 	entry := proto.CloneOf(s.entry)
-	entry.HostOwner, entry.ConsumerCount = owner, current.GetConsumerCount()
-	if len(current.GetPrefixes()) > 0 && !slices.EqualFunc(current.Prefixes, s.entry.Prefixes, bytes.Equal) {
-		entry.Prefixes, err = mirroring.NormalizePrefixes(slices.Concat(s.entry.Prefixes, current.Prefixes))
+	entry.HostOwner, entry.ConsumerCount = owner, max(current.GetConsumerCount(), renamed.GetConsumerCount())
+	if former := slices.Concat(current.GetPrefixes(), renamed.GetPrefixes()); len(former) > 0 && !slices.EqualFunc(former, s.entry.Prefixes, bytes.Equal) {
+		entry.Prefixes, err = mirroring.NormalizePrefixes(slices.Concat(s.entry.Prefixes, former))
 		if err != nil {
 			return err
 		}
 	}
-	return update.setRow(s.key, entry.Encode())
+	if err := update.setRow(s.key, entry.Encode()); err != nil || renamed == nil {
+		return err
+	}
+	return update.setRow(renamedKey, "")
 }
 
 func (r *hostedRow) encodeAction(action rowAction, owner string, reportUptime time.Duration) string {
