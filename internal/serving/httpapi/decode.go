@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/serving/service"
 )
@@ -31,7 +32,11 @@ func decodeMessage(data []byte, message proto.Message) error {
 		return errors.New("request body is not valid UTF-8")
 	}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(data, []byte(byteOrderMark))))
-	if err := readMessage(decoder, message.ProtoReflect()); err != nil {
+	err := readMessage(decoder, message.ProtoReflect())
+	if _, needsNoField := message.(*api.WaitFleetRequest); errors.Is(err, io.EOF) && !needsNoField {
+		return errors.New("request body is empty, expected a JSON object") // The gateway takes io.EOF for an empty message.
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {

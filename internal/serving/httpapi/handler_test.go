@@ -104,6 +104,7 @@ func TestBadInputNamesTheCauseAndChangesNothing(t *testing.T) {
 		{"/v1/put", `{"key": "a", "if_version": -1}`, nil, 400, `field \"if_version\"`},
 		{"/v1/put", `{"key": "a", "value": "\ud800"}`, nil, 400, "surrogate"},
 		{"/v1/put", `{"key": "a", "value_base64": "!"}`, nil, 400, "base64"},
+		{"/v1/transact", "\n", nil, 400, "request body is empty"},
 		{"/v1/put", `{"key": "a"`, nil, 400, "unexpected EOF"},
 		{"/v1/multi-get", `{"keys": ["a", null]}`, nil, 400, `field \"keys\" is null`},
 		{"/v1/multi-get", `{"keys": "a"}`, nil, 400, "expected a JSON array"},
