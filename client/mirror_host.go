@@ -16,6 +16,8 @@ import (
 // surrenderTimeout bounds the wait for a node to end a stream that the Mirror has closed.
 const surrenderTimeout = time.Second
 
+const minProgressInterval = 500 * time.Millisecond
+
 // mirrorHost implements mirror.Host with one connection for each stream. The caller of each method holds Mirror.mutex.
 type mirrorHost struct {
 	mirror    *Mirror
@@ -49,7 +51,7 @@ func (h *mirrorHost) OpenStream(id mirror.StreamID, address string, request *api
 	h.calls[id] = call
 	h.receivers.Go(func() {
 		defer cancel()
-		err := h.followStream(ctx, address, request, func(stream subscribeStream, response *api.SubscribeResponse) {
+		err := h.followStream(ctx, address, request, h.newReadObserver(id), func(stream subscribeStream, response *api.SubscribeResponse) {
 			h.mirror.runStep(func(now time.Duration) {
 				call.stream = stream
 				h.mirror.machine.ReceiveResponse(id, response, now)
@@ -59,9 +61,24 @@ func (h *mirrorHost) OpenStream(id mirror.StreamID, address string, request *api
 	})
 }
 
+// newReadObserver reports each progressSize of a stream's data, but at most once in minProgressInterval.
+func (h *mirrorHost) newReadObserver(id mirror.StreamID) func(size int) {
+	var mutex sync.Mutex
+	var unreportedSize int
+	var reportTime time.Time
+	return func(size int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if unreportedSize += size; unreportedSize >= progressSize && time.Since(reportTime) >= minProgressInterval {
+			unreportedSize, reportTime = 0, time.Now()
+			h.mirror.runStep(func(now time.Duration) { h.mirror.machine.ObserveProgress(id, now) })
+		}
+	}
+}
+
 // followStream passes each response to handle, and returns why the stream has ended.
-func (h *mirrorHost) followStream(ctx context.Context, address string, request *api.SubscribeRequest, handle func(subscribeStream, *api.SubscribeResponse)) error {
-	stream, closeStream, err := openSubscribeStream(ctx, address, h.tlsConfig)
+func (h *mirrorHost) followStream(ctx context.Context, address string, request *api.SubscribeRequest, onRead func(size int), handle func(subscribeStream, *api.SubscribeResponse)) error {
+	stream, closeStream, err := openSubscribeStream(ctx, address, h.tlsConfig, onRead)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ type subscribeStream interface {
 
 // openSubscribeStream uses rpc.DirectProtocol, which costs both ends less, unless the connection is
 // plaintext or ends at an HTTP/2 proxy. The end of ctx closes the connection, and so must closeStream.
-func openSubscribeStream(ctx context.Context, address string, tlsConfig *tls.Config) (_ subscribeStream, closeStream func(), _ error) {
+func openSubscribeStream(ctx context.Context, address string, tlsConfig *tls.Config, onRead func(size int)) (_ subscribeStream, closeStream func(), _ error) {
 	if tlsConfig != nil {
 		secured, err := rpc.DialDirect(ctx, &dialer, address, tlsConfig)
 		if err != nil {
@@ -38,12 +38,13 @@ func openSubscribeStream(ctx context.Context, address string, tlsConfig *tls.Con
 		if secured.ConnectionState().NegotiatedProtocol == rpc.DirectProtocol {
 			closeStream = func() { secured.NetConn().Close() }
 			context.AfterFunc(ctx, closeStream)
-			return &directStream{rpc.DirectStream{Connection: secured, MaxReceiveSize: maxSubscribeResponseSize}, secured}, closeStream, nil
+			return &directStream{rpc.DirectStream{Connection: rpc.ObserveConnection(secured, onRead), MaxReceiveSize: maxSubscribeResponseSize}, secured}, closeStream, nil
 		}
 		secured.Close()
 	}
 	channel, err := rpc.NewClient(address, dialer.DialContext, maxSubscribeResponseSize,
-		grpc.WithTransportCredentials(rpc.NewCredentials(tlsConfig)), grpc.WithWriteBufferSize(mirrorBufferSize), grpc.WithReadBufferSize(mirrorBufferSize))
+		grpc.WithTransportCredentials(rpc.ObserveReads(rpc.NewCredentials(tlsConfig), onRead)),
+		grpc.WithWriteBufferSize(mirrorBufferSize), grpc.WithReadBufferSize(mirrorBufferSize))
 	if err != nil {
 		return nil, nil, err
 	}

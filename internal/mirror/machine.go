@@ -150,6 +150,16 @@ func (m *Machine) ReceiveResponse(id StreamID, response *api.SubscribeResponse, 
 	m.flushEffects(now)
 }
 
+// ObserveProgress takes note that a stream has received data, which may be only a part of a response.
+func (m *Machine) ObserveProgress(id StreamID, now time.Duration) {
+	if s := m.findStream(id); s != nil && s.hasResponded {
+		s.responseTime = now
+		if (s.position == nil || s.isInSnapshot) && s.staleReason == "" {
+			s.healthyTime = now
+		}
+	}
+}
+
 func (m *Machine) findStream(id StreamID) *stream {
 	if index := slices.IndexFunc(m.streams, func(s *stream) bool { return s.id == id }); index >= 0 {
 		return m.streams[index]

@@ -37,7 +37,11 @@ func (r *streamRecords) stageResponse(response *api.SubscribeResponse, prefixes 
 			return err
 		}
 	}
-	if r.staged.Size > maxMemory {
+	minSize := r.staged.Size
+	if !r.isInSnapshot && response.Commit == nil { // The rest of the transaction may delete every committed record.
+		minSize -= r.committed.Size
+	}
+	if minSize > maxMemory {
 		return fmt.Errorf("%w of %d bytes: its first %d records take %d bytes", ErrMemoryLimit, maxMemory, r.staged.Count, r.staged.Size)
 	}
 	if response.Commit != nil && r.isInSnapshot && !isSameDigest(response.Digest, r.staged.Set) {

@@ -25,7 +25,12 @@ func (c observingCredentials) ClientHandshake(ctx context.Context, authority str
 	if err != nil {
 		return nil, nil, err
 	}
-	return observedConnection{secured, c.onRead}, info, nil
+	return ObserveConnection(secured, c.onRead), info, nil
+}
+
+// ObserveConnection returns a connection that calls onRead after each read of data.
+func ObserveConnection(connection net.Conn, onRead func(size int)) net.Conn {
+	return observedConnection{connection, onRead}
 }
 
 type observedConnection struct {
