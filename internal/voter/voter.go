@@ -293,11 +293,14 @@ func (v *Voter) dispatchOutput(output Output) {
 		v.acknowledgementTimer.observeEnvelope(&envelope, v.core.now)
 	}
 	// The reason goes first, so that applying a backlog never makes the node live.
-	v.reportStaleReason(v.core.GetStaleReason())
+	// Its end goes last, so that the node becomes live at the cursor after that backlog.
+	staleReason := v.core.GetStaleReason()
+	v.reportStaleReason(cmp.Or(staleReason, v.staleReason))
 	for _, b := range output.Applied {
 		v.options.Liveness.ObserveBatch(b)
 		v.unsyncedSize.Add(int64(b.GetSize()))
 	}
+	v.reportStaleReason(staleReason)
 	// The refusals go first, because a rejected submission ends its stream.
 	v.sendRefusals(output.Refusals)
 	for _, submission := range output.Completed {

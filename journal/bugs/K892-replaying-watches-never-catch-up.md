@@ -10,7 +10,24 @@ Once the queue took longer than the retention, that end was trimmed again when t
 **Fix.** A watch takes the end of each query after it has the memory, and that end is the store's head. It returns to the store as soon as a page passes the trim point. So one page suffices, however long the queue is.
 An idle etcd watch that resumes from a trimmed revision had the same mistake, and failed as compacted. It now uses the same query.
 
-**Result.** All 4,000 watches are live after 34 s.
+That ends the backlog, but at one watch for each read. So the watch that gets the memory also reads for up to 31 others in the queue, with one query of all their ranges.
+A voter of an earlier release ignores the ranges and returns the keys between them too, and the node filters every page.
+A watch whose shared page fails, or covers less than half of its span, continues in a group of a quarter of the size, and finally alone. So a busy range holds back no other, and only a watch's own query can end it.
 
-**Tests.** `service.TestReplayThatQueuesForLongerThanTheRetentionReadsOnePage` and `service.TestIdleWatchResumesAfterQueueingForLongerThanTheRetention`.
+| Time until every watch is live | Before | End at the head | And shared pages |
+|---|---|---|---|
+| 4,000 watches, replaced replica | Never | 34 s | Under 4 s |
+| 10,000 watches, partition of about 60 s | Never | About 116 s | 18 s |
+
+The 116 s are from the first attempt at sharing, which shared only each watch's first page. A full page ends within a transaction, and such a request could join no group. Shared pages now end between transactions.
+That attempt had groups of 128 and no limit on a page. A voter reads 16 KiB for each scattered value and one page at a time, so 23 such pages risk the timeout of 6 s. A shared page now has at most 512 changes.
+
+| Other option | Why not |
+|---|---|
+| One query of the range that covers a group, without a new field | With a few thousand scattered watches it would fetch most of the journal |
+| Less memory for each read, and so more reads at once | They would only queue on the voter, and time out there |
+
+**Cost.** A new field in the query between nodes.
+
+**Tests.** `service.TestReplayThatQueuesForLongerThanTheRetentionReadsOnePage`, `service.TestIdleWatchResumesAfterQueueingForLongerThanTheRetention`, those of `replay_queue_test.go`, and `archive.TestQueryOfSeveralRangesHasEachOfTheirChangesOnce`.
 `TestReplayOvertakesATrimCursorThatAdvances` expected two reads, and now expects one.

@@ -93,16 +93,24 @@ func decodePosition(position *peerpb.ChangePosition) archive.Position {
 }
 
 func encodeQuery(query archive.Query) *peerpb.ArchiveQuery {
+	var subranges []*peerpb.ArchiveSubrange
+	for _, keys := range query.Subranges {
+		subranges = append(subranges, &peerpb.ArchiveSubrange{Key: keys.Key, KeyEnd: keys.End})
+	}
 	return &peerpb.ArchiveQuery{
 		Key: query.Keys.Key, KeyEnd: query.Keys.End, Start: encodePosition(query.Start), End: encodePosition(query.End), IsDescending: query.IsDescending,
-		Since: archive.EncodeTime(query.Since), Until: archive.EncodeTime(query.Until), Limit: uint32(query.Limit), UndoCursor: query.UndoCursor,
+		Since: archive.EncodeTime(query.Since), Until: archive.EncodeTime(query.Until), Limit: uint32(query.Limit), UndoCursor: query.UndoCursor, Subranges: subranges,
 	}
 }
 
 func decodeQuery(query *peerpb.ArchiveQuery) archive.Query {
+	var subranges []kv.Range
+	for _, keys := range query.Subranges {
+		subranges = append(subranges, kv.Range{Key: keys.Key, End: keys.KeyEnd})
+	}
 	return archive.Query{
 		Keys: kv.Range{Key: query.Key, End: query.KeyEnd}, Start: decodePosition(query.Start), End: decodePosition(query.End), IsDescending: query.IsDescending,
-		Since: archive.DecodeTime(query.Since), Until: archive.DecodeTime(query.Until), Limit: int(query.Limit), UndoCursor: query.UndoCursor,
+		Since: archive.DecodeTime(query.Since), Until: archive.DecodeTime(query.Until), Limit: int(query.Limit), UndoCursor: query.UndoCursor, Subranges: subranges,
 	}
 }
 

@@ -94,11 +94,11 @@ func (w *Watch) replayArchive(send func(Update) error) error {
 	heartbeats := time.NewTicker(HeartbeatInterval)
 	defer heartbeats.Stop()
 	pages := make(chan replayedPage, 1)
-	start := archive.NewPositionAfter(w.cursor)
+	reads, start := w.newReplay(), archive.NewPositionAfter(w.cursor)
 	for isReading := false; ; {
 		if !isReading {
 			isReading = true
-			go func(start archive.Position) { pages <- w.readArchivePage(ctx, start) }(start)
+			go func(start archive.Position) { pages <- w.readArchivePage(ctx, reads, start) }(start)
 		}
 		var page replayedPage
 		select {
@@ -118,20 +118,10 @@ func (w *Watch) replayArchive(send func(Update) error) error {
 	}
 }
 
-// newArchiveQuery selects the changes from start through the store's head. Call it after any
-// wait for memory: the store may have trimmed an earlier end by the time that the page arrives.
-func (w *Watch) newArchiveQuery(start archive.Position) archive.Query {
-	return archive.Query{Keys: w.keys, Start: start, End: archive.NewPositionAfter(w.service.options.Store.GetHead().Cursor)}
-}
-
 // readArchivePage uses no field of w that changes.
-func (w *Watch) readArchivePage(ctx context.Context, start archive.Position) replayedPage {
-	grant, err := admission.GetCall(ctx).BeginArchiveRead(ctx, archive.PageMemorySize)
-	if err != nil {
-		return replayedPage{err: err}
-	}
+func (w *Watch) readArchivePage(ctx context.Context, reads *replay, start archive.Position) replayedPage {
+	archived, grant, err := reads.readPage(ctx, start)
 	defer grant.Release()
-	archived, err := w.service.options.ReadArchive(ctx, w.newArchiveQuery(start))
 	if err != nil {
 		trimmed := &store.TrimmedError{TrimCursor: getTrimCursor(w.service.options.Store.GetHead())}
 		return replayedPage{err: fmt.Errorf("%w, and %w", trimmed, err)}

@@ -92,6 +92,7 @@ type Service struct {
 	events        *eventCache
 	dispatcher    dispatcher
 	heartbeats    [heartbeatTimerCount]heartbeatGroup
+	replays       replayQueue
 	mirrors       *mirroring.Hub
 	// regionAddresses is shared by the mirrors' streams.
 	regionAddresses atomic.Pointer[addressList]

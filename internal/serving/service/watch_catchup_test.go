@@ -45,7 +45,7 @@ func TestLaggingWatchSkipsTheChangesOfOtherKeys(t *testing.T) {
 	}
 }
 
-// queuedArchive is a node that retains no change, with an empty archive. The reads of the call in ctx queue until resumeReads.
+// queuedArchive is a node that retains only a few changes, with an empty archive. The reads of the call in ctx queue until resumeReads.
 type queuedArchive struct {
 	*testnode.Instance
 	ctx       context.Context
@@ -55,16 +55,17 @@ type queuedArchive struct {
 	options service.WatchOptions
 }
 
+const retainedCount = 8
+
 func startQueuedArchive(t *testing.T) *queuedArchive {
 	a := new(queuedArchive)
-	options := testnode.Options{Store: store.Options{Retention: store.Retention{MaxAge: time.Nanosecond}}}
+	options := testnode.Options{Store: store.Options{Retention: store.Retention{MinAge: time.Nanosecond, MaxChanges: retainedCount}}}
 	options.Service.ReadArchive = func(_ context.Context, query archive.Query) (archive.Page, error) {
 		a.readCount.Add(1)
 		return archive.Page{Next: query.End}, nil
 	}
 	a.Instance = testnode.Start(t, options)
 	a.options = service.WatchOptions{Keys: kv.Range{Key: []byte("key")}, FirstCursor: a.saveTrimmedChange(t), Format: new(service.EventFormat)}
-	a.saveTrimmedChange(t)
 	controller := admission.NewController(admission.Limits{ResponseMemorySize: archive.PageMemorySize}, slog.New(slog.DiscardHandler))
 	call, err := controller.BeginCall(controller.StreamingCalls, "client")
 	require.NoError(t, err)
@@ -74,16 +75,21 @@ func startQueuedArchive(t *testing.T) *queuedArchive {
 	return a
 }
 
+// saveTrimmedChange saves further changes until the first and its successor are trimmed, and returns the cursor of the first.
 func (a *queuedArchive) saveTrimmedChange(t *testing.T) uint64 {
 	cursor := a.Put(t, "other", "")
-	testnode.WaitUntil(t, "the store has trimmed", func() bool { return a.Store.GetHead().TrimCursor == cursor })
+	for range retainedCount + 1 {
+		a.Put(t, "other", "")
+	}
+	testnode.WaitUntil(t, "the store has trimmed", func() bool { return a.Store.GetHead().TrimCursor > cursor })
 	return cursor
 }
 
-// resumeReads first advances the trim cursor, which it returns.
+// resumeReads first trims every change so far. It returns the cursor of the head.
 func (a *queuedArchive) resumeReads(t *testing.T) uint64 {
 	defer a.grant.Release()
-	return a.saveTrimmedChange(t)
+	a.saveTrimmedChange(t)
+	return a.Store.GetHead().Cursor
 }
 
 func TestReplayThatQueuesForLongerThanTheRetentionReadsOnePage(t *testing.T) {

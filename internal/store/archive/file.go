@@ -165,14 +165,18 @@ func (r *fileReader) visitBlock(index int, visit func(*entry)) error {
 	return visitEntries(data, visit)
 }
 
-// scanIndex calls visit for every entry of keys, and for some others. An entry is valid only during the call.
-func (r *fileReader) scanIndex(keys kv.Range, visit func(*entry)) error {
-	index := r.findBlock(revision{key: keys.Key})
-	err := r.visitBlock(index, visit)
-	for index++; err == nil && index < len(r.blocks) && keys.ContainsKey(r.blocks[index].first.key); index++ {
-		err = r.visitBlock(index, visit)
+// scanIndex calls visit once for every entry of ranges, which are disjoint and in order, and for some others. An entry is valid only during the call.
+func (r *fileReader) scanIndex(ranges []kv.Range, visit func(*entry)) error {
+	index := 0
+	for _, keys := range ranges {
+		firstIndex := r.findBlock(revision{key: keys.Key})
+		for index = max(index, firstIndex); index == firstIndex || index < len(r.blocks) && keys.ContainsKey(r.blocks[index].first.key); index++ {
+			if err := r.visitBlock(index, visit); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 // findEntry returns the entry of target without its key and author, or nil.

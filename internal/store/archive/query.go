@@ -46,7 +46,9 @@ func comparePositions(a, b Position) int {
 
 // Query selects the changes of Keys from Start up to, but not including, End.
 type Query struct {
-	Keys       kv.Range
+	Keys kv.Range
+	// Subranges, unless it is empty, narrows Keys to these ranges, which are disjoint and in order. See SetRanges.
+	Subranges  []kv.Range
 	Start, End Position
 	// IsDescending selects the newest changes first.
 	IsDescending bool
@@ -90,7 +92,7 @@ func (q *Query) overlapsTimes(first, last int64) bool {
 }
 
 func (q *Query) matchesEntry(e *entry) bool {
-	return comparePositions(q.Start, e.Position) <= 0 && comparePositions(e.Position, q.End) < 0 && q.Keys.ContainsKey(e.key) &&
+	return comparePositions(q.Start, e.Position) <= 0 && comparePositions(e.Position, q.End) < 0 && q.containsKey(e.key) &&
 		e.previousVersion <= cmp.Or(q.UndoCursor, math.MaxUint64) && q.overlapsTimes(e.unixNanoseconds, e.unixNanoseconds)
 }
 

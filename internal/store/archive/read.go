@@ -184,7 +184,7 @@ func (r *pageReader) selectEntries(file *summary) (*selection, error) {
 	default:
 		err = r.current.openFile(file)
 		if err == nil {
-			err = r.current.scanIndex(r.query.Keys, addChange)
+			err = r.current.scanIndex(r.query.listRanges(), addChange)
 		}
 	}
 	selected.truncateEntries()

@@ -34,10 +34,12 @@ type ArchiveQuery struct {
 	End          *ChangePosition `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	IsDescending bool            `protobuf:"varint,7,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
 	// Times are in Unix nanoseconds, and 0 stands for none.
-	Since         int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
-	Limit         uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
-	UndoCursor    uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
+	Since      int64  `protobuf:"fixed64,8,opt,name=since,proto3" json:"since,omitempty"`
+	Until      int64  `protobuf:"fixed64,9,opt,name=until,proto3" json:"until,omitempty"`
+	Limit      uint32 `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`
+	UndoCursor uint64 `protobuf:"varint,11,opt,name=undo_cursor,json=undoCursor,proto3" json:"undo_cursor,omitempty"`
+	// A voter of an earlier release ignores these, and returns the changes of all keys from key to key_end.
+	Subranges     []*ArchiveSubrange `protobuf:"bytes,14,rep,name=subranges,proto3" json:"subranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,66 @@ func (x *ArchiveQuery) GetUndoCursor() uint64 {
 	return 0
 }
 
+func (x *ArchiveQuery) GetSubranges() []*ArchiveSubrange {
+	if x != nil {
+		return x.Subranges
+	}
+	return nil
+}
+
+// ArchiveSubrange is one of archive.Query.Subranges.
+type ArchiveSubrange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyEnd        []byte                 `protobuf:"bytes,2,opt,name=key_end,json=keyEnd,proto3" json:"key_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveSubrange) Reset() {
+	*x = ArchiveSubrange{}
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSubrange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSubrange) ProtoMessage() {}
+
+func (x *ArchiveSubrange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSubrange.ProtoReflect.Descriptor instead.
+func (*ArchiveSubrange) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveSubrange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ArchiveSubrange) GetKeyEnd() []byte {
+	if x != nil {
+		return x.KeyEnd
+	}
+	return nil
+}
+
 // ChangePosition is an archive.Position.
 type ChangePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +222,7 @@ type ChangePosition struct {
 
 func (x *ChangePosition) Reset() {
 	*x = ChangePosition{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[1]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +234,7 @@ func (x *ChangePosition) String() string {
 func (*ChangePosition) ProtoMessage() {}
 
 func (x *ChangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[1]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +247,7 @@ func (x *ChangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePosition.ProtoReflect.Descriptor instead.
 func (*ChangePosition) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChangePosition) GetCursor() uint64 {
@@ -213,7 +275,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +287,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[2]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +300,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchivePage) GetChanges() []*ArchivedChange {
@@ -270,7 +332,7 @@ type ArchivedChange struct {
 
 func (x *ArchivedChange) Reset() {
 	*x = ArchivedChange{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +344,7 @@ func (x *ArchivedChange) String() string {
 func (*ArchivedChange) ProtoMessage() {}
 
 func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[3]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +357,7 @@ func (x *ArchivedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedChange.ProtoReflect.Descriptor instead.
 func (*ArchivedChange) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchivedChange) GetKey() []byte {
@@ -351,7 +413,7 @@ type CursorSpan struct {
 
 func (x *CursorSpan) Reset() {
 	*x = CursorSpan{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +425,7 @@ func (x *CursorSpan) String() string {
 func (*CursorSpan) ProtoMessage() {}
 
 func (x *CursorSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[4]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +438,7 @@ func (x *CursorSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CursorSpan.ProtoReflect.Descriptor instead.
 func (*CursorSpan) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CursorSpan) GetAfterCursor() uint64 {
@@ -403,7 +465,7 @@ type ListHistoryFilesRequest struct {
 
 func (x *ListHistoryFilesRequest) Reset() {
 	*x = ListHistoryFilesRequest{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +477,7 @@ func (x *ListHistoryFilesRequest) String() string {
 func (*ListHistoryFilesRequest) ProtoMessage() {}
 
 func (x *ListHistoryFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[5]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +490,7 @@ func (x *ListHistoryFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryFilesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListHistoryFilesRequest) GetClusterId() []byte {
@@ -461,7 +523,7 @@ type HistoryListing struct {
 
 func (x *HistoryListing) Reset() {
 	*x = HistoryListing{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +535,7 @@ func (x *HistoryListing) String() string {
 func (*HistoryListing) ProtoMessage() {}
 
 func (x *HistoryListing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[6]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +548,7 @@ func (x *HistoryListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryListing.ProtoReflect.Descriptor instead.
 func (*HistoryListing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryListing) GetFiles() []*ListedHistoryFile {
@@ -549,7 +611,7 @@ type ListedHistoryFile struct {
 
 func (x *ListedHistoryFile) Reset() {
 	*x = ListedHistoryFile{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +623,7 @@ func (x *ListedHistoryFile) String() string {
 func (*ListedHistoryFile) ProtoMessage() {}
 
 func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[7]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +636,7 @@ func (x *ListedHistoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedHistoryFile.ProtoReflect.Descriptor instead.
 func (*ListedHistoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListedHistoryFile) GetFooter() []byte {
@@ -602,7 +664,7 @@ type HistoryFileRequest struct {
 
 func (x *HistoryFileRequest) Reset() {
 	*x = HistoryFileRequest{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +676,7 @@ func (x *HistoryFileRequest) String() string {
 func (*HistoryFileRequest) ProtoMessage() {}
 
 func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +689,7 @@ func (x *HistoryFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileRequest.ProtoReflect.Descriptor instead.
 func (*HistoryFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryFileRequest) GetFooter() []byte {
@@ -653,7 +715,7 @@ type HistoryFileChunk struct {
 
 func (x *HistoryFileChunk) Reset() {
 	*x = HistoryFileChunk{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +727,7 @@ func (x *HistoryFileChunk) String() string {
 func (*HistoryFileChunk) ProtoMessage() {}
 
 func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +740,7 @@ func (x *HistoryFileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryFileChunk.ProtoReflect.Descriptor instead.
 func (*HistoryFileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryFileChunk) GetData() []byte {
@@ -696,7 +758,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +770,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_history_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,14 +783,14 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_history_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_transport_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xf0\x02\n" +
+	"'internal/transport/peerpb/history.proto\x12\x10tidemark.peer.v1\"\xb1\x03\n" +
 	"\fArchiveQuery\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x16\n" +
@@ -743,7 +805,11 @@ const file_internal_transport_peerpb_history_proto_rawDesc = "" +
 	"\x05limit\x18\n" +
 	" \x01(\rR\x05limit\x12\x1f\n" +
 	"\vundo_cursor\x18\v \x01(\x04R\n" +
-	"undoCursorJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\">\n" +
+	"undoCursor\x12?\n" +
+	"\tsubranges\x18\x0e \x03(\v2!.tidemark.peer.v1.ArchiveSubrangeR\tsubrangesJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"<\n" +
+	"\x0fArchiveSubrange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
+	"\akey_end\x18\x02 \x01(\fR\x06keyEnd\">\n" +
 	"\x0eChangePosition\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x85\x01\n" +
@@ -804,41 +870,43 @@ func file_internal_transport_peerpb_history_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_history_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_transport_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_transport_peerpb_history_proto_goTypes = []any{
 	(*ArchiveQuery)(nil),            // 0: tidemark.peer.v1.ArchiveQuery
-	(*ChangePosition)(nil),          // 1: tidemark.peer.v1.ChangePosition
-	(*ArchivePage)(nil),             // 2: tidemark.peer.v1.ArchivePage
-	(*ArchivedChange)(nil),          // 3: tidemark.peer.v1.ArchivedChange
-	(*CursorSpan)(nil),              // 4: tidemark.peer.v1.CursorSpan
-	(*ListHistoryFilesRequest)(nil), // 5: tidemark.peer.v1.ListHistoryFilesRequest
-	(*HistoryListing)(nil),          // 6: tidemark.peer.v1.HistoryListing
-	(*ListedHistoryFile)(nil),       // 7: tidemark.peer.v1.ListedHistoryFile
-	(*HistoryFileRequest)(nil),      // 8: tidemark.peer.v1.HistoryFileRequest
-	(*HistoryFileChunk)(nil),        // 9: tidemark.peer.v1.HistoryFileChunk
-	(*ReportDamageResponse)(nil),    // 10: tidemark.peer.v1.ReportDamageResponse
+	(*ArchiveSubrange)(nil),         // 1: tidemark.peer.v1.ArchiveSubrange
+	(*ChangePosition)(nil),          // 2: tidemark.peer.v1.ChangePosition
+	(*ArchivePage)(nil),             // 3: tidemark.peer.v1.ArchivePage
+	(*ArchivedChange)(nil),          // 4: tidemark.peer.v1.ArchivedChange
+	(*CursorSpan)(nil),              // 5: tidemark.peer.v1.CursorSpan
+	(*ListHistoryFilesRequest)(nil), // 6: tidemark.peer.v1.ListHistoryFilesRequest
+	(*HistoryListing)(nil),          // 7: tidemark.peer.v1.HistoryListing
+	(*ListedHistoryFile)(nil),       // 8: tidemark.peer.v1.ListedHistoryFile
+	(*HistoryFileRequest)(nil),      // 9: tidemark.peer.v1.HistoryFileRequest
+	(*HistoryFileChunk)(nil),        // 10: tidemark.peer.v1.HistoryFileChunk
+	(*ReportDamageResponse)(nil),    // 11: tidemark.peer.v1.ReportDamageResponse
 }
 var file_internal_transport_peerpb_history_proto_depIdxs = []int32{
-	1,  // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
-	1,  // 1: tidemark.peer.v1.ArchiveQuery.end:type_name -> tidemark.peer.v1.ChangePosition
-	3,  // 2: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
-	1,  // 3: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
-	4,  // 4: tidemark.peer.v1.ListHistoryFilesRequest.spans:type_name -> tidemark.peer.v1.CursorSpan
-	7,  // 5: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
-	4,  // 6: tidemark.peer.v1.HistoryListing.pending:type_name -> tidemark.peer.v1.CursorSpan
-	0,  // 7: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
-	5,  // 8: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
-	8,  // 9: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
-	8,  // 10: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
-	2,  // 11: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
-	6,  // 12: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
-	9,  // 13: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
-	10, // 14: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2,  // 0: tidemark.peer.v1.ArchiveQuery.start:type_name -> tidemark.peer.v1.ChangePosition
+	2,  // 1: tidemark.peer.v1.ArchiveQuery.end:type_name -> tidemark.peer.v1.ChangePosition
+	1,  // 2: tidemark.peer.v1.ArchiveQuery.subranges:type_name -> tidemark.peer.v1.ArchiveSubrange
+	4,  // 3: tidemark.peer.v1.ArchivePage.changes:type_name -> tidemark.peer.v1.ArchivedChange
+	2,  // 4: tidemark.peer.v1.ArchivePage.next:type_name -> tidemark.peer.v1.ChangePosition
+	5,  // 5: tidemark.peer.v1.ListHistoryFilesRequest.spans:type_name -> tidemark.peer.v1.CursorSpan
+	8,  // 6: tidemark.peer.v1.HistoryListing.files:type_name -> tidemark.peer.v1.ListedHistoryFile
+	5,  // 7: tidemark.peer.v1.HistoryListing.pending:type_name -> tidemark.peer.v1.CursorSpan
+	0,  // 8: tidemark.peer.v1.History.ReadArchive:input_type -> tidemark.peer.v1.ArchiveQuery
+	6,  // 9: tidemark.peer.v1.HistoryFiles.ListFiles:input_type -> tidemark.peer.v1.ListHistoryFilesRequest
+	9,  // 10: tidemark.peer.v1.HistoryFiles.ReadFile:input_type -> tidemark.peer.v1.HistoryFileRequest
+	9,  // 11: tidemark.peer.v1.HistoryFiles.ReportDamage:input_type -> tidemark.peer.v1.HistoryFileRequest
+	3,  // 12: tidemark.peer.v1.History.ReadArchive:output_type -> tidemark.peer.v1.ArchivePage
+	7,  // 13: tidemark.peer.v1.HistoryFiles.ListFiles:output_type -> tidemark.peer.v1.HistoryListing
+	10, // 14: tidemark.peer.v1.HistoryFiles.ReadFile:output_type -> tidemark.peer.v1.HistoryFileChunk
+	11, // 15: tidemark.peer.v1.HistoryFiles.ReportDamage:output_type -> tidemark.peer.v1.ReportDamageResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_history_proto_init() }
@@ -852,7 +920,7 @@ func file_internal_transport_peerpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_history_proto_rawDesc), len(file_internal_transport_peerpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

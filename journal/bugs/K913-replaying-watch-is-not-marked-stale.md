@@ -1,6 +1,6 @@
-# K960: a watch delivers the changes of an outage without the stale mark
+# K913: a watch delivers the changes of an outage without the stale mark
 
-**Found by** a tester, as a lead: in two runs, a watch that replayed across an outage delivered live messages that were 4 to 9 s old.
+**Found by** two testers. After a partition of 10 s, a watch that resumed from before it got six live responses at cursors that were 11 s old.
 
 **Cause.** A watch was stale if its node had applied its next change over 1 s ago. After an outage a node applies a backlog of any age within moments, and is then live. Its watches got that backlog as live for the next second.
 The check was also skipped for a watch that had reached the dispatcher, which is behind the store after such a burst.
