@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestConnectionAgeEndsAConnectionThatOffersBothHTTPVersions(t *testing.T) {
 	connections := map[*tls.Conn]bool{}
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connections[info.Conn.(*tls.Conn)] = true }})
 	testnode.WaitUntil(t, "the client has reconnected", func() bool {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+settings.Listen+"/health", nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+settings.Listen+"/v3/kv/range", strings.NewReader(`{"key":"YmlsbGluZy9h"}`))
 		require.NoError(t, err)
 		response, err := transport.RoundTrip(request)
 		require.NoError(t, err)

@@ -12,5 +12,6 @@ A turn of bulk work would not have been enough, because it expires after 2 ms. T
 **Result.** The case peaks at 58 MiB after one put, and at 483 MiB during all 64.
 
 **Cost.** One uncontended acquisition for each validated value. A node of 2 GiB validates two values of 1 MiB at once. Writes without a schema are unaffected.
+The validation of a valid 1 KiB took 4.7, 4.0 and 5.8 µs before, and 3.7, 6.2 and 4.6 µs after, alternately on a busy machine. That omits the acquisition.
 
 **Tests.** `schema.TestArrayOfInvalidItemsKeepsOneError`, `schema.TestExtensionsHaveTheResultOfTheLibrary` and `admission.TestLargeValidationExcludesAnotherAndLeavesRoomForSmallOnes`.

@@ -11,6 +11,13 @@ The writer changes its client for nearly every write, so it cannot sort each tim
 
 **Result.** The push takes 0.03 s, and the slowest small put beside 16 of them 0.15 s.
 
-**Cost.** Short lists, as in the main job, are scanned as before.
+**Cost.** A short list, as in the main job, is still scanned, now to its end. Timed alternately with bde1430 on three cores of a busy machine, in ns:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `AuthorizeWrite`, 40,000 clients | 1154, 1246, 1428 | 1120, 1376, 1587 |
+| `CheckCall`, a later call | 624, 627, 788 | 631, 799, 951 |
+
+So a check may cost 0.1 to 0.2 µs more, which is within the spread of these runs.
 
 **Tests.** `access.TestLongGrantIsIndexedOnce` and `access.TestIndexedRulesDecideLikeTheirList`.
