@@ -177,6 +177,9 @@ func TestRestoredClusterConfirmsNothingWhileOldReplicasMayServe(t *testing.T) {
 	restored := startRestoredShell(t, backupPath)
 	restored.runWrite("put a deny")
 	require.Contains(t, restored.runCommand("fleet wait --timeout 2s", "", exitUnconfirmed), "unconfirmed: replicas-before-restore")
+	if testtls.Current != nil {
+		restored.runCommand("admin permissions approve", "", exitSuccess)
+	}
 	restored.runCommand("fleet remove replicas-before-restore", "", exitSuccess)
 	restored.runCommand("fleet wait", "", exitSuccess)
 }

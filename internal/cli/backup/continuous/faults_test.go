@@ -266,7 +266,9 @@ func TestGapIsFilledFromAnEndpointThatReturns(t *testing.T) {
 	gapCursor := f.node.Put(t, "a", "in the gap")
 	f.node.Put(t, "a", "in the snapshot")
 	var isReachable atomic.Bool
+	var roundCount atomic.Int64
 	f.useTwoEndpoints(func() api.TidemarkClient {
+		roundCount.Add(1)
 		if isReachable.Load() {
 			return f.client
 		}
@@ -280,6 +282,8 @@ func TestGapIsFilledFromAnEndpointThatReturns(t *testing.T) {
 
 	follower = f.startFollower()
 	testnode.WaitUntil(t, "the next follower reports the gap", func() bool { return follower.GetStatus().GapCount == 1 })
+	firstRound := roundCount.Load()
+	testnode.WaitUntil(t, "it asks for the gap repeatedly", func() bool { return roundCount.Load() >= firstRound+3 })
 	isReachable.Store(true)
 	testnode.WaitUntil(t, "the gap is filled", func() bool { return follower.GetStatus().GapCount == 0 })
 	f.requireRestored(Target{Cursor: gapCursor}, gapCursor)
