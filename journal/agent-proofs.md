@@ -58,8 +58,8 @@ Seed 1, at commit ab9b1a15 on three cores, had 252 faults of single programs:
 | Two OPAs 1.14.1 | Long | Yes | No | 323 | 349 | 8,147 | 0 |
 | Traefik 3.7 | | | | 297 | 381 | 4,332 | 0 |
 
-One consumer was also asked after each confirmed put, and had the rule in 1,607 of 1,610 cases. The other three did not show it, which is expected of an OPA that is down or has just started.
-The same program reported 326 failures in 60 s of faults on bde1430. An earlier run without faults found [K944](bugs/K944-percent-sign-in-a-module-key.md).
+One consumer was also asked after each confirmed put, and had the rule in 1,607 of 1,610 cases. In the other three, that OPA was down or stopping.
+The same program found a revoked rule in 311 answers of bde1430, in 60 s of faults. An earlier run without faults found [K944](bugs/K944-percent-sign-in-a-module-key.md).
 
 ## Cost
 

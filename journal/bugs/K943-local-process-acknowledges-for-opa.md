@@ -7,6 +7,7 @@
 **Fix.** Each OPA's ID is a random number of 64 bits. Only a process that can query that OPA's API can learn it.
 
 **What remains.** On a TCP port, any local process can read the prefixes, and can pose as another OPA. It can thereby fail confirmations, or replace an OPA that is disconnected.
-Loopback carries no identity that separates OPA from other processes: in a pod they have other users and PID namespaces. The Unix socket is the listener with access control, and the operator selects one of the two, since neither is a default.
+Loopback carries no identity that separates OPA from other processes: in a pod they have other users and PID namespaces. Without a secret that the operator gives to both programs, such a process is indistinguishable from a restarted OPA, so no default can refuse it.
+The Unix socket does not help here. A trial showed that OPA 1.22.4 accepts `unix://` only in `http.send`, and not for a service. The manual therefore names the network namespace as the boundary.
 
 **Test.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`.
