@@ -2,24 +2,28 @@ package test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/dev/netfault"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
 )
 
-// K878. An earlier process has left the entry. The agent listens before it opens its mirror, so the signal precedes the records.
+// K878. An earlier process has left the entry. The link holds the registration back until after the signal.
 func TestAgentThatIsStoppedWhileItStartsLeavesTheFleet(t *testing.T) {
 	c := startSecuredCluster(t)
-	agent := c.startAgent("sidecar", "--prefix", "policy/", "--deregister-on-stop")
+	agent, link := c.startAgent("sidecar", "--prefix", "policy/", "--deregister-on-stop"), netfault.NewLink(0)
 	agent.stopProcess(syscall.SIGKILL)
-	agent.startProcess()
-	for status := 0; status != http.StatusOK && t.Context().Err() == nil; {
-		status, _ = agent.sendRequest(http.MethodGet, "/livez", "")
-	}
+	agent.arguments[slices.Index(agent.arguments, "--endpoint")+1] = strings.TrimPrefix(startLinkProxy(t, c.replica.settings.Listen, link), "http://")
+	link.SetBlocked(true, true)
+	agent.readyPath = "/livez"
+	agent.startProcess().waitUntilReady()
+	time.AfterFunc(200*time.Millisecond, func() { link.SetBlocked(false, false) })
 	require.Equal(t, exitSuccess, agent.stopProcess(syscall.SIGTERM))
 	require.NotContains(t, c.runScript(exitSuccess, "tidemark fleet"), "sidecar")
 }
