@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -83,5 +84,8 @@ func (s *Service) runBarriers(ctx context.Context) {
 // GetSilenceDuration returns the time since the node last applied a batch. On slow disks a
 // node is stale, but not silent: writes are saved, and their results reach it.
 func (s *Service) GetSilenceDuration() time.Duration {
-	return s.options.Liveness.GetSilenceDuration(s.options.Store.GetHead().Index)
+	if applyTime, isKnown := s.options.Liveness.GetHeadApplyTime(s.options.Store.GetHead().Index); isKnown {
+		return s.options.Clock.GetElapsed() - applyTime
+	}
+	return math.MaxInt64
 }
