@@ -123,6 +123,9 @@ func writePlan(command *cobra.Command, flags *clientFlags, c *client.Client, pla
 	progress.eraseText()
 	report := newWriteReport(result.Cursor, err)
 	report.RequestID, report.RetryAfterCursor = "", 0
+	if report.exitStatus == exitRefused && result.RecordCount > 0 {
+		report.Outcome, report.exitStatus = "partial", exitFailure
+	}
 	if err != nil && !plan.IsAtomic {
 		err = fmt.Errorf("import stopped after saving %d of %s; run it again: %w", result.RecordCount, formatRecordCount(plan.RecordCount), err)
 	}

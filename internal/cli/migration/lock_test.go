@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/testing/testcluster"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
@@ -49,4 +50,18 @@ func TestRunAfterFinishLocksAndUndoesNothing(t *testing.T) {
 	require.ErrorContains(t, f.migrate(), "must be empty")
 	require.Empty(t, f.readDestination("alice"))
 	f.writeDestination(client.NewDelete("bob"))
+}
+
+func TestRunWhoseProgressIsDeletedIsNotFinished(t *testing.T) {
+	f := startFixture(t)
+	f.writeSource(clientv3.OpPut("alice", "allow"))
+	err := f.migrate(func() {
+		_, err := f.destination.Transact(t.Context(), client.Transaction{Operations: []client.Operation{
+			{Type: api.OperationType_OPERATION_TYPE_LOCK_PREFIX, Key: f.newMigration().Prefix}, client.NewDelete(f.newMigration().getStateKey()),
+		}})
+		require.NoError(t, err)
+		f.writeSource(clientv3.OpPut("alice", "deny"))
+	})
+	require.NotErrorIs(t, err, ErrFinished)
+	require.ErrorContains(t, err, "admin unlock")
 }

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (m *Migration) acquireState(ctx context.Context, overwrites bool) error {
 	switch {
 	case err != nil:
 	case m.hasAcquiredState && m.stateVersion == 0:
-		err = ErrFinished
+		err = m.explainAbsentState(ctx)
 	case m.hasAcquiredState && m.stateVersion != ownVersion:
 		err = fmt.Errorf("key %q was changed: another migrate-etcd has taken over", m.getStateKey())
 	case overwrites:
@@ -112,6 +113,15 @@ func (m *Migration) acquireState(ctx context.Context, overwrites bool) error {
 	}
 	m.hasAcquiredState = true
 	return nil
+}
+
+// explainAbsentState returns ErrFinished if the lock has ended with the state. An unlock of a narrower prefix changes nothing, and is refused under a lock.
+func (m *Migration) explainAbsentState(ctx context.Context) error {
+	probe := client.Transaction{Operations: []client.Operation{{Type: api.OperationType_OPERATION_TYPE_UNLOCK_PREFIX, Key: m.Prefix + rand.Text()}}}
+	if _, err := bulk.SaveWithRetry(ctx, m.Destination, probe, m.getTimeout()); err != nil {
+		return fmt.Errorf("key %q was deleted, but prefix %q is not writable; begin again with --overwrite, or run tidemark admin unlock: %w", m.getStateKey(), m.Prefix, err)
+	}
+	return ErrFinished
 }
 
 // checkStateVersion lets a run without changes to copy notice Finish or a takeover.
