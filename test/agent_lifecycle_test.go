@@ -25,7 +25,7 @@ func TestAgentThatIsStoppedWhileItStartsLeavesTheFleet(t *testing.T) {
 	agent.startProcess().waitUntilReady()
 	time.AfterFunc(200*time.Millisecond, func() { link.SetBlocked(false, false) })
 	require.Equal(t, exitSuccess, agent.stopProcess(syscall.SIGTERM))
-	require.NotContains(t, c.runScript(exitSuccess, "tidemark fleet"), "sidecar")
+	c.runScript(exitSuccess, "tidemark put policy/key 1 --wait-fleet")
 }
 
 // K880.

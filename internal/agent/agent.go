@@ -59,7 +59,7 @@ func Run(ctx context.Context, settings Settings, logger *slog.Logger) (err error
 			return err
 		}
 	}
-	directoryID, lock, err := loadDirectoryID(&settings)
+	directoryID, lock, err := loadDirectoryID(&settings, logger)
 	if err != nil {
 		return err
 	}

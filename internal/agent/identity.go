@@ -2,22 +2,38 @@ package agent
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
 
-const identityFileName = "agent-id"
+const (
+	identityFileName = "agent-id"
+	lastUseFileName  = "agent-last-use"
+	bootIDPath       = "/proc/sys/kernel/random/boot_id"
+)
+
+// directoryUse describes the latest start with a data directory.
+type directoryUse struct {
+	DirectoryID    uint64
+	HostName, Path string
+	// Stamp differs in every copy of the directory, and after each boot. It is "" if it is unknown.
+	Stamp string
+}
 
 // loadDirectoryID returns a number that is the same after a restart, and differs between agents that run at once.
 // lock is nil without a data directory.
-func loadDirectoryID(settings *Settings) (_ uint64, lock *os.File, _ error) {
+func loadDirectoryID(settings *Settings, logger *slog.Logger) (_ uint64, lock *os.File, _ error) {
 	hostName, err := os.Hostname()
 	if err != nil {
 		return 0, nil, err
@@ -31,11 +47,53 @@ func loadDirectoryID(settings *Settings) (_ uint64, lock *os.File, _ error) {
 	if lock, err = os.OpenFile(filepath.Join(settings.DataDirectory, identityFileName+".lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return 0, nil, err
 	}
-	identity, err := loadIdentity(settings.DataDirectory, lock)
+	directoryID, err := resolveDirectoryID(settings.DataDirectory, hostName, lock, logger)
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("data directory %s: %w", settings.DataDirectory, err), lock.Close())
 	}
-	return hashStrings(hostName, settings.DataDirectory, identity), lock, nil // A copy of the directory is another agent.
+	return directoryID, lock, nil
+}
+
+// resolveDirectoryID keeps the ID under another host name or path only if the directory is proven not to be a copy, as in a recreated container.
+// A copy must be another agent, or it could confirm for the consumers of the original.
+func resolveDirectoryID(directory, hostName string, lock *os.File, logger *slog.Logger) (uint64, error) {
+	identity, err := loadIdentity(directory, lock)
+	if err != nil {
+		return 0, err
+	}
+	use, lastUsePath := directoryUse{hashStrings(hostName, directory, identity), hostName, directory, readStamp(lock)}, filepath.Join(directory, lastUseFileName)
+	var lastUse directoryUse
+	content, err := os.ReadFile(lastUsePath)
+	if err == nil {
+		err = json.Unmarshal(content, &lastUse)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return 0, fmt.Errorf("read %s: %w", lastUseFileName, err)
+	case use.Stamp != "" && use.Stamp == lastUse.Stamp || hostName == lastUse.HostName && directory == lastUse.Path:
+		use.DirectoryID = lastUse.DirectoryID
+	default:
+		logger.Warn("the data directory may be a copy, so this is a new agent; if the former one is gone with its consumers, run `tidemark fleet remove`",
+			"former_host_name", lastUse.HostName, "former_path", lastUse.Path)
+	}
+	if use == lastUse {
+		return use.DirectoryID, nil
+	}
+	if content, err = json.Marshal(use); err != nil {
+		return 0, err
+	}
+	return use.DirectoryID, vfs.ReplaceFile(vfs.OS{}, lastUsePath, content)
+}
+
+// readStamp relies on lock never being written. A copy of the file has another inode or change time, and a clone of the disk another boot.
+func readStamp(lock *os.File) string {
+	var status unix.Stat_t
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil || unix.Fstat(int(lock.Fd()), &status) != nil {
+		return ""
+	}
+	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev, status.Ino, status.Ctim.Nano())
 }
 
 func loadIdentity(directory string, lock *os.File) (string, error) {

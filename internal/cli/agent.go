@@ -63,7 +63,7 @@ func addAgentFlags(command *cobra.Command) *agent.Settings {
 	settings, flags := &agent.Settings{}, command.Flags()
 	flags.StringVar(&settings.Name, "name", "", "the agent's `name` in confirmations and on the status page")
 	flags.StringArrayVar(&settings.Prefixes, "prefix", nil, "a `prefix` to deliver; repeat the flag for more")
-	flags.StringVar(&settings.DataDirectory, "data-dir", "", "`directory` that identifies the agent together with the host name (default: the addresses and --output-dir do)")
+	flags.StringVar(&settings.DataDirectory, "data-dir", "", "`directory` of the agent's identity (default: derive it from the host name, the addresses and --output-dir)")
 	flags.StringVar(&settings.Listen, "listen", "", "loopback `address` or unix:PATH for reads through the native API")
 	flags.StringVar(&settings.HTTPListen, "http-listen", "", "loopback `address` or unix:PATH for reads through HTTP, for OPA, and for probes and metrics")
 	flags.StringVar(&settings.MonitorListen, "monitor-listen", "", "any `address` for probes and metrics alone")

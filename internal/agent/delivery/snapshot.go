@@ -32,8 +32,9 @@ type Snapshot struct {
 }
 
 // IsBefore reports whether a consumer that has cursor of the cluster clusterID would go back if it received s.
+// A restored cluster has greater cursors than its source, so a lower cursor of another cluster counts too, unless that cluster has registered the agent.
 func (s *Snapshot) IsBefore(clusterID string, cursor uint64) bool {
-	return s.Position.ClusterID == clusterID && s.Position.Cursor < cursor
+	return (s.Position.ClusterID == clusterID || !s.IsRegistered) && s.Position.Cursor < cursor
 }
 
 // CheckChanges calls check for the records that checked lacks, and returns the error of the first key in key order.

@@ -121,3 +121,24 @@ func TestRetiredTreesLoseDeletedAndReplacedValues(t *testing.T) {
 	require.NotContains(t, listValues(), "secret")
 	require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(d.path, currentName)))
 }
+
+// K945.
+func TestReplicaFromBeforeARestoreDoesNotReplaceTheFiles(t *testing.T) {
+	options := Options{Directory: t.TempDir()}
+	discarded := deliverytest.ApplyWrite(nil, map[string]string{"a": "allow"})
+	restored := deliverytest.ApplyWrite(discarded, map[string]string{"a": "deny"})
+	restored.Position.ClusterID = "restored"
+	output, stop := startOutput(t, options)
+	waitForOutcome(t, output, restored)
+	stop()
+
+	output, _ = startOutput(t, options)
+	discarded.IsRegistered = false
+	require.Contains(t, waitForOutcome(t, output, discarded).Problem, "the files have cursor 2")
+	require.Equal(t, describeTree(restored), readTree(t, filepath.Join(options.Directory, currentName)))
+
+	registered := new(*discarded) // The operator has given the agent a new cluster.
+	registered.IsRegistered, registered.Generation = true, 2
+	registered.Position.Index++
+	require.Equal(t, registered.Position, waitForOutcome(t, output, registered).Position)
+}

@@ -222,7 +222,7 @@ func (m *machine) finishOffer(p *poll, finished *offer, err error, now time.Time
 
 func (m *machine) receiveReport(r report) {
 	c := m.findOwner(r.active)
-	if r.active.runID != m.runID && (r.active.clusterID != m.foreign.clusterID && r.active.clusterID != "" || r.active.cursor > m.foreign.cursor) {
+	if r.active.runID != m.runID && r.active.cursor > m.foreign.cursor {
 		m.foreign = r.active
 	}
 	if c != nil {

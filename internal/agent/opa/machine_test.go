@@ -334,7 +334,7 @@ func TestRevisionIsTheFirstOfSeveralETags(t *testing.T) {
 	require.Zero(t, parseIfNoneMatch(`"7-v1"`))
 }
 
-// K945. The proofs of a distant replica are over half as old as the bound.
+// K972. The proofs of a distant replica are over half as old as the bound.
 func TestBundleThatIsAboutToExpireGetsEvenASmallExtension(t *testing.T) {
 	h := newHost()
 	h.snapshot.StalenessBound = time.Second

@@ -1,4 +1,4 @@
-# K945: with `max-staleness 1s`, OPA denies in a healthy cluster
+# K972: with `max-staleness 1s`, OPA denies in a healthy cluster
 
 **Found by** a model tester, with an agent 200 ms from the writer.
 
