@@ -3675,6 +3675,8 @@ type NodeStatus struct {
 	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Whether one voter may be reverted with its memory, and otherwise how to gain that. Empty until the node has joined a cluster.
 	RollbackProtection string `protobuf:"bytes,41,opt,name=rollback_protection,json=rollbackProtection,proto3" json:"rollback_protection,omitempty"`
+	// The newest batch of the node. It orders two nodes with the same cursor, which a change of permissions does not advance.
+	BatchIndex uint64 `protobuf:"varint,42,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	// The mirrors that have a stream to this node, and the leases of mirrors that it counts.
 	MirrorCount      uint32 `protobuf:"varint,50,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
 	MirrorLeaseCount uint32 `protobuf:"varint,51,opt,name=mirror_lease_count,json=mirrorLeaseCount,proto3" json:"mirror_lease_count,omitempty"`
@@ -3882,6 +3884,13 @@ func (x *NodeStatus) GetRollbackProtection() string {
 		return x.RollbackProtection
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetBatchIndex() uint64 {
+	if x != nil {
+		return x.BatchIndex
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetMirrorCount() uint32 {
@@ -6078,7 +6087,7 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x12retry_after_cursor\x18\b \x01(\x04R\x10retryAfterCursor\x12,\n" +
 	"\x0fattempt_refused\x18\t \x01(\bH\x00R\x0eattemptRefused\x88\x01\x01B\x12\n" +
 	"\x10_attempt_refused\"\x12\n" +
-	"\x10GetStatusRequest\"\x88\a\n" +
+	"\x10GetStatusRequest\"\xa9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -6108,7 +6117,9 @@ const file_api_tidemark_proto_rawDesc = "" +
 	"\x10fleet_timeout_ms\x18\x15 \x01(\x04R\x0efleetTimeoutMs\x12%\n" +
 	"\x0eformat_version\x18\x16 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\x12/\n" +
-	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\x12!\n" +
+	"\x13rollback_protection\x18) \x01(\tR\x12rollbackProtection\x12\x1f\n" +
+	"\vbatch_index\x18* \x01(\x04R\n" +
+	"batchIndex\x12!\n" +
 	"\fmirror_count\x182 \x01(\rR\vmirrorCount\x12,\n" +
 	"\x12mirror_lease_count\x183 \x01(\rR\x10mirrorLeaseCount\x129\n" +
 	"\vbottlenecks\x18< \x03(\v2\x17.tidemark.v1.BottleneckR\vbottlenecks\x12:\n" +

@@ -3005,6 +3005,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.BatchIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RollbackProtection) > 0 {
 		i -= len(m.RollbackProtection)
 		copy(dAtA[i:], m.RollbackProtection)
@@ -6086,6 +6093,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.RollbackProtection)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BatchIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchIndex))
 	}
 	if m.MirrorCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MirrorCount))
@@ -14844,6 +14854,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RollbackProtection = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIndex", wireType)
+			}
+			m.BatchIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MirrorCount", wireType)

@@ -15,8 +15,9 @@ func newResumeTTLsCommand() *cobra.Command {
 		Long: `Serve keys with a TTL again, after all voters rebooted or a backup was restored. No node could measure that
 outage, so until this command it refuses every call that depends on such a key.
 
-DURATION is taken from every TTL. It lasts from when writes stopped, or the backup began, until
-writes were saved again. Round it up: with too short a DURATION, keys are served after their time.`,
+DURATION is taken from every TTL. It lasts until writes were saved again, from when they stopped or, after a restore, from
+the time of the restored state: the one that restore has printed, or else the start of the backup file.
+Round it up: with too short a DURATION, keys are served after their time.`,
 		Example: "  tidemark admin resume-ttls --outage 45m",
 		Args:    cobra.NoArgs,
 	}

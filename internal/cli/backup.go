@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dosmark/tidemark/api"
 	"github.com/dosmark/tidemark/internal/cli/backup"
@@ -30,7 +31,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup URL [--follow]",
 		Short: "Back up a running cluster to a file, a directory or S3, once or continuously",
 		Long: `Copy every record, with its version, at one cursor to URL. The backup includes every write that was saved
-before the command began. If no endpoint can prove that, --allow-stale takes the greatest cursor and reports it as stale.
+before the command began. If no endpoint can prove that, --allow-stale takes the most advanced one and reports it as stale.
 A file is replaced only once the backup is durable, and has been read back and checked against the cluster's digest.
 
 If URL is -, the backup goes to standard output and the summary to standard error.
@@ -81,10 +82,10 @@ AWS_SECRET_ACCESS_KEY, and reads AWS_REGION and AWS_ENDPOINT_URL.`,
 			}
 			return saveBackup(writeBackup)
 		}
-		err := flags.callFreshestEndpoint(command.Context(), rankByLiveness, false, copyFromEndpoint)
+		err := flags.callFreshestEndpoint(command.Context(), compareLiveness, false, copyFromEndpoint)
 		if backup.IsUnavailable(err) && *allowsStale {
 			omitsProof = true
-			err = flags.callFreshestEndpoint(command.Context(), (*api.NodeStatus).GetCursor, true, copyFromEndpoint)
+			err = flags.callFreshestEndpoint(command.Context(), compareProgress, true, copyFromEndpoint)
 		}
 		progress.eraseText()
 		switch {
@@ -107,22 +108,32 @@ func (f *clientFlags) newBackupSource(pool *transport.Pool, connection *grpc.Cli
 	}
 }
 
-// rankFunc gives a greater rank to the better source of a backup.
-type rankFunc func(*api.NodeStatus) uint64
+// compareFunc returns a positive number if a is the better source of a backup.
+type compareFunc func(a, b *api.NodeStatus) int
 
-// rankByLiveness puts the live nodes first, and then the others from the greatest cursor down.
-func rankByLiveness(nodeStatus *api.NodeStatus) uint64 {
-	if nodeStatus.GetState() == "live" {
-		return math.MaxUint64
-	}
-	return nodeStatus.GetCursor()
+// compareProgress compares the cursors first, because an earlier release reports no index.
+func compareProgress(a, b *api.NodeStatus) int {
+	return cmp.Or(cmp.Compare(a.GetCursor(), b.GetCursor()), cmp.Compare(a.GetBatchIndex(), b.GetBatchIndex()))
 }
 
-// callFreshestEndpoint calls call with each endpoint, by rank and then in the given order, until one is available.
-// If keepsGreatestCursor, it fails rather than continue with an endpoint whose cursor is below that of an unavailable one.
+// compareLiveness prefers any live node, and otherwise the more advanced one.
+func compareLiveness(a, b *api.NodeStatus) int {
+	switch isALive, isBLive := a.GetState() == "live", b.GetState() == "live"; {
+	case isALive && isBLive:
+		return 0
+	case isALive:
+		return 1
+	case isBLive:
+		return -1
+	}
+	return compareProgress(a, b)
+}
+
+// callFreshestEndpoint calls call with each endpoint, from the best and then in the given order, until one is available and has capacity.
+// If keepsGreatestCursor, it fails rather than continue with an endpoint that is behind an unavailable one.
 // isClusterAmbiguous means that --cluster-id is unset and an endpoint has reported no cluster ID.
 func (f *clientFlags) callFreshestEndpoint(
-	ctx context.Context, getRank rankFunc, keepsGreatestCursor bool, call func(_ *transport.Pool, _ *grpc.ClientConn, isClusterAmbiguous bool) error,
+	ctx context.Context, compare compareFunc, keepsGreatestCursor bool, call func(_ *transport.Pool, _ *grpc.ClientConn, isClusterAmbiguous bool) error,
 ) error {
 	timeout := statusTimeout
 	if keepsGreatestCursor { // An endpoint without a status is skipped, although its cursor may be the greatest.
@@ -136,7 +147,7 @@ func (f *clientFlags) callFreshestEndpoint(
 			}
 		}
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
-		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return cmp.Compare(getRank(getStatus(b)), getRank(getStatus(a))) })
+		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return compare(getStatus(b), getStatus(a)) })
 		isForeign := func(endpoint string) bool {
 			id := getStatus(endpoint).GetClusterId()
 			return f.clusterID != "" && id != "" && id != f.clusterID
@@ -146,12 +157,13 @@ func (f *clientFlags) callFreshestEndpoint(
 		}
 		isClusterAmbiguous := f.clusterID == "" && slices.ContainsFunc(statuses, func(nodeStatus *api.NodeStatus) bool { return nodeStatus.GetClusterId() == "" })
 		for index, endpoint := range ranked {
-			if keepsGreatestCursor && getStatus(endpoint).GetCursor() < getStatus(ranked[0]).GetCursor() {
+			if keepsGreatestCursor && compareProgress(getStatus(endpoint), getStatus(ranked[0])) < 0 {
 				return fmt.Errorf("%s has the greatest cursor, %d, and supplied no backup; omit it from --endpoint to accept an older one: %s",
 					ranked[index-1], getStatus(ranked[0]).GetCursor(), rpc.DescribeError(err))
 			}
 			err = pool.UseConnection(endpoint, func(connection *grpc.ClientConn) error { return call(pool, connection, isClusterAmbiguous) })
-			if !backup.IsUnavailable(err) {
+			// OutOfRange means that the copy has fallen behind this node's retention.
+			if code := status.Code(err); !backup.IsUnavailable(err) && code != codes.ResourceExhausted && code != codes.OutOfRange {
 				break
 			}
 		}

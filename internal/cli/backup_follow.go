@@ -125,7 +125,7 @@ func (f *clientFlags) useBackupSource(ctx context.Context, clusterID string, use
 	case clusterID != "" && clusterID != f.clusterID:
 		return errors.New("it holds a backup of cluster " + clusterID + ", but --cluster-id is " + f.clusterID)
 	}
-	return selected.callFreshestEndpoint(ctx, rankByLiveness, false, func(pool *transport.Pool, connection *grpc.ClientConn, _ bool) error {
+	return selected.callFreshestEndpoint(ctx, compareLiveness, false, func(pool *transport.Pool, connection *grpc.ClientConn, _ bool) error {
 		return use(selected.newBackupSource(pool, connection))
 	})
 }

@@ -81,7 +81,7 @@ only the reviewer, until that administrator runs "tidemark admin permissions app
 		_, err = fmt.Fprintf(command.OutOrStdout(), "restored %s from cursor %d of cluster %s into %s; "+
 			"this voter proposes start cursor %d, and the new cluster takes the voters' median\n%s%s",
 			formatRecordCount(r.opened.RecordCount), r.opened.Header.GetCursor(), r.opened.Header.GetClusterId(), settings.DataDirectory, r.startCursor,
-			r.source.historySummary, describeNextSteps(r.opened, r.reviewer))
+			r.source.historySummary, describeNextSteps(r.opened, r.source.stateTime, r.reviewer))
 		return err
 	}
 	return command
@@ -160,18 +160,25 @@ func loadReviewer(settings *config.Voter, certificatePath string) (identity.Clie
 	return reviewer, nil
 }
 
-func describeNextSteps(source *backup.Backup, reviewer identity.Client) (steps string) {
+func describeNextSteps(source *backup.Backup, stateTime time.Time, reviewer identity.Client) (steps string) {
 	if reviewer.Role != "" {
 		steps = fmt.Sprintf("the cluster admits only %v until: tidemark admin permissions approve\n", reviewer)
 	}
 	if source.HasKeyWithTTL {
-		steps += "keys with a TTL are suspended until: tidemark admin resume-ttls --outage " + describeOutage(source) + "\n"
+		steps += "keys with a TTL are suspended until: tidemark admin resume-ttls --outage " + describeOutage(source, stateTime) + "\n"
 	}
 	return steps + fmt.Sprintf("confirmations fail until every old replica and agent is stopped or has registered again, and then: tidemark fleet remove %s\n", peerpb.RestorePlaceholderName)
 }
 
 // describeOutage names the duration that the TTL clock of source lacks.
-func describeOutage(source *backup.Backup) string {
+func describeOutage(source *backup.Backup, stateTime time.Time) string {
+	if !stateTime.IsZero() { // The restored state can be much older than the backup's end.
+		outage := "OUTAGE\nOUTAGE is the time from " + stateTime.UTC().Format(time.RFC3339) + ", the time of the restored state, until the new cluster starts"
+		if lease.GetDowntime(source.Cluster.State).HasGap {
+			outage += ", plus an earlier outage that the cluster could not measure"
+		}
+		return outage
+	}
 	if lease.GetDowntime(source.Cluster.State).HasGap {
 		return "OUTAGE\nOUTAGE is AGE_OF_THE_BACKUP plus the outage before the backup, which its node could not measure"
 	}

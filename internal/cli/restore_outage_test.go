@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/lease"
+	"github.com/dosmark/tidemark/internal/testing/testcluster"
 )
 
 func TestRestoreNamesTheOutageThatTheBackupLacks(t *testing.T) {
@@ -30,6 +35,21 @@ func TestRestoreNamesTheOutageThatTheBackupLacks(t *testing.T) {
 			Summary: backup.Summary{Header: &api.Header{Stale: testCase.isStale}}, HasKeyWithTTL: true,
 			Cluster: batch.Cluster{FormatVersion: testCase.formatVersion, State: state},
 		}
-		require.Contains(t, describeNextSteps(source, identity.Client{}), testCase.expected, "%+v", testCase)
+		require.Contains(t, describeNextSteps(source, time.Time{}, identity.Client{}), testCase.expected, "%+v", testCase)
 	}
+}
+
+func TestRestoreOfAnEarlierStateMeasuresTheOutageFromThatState(t *testing.T) {
+	original, url := startTestShell(t), t.TempDir()
+	cursor := original.runWrite("put a allow --ttl 1h")
+	original.runCommand("backup "+url, "", exitSuccess)
+	original.runWrite("put b mistake")
+	original.runCommand("backup "+url, "", exitSuccess)
+	cluster, err := testcluster.NewCluster(t.TempDir())
+	require.NoError(t, err)
+	var output strings.Builder
+	arguments := []string{"restore", url, "--to-cursor", fmt.Sprint(cursor), "--config", writeVoterConfig(t, cluster.Voters[0])}
+	require.Equal(t, exitSuccess, Run(arguments, nil, &output, &output), &output)
+	stateTime := regexp.MustCompile(`the state is that of ([^.Z]+)`).FindStringSubmatch(output.String())[1]
+	require.Contains(t, output.String(), "OUTAGE is the time from "+stateTime)
 }

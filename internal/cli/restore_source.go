@@ -29,6 +29,8 @@ type restoreSource struct {
 	objects objectstore.Store
 	// historySummary is set by openBackup. It is empty for a backup file.
 	historySummary string
+	// stateTime is the writer's clock at the restored state. It is zero for a backup file.
+	stateTime time.Time
 	// release, unless it is nil, frees what openBackup has acquired.
 	release func() error
 }
@@ -98,6 +100,7 @@ func (s *restoreSource) openBackup(ctx context.Context, settings *config.Voter) 
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.url, err)
 	}
+	s.stateTime = result.Time
 	s.historySummary = fmt.Sprintf("the state is that of %s, with the changes after cursor %d as its history\n", result.Time.UTC().Format(time.RFC3339Nano), result.HistoryCursor)
 	if result.MissingIndex != 0 {
 		s.historySummary += fmt.Sprintf("the earlier history is omitted, because the backup lacks batch %d: no follower stored it, or its object is lost\n", result.MissingIndex)

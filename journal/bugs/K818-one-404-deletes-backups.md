@@ -17,6 +17,9 @@ The S3 library gives every 404 the code `NoSuchKey`. A snapshot that failed one 
 A purge deletes its own evidence, the older manifests, first. So the follower sets `follows_purge` in the new manifest beforehand.
 A damaged snapshot is marked with `is_damaged` and kept. A restore passes over it only if it is marked and still damaged, so a wrong mark loses nothing.
 Earlier releases ignore both fields. Only a 404 with an S3 error body means that an object is absent, and an absent or corrupt object is read three times.
+A read error that wraps `io.EOF` no longer counts as a truncated snapshot.
+
+**A wrong first version.** It never removed a mark. In 3 of 60 seeds of the random test, bad reads marked a whole snapshot, which then delayed the retention. The follower now reads a marked snapshot again, at most daily.
 
 **Rejected.** Rereading alone, or two listings that must agree, makes the loss rarer and leaves it possible.
 A restore that always falls back to another snapshot would lose history after a bad read of its own.

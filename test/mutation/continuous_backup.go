@@ -92,7 +92,7 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: delete what precedes the oldest manifest that was read",
-		[]edit{{continuousPackage + "/retention.go", `(needsBase || snapshot.UploadTime.Before(expiry))`, `(needsBase || base.UploadID == 0 || snapshot.UploadTime.Before(expiry))`}},
+		[]edit{{continuousPackage + "/retention.go", `(needsBase || isExpired(snapshot))`, `(needsBase || base.UploadID == 0 || isExpired(snapshot))`}},
 		continuousPackage + ".TestUnreadableManifestDeletesNothing",
 	},
 	{

@@ -112,7 +112,7 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 	r.offset += int64(count)
 	if count == size {
 		return data, nil
-	} else if errors.Is(err, io.EOF) {
+	} else if err == io.EOF { //nolint:errorlint // An error that only wraps it comes from a connection, and says nothing about the file.
 		err = fmt.Errorf("%w at byte %d", errTruncated, r.offset)
 	}
 	return nil, err

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +83,15 @@ func TestVerifyChecksTheSnapshotAndTheTailAgainstTheDigest(t *testing.T) {
 	require.ErrorContains(t, verifyResponses(snapshot, put), "but the cluster had 1")
 	require.ErrorContains(t, verifyResponses(snapshot, deletion), "but the cluster had 1")
 	require.ErrorContains(t, verifyResponses(snapshot, deletion, &api.BackupResponse{Tail: newStoredRecord("a", "DENY", 5)}), "but the cluster had 1")
+}
+
+// closedConnection is a file whose every read fails.
+type closedConnection struct{}
+
+var errClosedConnection = fmt.Errorf("read from the store: %w", io.EOF)
+
+func (closedConnection) ReadAt([]byte, int64) (int, error) { return 0, errClosedConnection }
+
+func TestFailedReadIsNotATruncatedBackup(t *testing.T) {
+	require.ErrorIs(t, Verify(closedConnection{}), errClosedConnection)
 }

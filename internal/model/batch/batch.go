@@ -42,7 +42,7 @@ const (
 	// MaxSize leaves room for ordinary entries before one of the largest size.
 	MaxSize = kv.MaxEffectSize + 8<<20
 	// MaxClusterStateSize exceeds the encoding of a cluster state whose grants, agents, audit trail and
-	// schemas are at their limits, 80 MiB in all, and whose 250,000 leases have owners' names of 600 bytes.
+	// schemas are at their limits, 80 MiB in all, and whose leases are at theirs, 140 MiB.
 	MaxClusterStateSize = 256 << 20
 )
 

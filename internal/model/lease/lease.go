@@ -25,9 +25,14 @@ const (
 	Second Milliseconds = 1000
 	// MaxTTL is etcd's limit.
 	MaxTTL = 9_000_000_000 * Second
-	// Capacity bounds the granted leases, whose rows must fit in one message of a snapshot. An owner may hold as many as are free.
+	// Capacity bounds the weights of the granted leases, whose rows must fit in batch.MaxClusterStateSize. An owner may hold as much as is free.
 	Capacity = 250_000
+	// nameSizePerWeight exceeds the usual name of an owner.
+	nameSizePerWeight = 512
 )
+
+// GetWeight returns the part of Capacity that l takes. Its row holds the name of its owner.
+func (l Lease) GetWeight() int { return 1 + len(l.Owner.Name)/nameSizePerWeight }
 
 // RoundDown returns the whole milliseconds in uptime.
 func RoundDown(uptime time.Duration) Milliseconds { return Milliseconds(uptime.Milliseconds()) }

@@ -45,6 +45,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.N
 		Complete:    status.IsComplete,
 		ClusterId:   status.ClusterID,
 		Cursor:      status.Cursor,
+		BatchIndex:  status.Index,
 		Epoch:       status.Epoch,
 		TrimCursor:  status.TrimCursor,
 		KeyCount:    status.KeyCount,

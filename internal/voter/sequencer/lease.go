@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"github.com/dosmark/tidemark/internal/model/batch"
-	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/lease"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -42,7 +41,7 @@ func (s *Sequencer) orderLeaseRequest(request *peerpb.LeaseRequest, client *peer
 func getRemainingTime(deadline, now lease.Milliseconds) int64 { return int64(max(0, deadline-now-2)) }
 
 func (s *Sequencer) grantLease(request *peerpb.LeaseRequest, owner identity.Client) (batch.Outcome, batch.Numbers) {
-	cluster, id := s.builder.GetCluster(), request.Id
+	id := request.Id
 	isInUse := func() bool {
 		_, hasRow := s.leases.deadlines[id]
 		return hasRow || lease.IsTTLDeadline(id)
@@ -50,7 +49,7 @@ func (s *Sequencer) grantLease(request *peerpb.LeaseRequest, owner identity.Clie
 	switch {
 	case isInUse():
 		return batch.OutcomeLeaseExists, nil
-	case s.leases.countByOwner[owner] >= lease.Capacity-cluster.State.GetRows(clusterstate.Leases).GetCount():
+	case s.leases.countByOwner[owner] >= lease.Capacity-s.leases.totalCount:
 		return batch.OutcomeTooManyLeases, nil
 	}
 	for id == 0 || isInUse() {

@@ -14,9 +14,11 @@ import (
 
 // leaseTimers holds the exact deadline of each lease that has a row. The row has only an upper bound.
 type leaseTimers struct {
-	deadlines    map[int64]lease.Milliseconds
-	byDeadline   *btree.BTreeG[leaseTimer]
+	deadlines  map[int64]lease.Milliseconds
+	byDeadline *btree.BTreeG[leaseTimer]
+	// countByOwner and totalCount count each lease by its weight.
 	countByOwner map[identity.Client]int
+	totalCount   int
 	// lastID is the last ID that this writer chose. Consecutive IDs share the nodes of the table that a batch copies.
 	lastID int64
 	// stalledTime is ahead of lease.GetStalledTime until the next batch is sealed.
@@ -48,7 +50,8 @@ func newLeaseTimers(cluster batch.Cluster, clusterID batch.ClusterID, epoch uint
 }
 
 func (t *leaseTimers) addLease(granted lease.Lease, deadline lease.Milliseconds) {
-	t.countByOwner[granted.Owner]++
+	t.countByOwner[granted.Owner] += granted.GetWeight()
+	t.totalCount += granted.GetWeight()
 	t.setDeadline(granted.ID, deadline)
 }
 
@@ -61,7 +64,8 @@ func (t *leaseTimers) setDeadline(id int64, deadline lease.Milliseconds) {
 func (t *leaseTimers) removeLease(granted lease.Lease) {
 	t.byDeadline.Delete(leaseTimer{t.deadlines[granted.ID], granted.ID})
 	delete(t.deadlines, granted.ID)
-	if t.countByOwner[granted.Owner]--; t.countByOwner[granted.Owner] == 0 {
+	t.totalCount -= granted.GetWeight()
+	if t.countByOwner[granted.Owner] -= granted.GetWeight(); t.countByOwner[granted.Owner] == 0 {
 		delete(t.countByOwner, granted.Owner)
 	}
 }

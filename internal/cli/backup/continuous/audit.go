@@ -11,8 +11,12 @@ import (
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
-// maxAuditInterval is the longest time between two listings.
-const maxAuditInterval = time.Hour
+const (
+	// maxAuditInterval is the longest time between two listings.
+	maxAuditInterval = time.Hour
+	// recheckInterval bounds the downloads of a snapshot that stays damaged.
+	recheckInterval = 24 * time.Hour
+)
 
 // auditor is the state of the goroutine that reads the objects back, fills gaps and deletes expired objects.
 // These run in turn, so that no gap is filled with text that a purge has deleted.
@@ -23,6 +27,8 @@ type auditor struct {
 	// verifiedIndex is the end of the journal that this process has read back or passed over.
 	verifiedIndex  uint64
 	damagedJournal map[journalObject]bool
+	// recheckTimes is keyed by the upload ID of a snapshot that is marked as damaged.
+	recheckTimes map[uint64]time.Time
 
 	// gaps are those of the latest listing that an endpoint may still fill.
 	gaps []gap
@@ -39,7 +45,7 @@ type auditor struct {
 
 // auditObjects returns only a permanent error, or that of ctx.
 func (f *Follower) auditObjects(ctx context.Context) error {
-	a := auditor{Follower: f, verifiedIndex: f.getSnapshot().Position.Index, damagedJournal: map[journalObject]bool{}}
+	a := auditor{Follower: f, verifiedIndex: f.getSnapshot().Position.Index, damagedJournal: map[journalObject]bool{}, recheckTimes: map[uint64]time.Time{}}
 	for clock.Sleep(ctx, maintenanceInterval) {
 		if err := f.retryTask(ctx, "checking and deleting objects", maxSnapshotRetryDelay, func() error { return a.runStep(ctx) }); err != nil {
 			return err
@@ -78,6 +84,9 @@ func (a *auditor) runStep(ctx context.Context) error {
 	if c.clusterID != "" && c.clusterID != a.clusterID {
 		return permanentError{newForeignError(headName, c.clusterID, a.clusterID)}
 	}
+	if err := a.recheckSnapshots(ctx, c); err != nil {
+		return err
+	}
 	a.gaps = nil
 	deletionError := a.deleteExpiredObjects(ctx, c, latestPurge, storedIndex)
 	if err := a.verifyJournal(ctx, c); err != nil {
@@ -112,6 +121,24 @@ func (a *auditor) checkSnapshot(ctx context.Context, snapshot manifest) error {
 		return writeError
 	}
 	return err
+}
+
+// recheckSnapshots removes the marks that bad reads have caused, which would delay the retention.
+func (a *auditor) recheckSnapshots(ctx context.Context, c *catalog) error {
+	for i, snapshot := range c.snapshots {
+		if !snapshot.IsDamaged || time.Since(a.recheckTimes[snapshot.UploadID]) < recheckInterval {
+			continue
+		}
+		switch err := a.checkSnapshot(ctx, snapshot); {
+		case err == nil:
+			c.snapshots[i].IsDamaged = false
+		case isDamage(err):
+			a.recheckTimes[snapshot.UploadID] = time.Now()
+		default:
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyJournal reads the objects that are new since the last call, or were damaged then.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -115,16 +116,16 @@ func (c joinedClient) StreamJournal(ctx context.Context, request *api.StreamJour
 	return c.TidemarkClient.StreamJournal(ctx, request)
 }
 
-// storeTwoSnapshots returns a cursor between them, and the last cursor.
-func (f *fixture) storeTwoSnapshots() (earlyCursor, lastCursor uint64) {
+// storeTwoSnapshots returns a cursor between them.
+func (f *fixture) storeTwoSnapshots() (earlyCursor uint64) {
 	follower := f.startFollower()
 	follower.waitForCursor(1)
 	earlyCursor = f.node.Put(f.t, "a", "early")
 	follower.waitForCursor(f.node.Put(f.t, "a", "before the second snapshot"))
 	f.addSnapshot()
-	lastCursor = f.node.Put(f.t, "a", "last")
+	f.node.Put(f.t, "a", "last")
 	follower.stopGracefully()
-	return earlyCursor, lastCursor
+	return earlyCursor
 }
 
 func TestUnreadableManifestDeletesNothing(t *testing.T) {
@@ -132,7 +133,7 @@ func TestUnreadableManifestDeletesNothing(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, testnode.Options{})
-			earlyCursor, _ := f.storeTwoSnapshots()
+			earlyCursor := f.storeTwoSnapshots()
 			paths, oldestName, oldTime := f.listPaths("*"), filepath.Base(f.listPaths("snapshot-*")[0]), time.Now().Add(-2*abandonedUploadAge)
 			for _, path := range f.listPaths("part-*") {
 				require.NoError(t, os.Chtimes(path, oldTime, oldTime))
@@ -250,6 +251,7 @@ func TestSnapshotsContinueWhileTheRetentionFails(t *testing.T) {
 			})
 			follower := f.startFollower()
 			testnode.WaitUntil(t, "a request fails", func() bool {
+				f.node.Writer.AdvanceTime(time.Millisecond) // The retention needs batches with a time.
 				f.node.Put(t, "a", "value")
 				return requestCount.Load() > 1
 			})
@@ -407,4 +409,19 @@ func TestJournalObjectIsReadBackAndRepaired(t *testing.T) {
 		return err == nil
 	})
 	require.NotZero(t, follower.GetStatus().FailureCount)
+}
+
+func TestOneWrongClockExpiresNoSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testnode.Options{})
+	earlyCursor := f.storeTwoSnapshots()
+	r := repository{f.objects}
+	c, err := r.loadCatalog(t.Context())
+	require.NoError(t, err)
+	c.snapshots[1].UploadTime = time.Now().Add(-2 * f.options.Retention)
+	require.NoError(t, r.writeJSON(t.Context(), c.snapshots[1].getName(), c.snapshots[1]))
+	a := auditor{Follower: NewFollower(f.options)}
+	a.owner.Generation, a.clusterID = math.MaxInt64, c.clusterID
+	require.NoError(t, a.deleteExpiredObjects(t.Context(), c, purge{}, math.MaxUint64))
+	f.requireRestored(Target{Cursor: earlyCursor}, earlyCursor)
 }

@@ -175,6 +175,7 @@ func TestRetentionDeletesOnlyWhatAVerifiedSnapshotReplaces(t *testing.T) {
 	damagedParts := slices.DeleteFunc(f.listPaths("part-*"), func(path string) bool { return slices.Contains(oldParts, path) })
 	baseCursor := f.putLargeValues(6)
 	f.addSnapshot()
+	f.node.Writer.AdvanceTime(time.Millisecond) // The batches now have a time, which follows that of the snapshots.
 	lastCursor := f.node.Put(t, "a", "last")
 	follower.waitForCursor(lastCursor)
 	follower.stopGracefully()
@@ -185,6 +186,7 @@ func TestRetentionDeletesOnlyWhatAVerifiedSnapshotReplaces(t *testing.T) {
 	require.NoError(t, err)
 	for _, snapshot := range c.snapshots[:2] {
 		snapshot.UploadTime = time.Now().Add(-2 * f.options.Retention)
+		snapshot.Time = snapshot.UploadTime
 		require.NoError(t, r.writeJSON(t.Context(), snapshot.getName(), snapshot))
 	}
 	require.NoError(t, os.Truncate(damagedParts[0], 20))

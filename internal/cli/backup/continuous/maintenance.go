@@ -48,7 +48,7 @@ func (f *Follower) getSnapshotReason() string {
 	switch {
 	case !f.purge.isErasedIn(f.snapshot):
 		return "the history was purged"
-	case time.Since(f.snapshot.UploadTime) >= f.options.SnapshotInterval:
+	case time.Since(f.snapshot.UploadTime).Abs() >= f.options.SnapshotInterval: // The clock may have stepped back.
 		return "the snapshot interval has passed"
 	case f.journalSize >= max(f.snapshot.Size, minReplaySize):
 		return "the journal is larger than the newest snapshot"

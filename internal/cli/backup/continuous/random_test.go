@@ -178,6 +178,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		}
 		if number < 2 {
 			snapshot.UploadTime = time.Now().Add(-2 * f.options.Retention)
+			snapshot.Time = snapshot.UploadTime
 			require.NoError(t, r.writeJSON(t.Context(), snapshot.getName(), snapshot))
 		}
 	}
@@ -233,6 +234,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		lastCursor := f.node.Put(t, "a", "last")
 		follower.waitForCursor(lastCursor)
 		restored, err := f.replayBackup(Target{Cursor: lastCursor})
+		t.Log("history after cursor ", restored.HistoryCursor, ", error: ", err)
 		return err == nil && restored.HistoryCursor == base.Position.Cursor
 	})
 	follower.stopGracefully()

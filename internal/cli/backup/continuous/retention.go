@@ -19,7 +19,11 @@ const abandonedUploadAge = time.Hour
 // deleteExpiredObjects deletes only on the evidence of a manifest that it has read. That an object is absent from the listing,
 // or cannot be read, never makes another one expendable. It removes the expired objects from c, also if it fails.
 func (a *auditor) deleteExpiredObjects(ctx context.Context, c *catalog, latestPurge purge, storedIndex uint64) error {
-	base, isPurged := c.selectBase(time.Now().Add(-a.options.Retention), latestPurge, storedIndex)
+	now, writerTime := time.Now(), a.GetStatus().Time
+	isExpired := func(snapshot manifest) bool { // One clock can be wrong.
+		return min(now.Sub(snapshot.UploadTime), writerTime.Sub(snapshot.Time)) >= a.options.Retention
+	}
+	base, isPurged := c.selectBase(isExpired, latestPurge, storedIndex)
 	if base.UploadID != a.baseUploadID && base.UploadID != 0 {
 		if err := a.checkSnapshot(ctx, base); err != nil { // It may have been read back a whole retention ago.
 			return err
@@ -59,13 +63,13 @@ func (a *auditor) deleteExpiredObjects(ctx context.Context, c *catalog, latestPu
 }
 
 // selectBase returns the snapshot that replaces everything before it, or the zero manifest: the newest whole one that
-// precedes expiry, or else the first after a purge. isPurged reports that an object before it may hold purged text.
-func (c *catalog) selectBase(expiry time.Time, latestPurge purge, storedIndex uint64) (base manifest, isPurged bool) {
+// is expired, or else the first after a purge. isPurged reports that an object before it may hold purged text.
+func (c *catalog) selectBase(isExpired func(manifest) bool, latestPurge purge, storedIndex uint64) (base manifest, isPurged bool) {
 	needsBase := false // A snapshot with purged text after the base began before the purge, so the journal up to it has none.
 	for _, snapshot := range c.snapshots {
 		isErased := latestPurge.isErasedIn(snapshot)
 		needsBase = needsBase || snapshot.FollowsPurge || !isErased && base.UploadID == 0
-		if isErased && c.isWhole(snapshot) && snapshot.Position.Index <= storedIndex && (needsBase || snapshot.UploadTime.Before(expiry)) {
+		if isErased && c.isWhole(snapshot) && snapshot.Position.Index <= storedIndex && (needsBase || isExpired(snapshot)) {
 			base, isPurged, needsBase = snapshot, isPurged || needsBase, false
 		}
 	}
