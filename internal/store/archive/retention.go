@@ -72,7 +72,7 @@ func (a *Archive) enforceLimits(head *store.Head) error {
 
 // recordEviction notes that span has left the archive because of maxSize.
 func (a *Archive) recordEviction(span Span, head *store.Head) {
-	if a.maxSize < a.options.MaxBytes {
+	if a.options.MaxBytes > 0 && a.maxSize < a.options.MaxBytes {
 		a.isShortOfSpace, a.shortageSize = true, a.maxSize
 		a.evictedCursorCount += spanSet{span}.subtractSpan(Span{LastCursor: a.evictedCursor}).countCursors()
 	}
