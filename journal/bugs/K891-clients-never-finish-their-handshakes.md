@@ -20,6 +20,7 @@ The last part matters most with one client on each host. Hosts take turns, so a 
 | A longer `connectTimeout` in the client | It slows every failover from a silent node, and helps no other client |
 
 The first attempt failed `TestReadConnectionIsProbedAfterAGoAway`: while the client looked for live nodes behind a load balancer, one silent backend used up the whole timeout of each attempt. It now gets half.
+It also missed closed sockets on the gRPC address, where another wrapper hid the descriptor. The case passed all the same, so the test now goes through a node's credentials.
 
 **Result.** All 3,000 clients are live after 18 s. Their 6,000 handshakes need 12 s.
 

@@ -23,4 +23,7 @@ The wait for a slot ends with the call, or after 250 ms with whatever the update
 
 **Result.** All 20,000 watches are live at the first check, 6 s after the outage, on 7 cores. None ended, and the node never had more than 20,000.
 
+**Cost.** None that shows on a shared machine. In three alternating runs, `BenchmarkWatchers` with 10,000 watches took 134, 117 and 134 µs of CPU time for each write before, and 129, 126 and 151 after.
+`BenchmarkWatchFanout` took 92, 81 and 53 ms before, and 89, 56 and 77 after.
+
 **Tests.** `service.TestLaggingWatchSkipsTheChangesOfOtherKeys`, `index.TestListedChangesMatchTheJournal`, `admission.TestWaitForASlotEndsAtItsDeadlineOrWithItsCall` and `client.TestOnlyAWatchThatWasOpenRetriesAnOverloadedNode`.

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -93,15 +95,19 @@ func TestHandshakeOfAClosedSocketIsNotAdmitted(t *testing.T) {
 	defer listener.Close()
 	dialed, err := net.Dial("unix", listener.Addr().String())
 	require.NoError(t, err)
-	socket, err := transport.NewListener(listener, nil).Accept()
+	accepted, err := transport.NewListener(listener, nil).Accept()
 	require.NoError(t, err)
-	defer socket.Close()
+	defer accepted.Close()
 	logger := slog.New(slog.DiscardHandler)
 	limiter := NewLimiter(admission.NewController(admission.Limits{}, logger), 0, logger)
 
-	_, err = dialed.Write([]byte("unread data"))
-	require.NoError(t, err)
-	require.NoError(t, limiter.AdmitHandshake(t.Context(), socket))
-	require.NoError(t, dialed.Close())
-	require.ErrorIs(t, limiter.AdmitHandshake(t.Context(), socket), net.ErrClosed)
+	client := tls.Client(dialed, &tls.Config{ServerName: "node", MinVersion: tls.VersionTLS13})
+	go func() { _ = client.HandshakeContext(t.Context()) }() // It fails when the socket closes.
+	// The hello has the socket as the credentials of a node wrap it.
+	_, _, err = transport.NewCredentials(&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		require.NoError(t, limiter.AdmitHandshake(t.Context(), hello.Conn))
+		require.NoError(t, dialed.Close())
+		return nil, cmp.Or(limiter.AdmitHandshake(t.Context(), hello.Conn), errors.New("the handshake was admitted"))
+	}}).ServerHandshake(accepted)
+	require.ErrorIs(t, err, net.ErrClosed)
 }

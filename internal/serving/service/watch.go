@@ -227,7 +227,7 @@ func (w *Watch) advanceCursor(update *Update, targetCursor uint64) error {
 		}
 	}
 	if w.cursor >= unread.last {
-		w.cursor = max(w.cursor, targetCursor)
+		w.cursor, w.search = max(w.cursor, targetCursor), nil
 	}
 	return nil
 }

@@ -73,6 +73,9 @@ type peekedConn struct {
 
 func (c *peekedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
+// NetConn returns the socket, as tls.Conn does.
+func (c *peekedConn) NetConn() net.Conn { return c.Conn }
+
 // detectHello reports whether stream begins with a hello, and returns the whole stream.
 func detectHello(stream net.Conn) (whole net.Conn, hasHello bool, err error) {
 	first := make([]byte, 1)
