@@ -30,7 +30,7 @@ const (
 func (c *Client) maintainSession() {
 	s := c.connectAny(0)
 	if s != nil && s.isStale() && len(c.options.Endpoints) > 1 {
-		s.firstSearch, s.endFirstSearch = context.WithTimeout(s.ctx, 2*staleTimeout)
+		s.firstSearch, s.endFirstSearch = context.WithCancel(s.ctx)
 	}
 	for s != nil {
 		if s.clusterID != "" {
@@ -165,7 +165,7 @@ func (c *Client) findLiveSuccessor(current *session) *session {
 				lastHealthy = time.Now()
 				continue
 			}
-		} else if time.Since(lastLive) < staleTimeout {
+		} else if time.Since(lastLive) < staleTimeout && !current.isHoldingWrites() {
 			continue
 		}
 		if successor := c.openSuccessor(current, probe); successor != nil {

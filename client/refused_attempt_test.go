@@ -36,7 +36,8 @@ func TestWriteIsNotResentUnderAnotherName(t *testing.T) {
 func TestNewClientSendsNoWriteToAStaleNodeBesideALiveOne(t *testing.T) {
 	t.Parallel()
 	cluster := newFakeCluster("a")
-	c := connectClient(t, cluster.startNode(t, fakeFaults{staleReason: "isolated", dropResults: true}), cluster.startNode(t, fakeFaults{}))
+	silent := cluster.startNode(t, fakeFaults{silent: true})
+	c := connectClient(t, cluster.startNode(t, fakeFaults{staleReason: "isolated", dropResults: true}), silent, silent, cluster.startNode(t, fakeFaults{}))
 	putValue(t, c, "key", "value")
 	require.Len(t, cluster.getAttempts(), 1, "the writer closes the ID of a resend from an ended epoch")
 }

@@ -177,6 +177,10 @@ func (s *session) isStale() bool {
 	return s.writeConnection.isStale.Load() || slices.ContainsFunc(s.readConnections, func(c *connection) bool { return c.isStale.Load() })
 }
 
+func (s *session) isHoldingWrites() bool {
+	return s.firstSearch != nil && s.firstSearch.Err() == nil && s.client.writes.hasPending()
+}
+
 func (s *session) releaseWrites() {
 	if s.firstSearch != nil {
 		s.endFirstSearch()

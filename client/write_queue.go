@@ -198,6 +198,12 @@ func (q *writeQueue) takeBatch(epoch uint64, clusterID, caller string) (_ *api.W
 	return batch, size
 }
 
+func (q *writeQueue) hasPending() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.pending) > 0
+}
+
 func (q *writeQueue) isStalled() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

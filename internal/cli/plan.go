@@ -132,6 +132,10 @@ func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan chan
 		if !errors.Is(err, client.ErrConditionFailed) {
 			return result, err
 		}
+		if plan.GuardsPrefix && f.allowsParts { // The conditions of its own keys may still allow one write.
+			plan.GuardsPrefix = false
+			return f.savePlan(command, c, plan)
+		}
 		remaining, cursor, err = saver.ListRemainingChanges(command.Context(), remaining)
 		if err != nil {
 			return planResult{}, err

@@ -13,6 +13,9 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
+// guardedPrefix makes the plan of runOutdatedPlan depend on every key under it.
+const guardedPrefix = "guarded/"
+
 // runOutdatedPlan plans to put "new" in changeCount absent keys, calls interfere, and then saves the plan.
 func runOutdatedPlan(shell testShell, prefix string, changeCount int, flagLine string, interfere func()) (output string, err error) {
 	command, text := &cobra.Command{}, new(strings.Builder)
@@ -24,7 +27,7 @@ func runOutdatedPlan(shell testShell, prefix string, changeCount int, flagLine s
 	err = flags.runWithClient(func(c *client.Client) error {
 		result, err := c.Get(shell.t.Context(), prefix, client.WithLinearizability())
 		require.NoError(shell.t, err)
-		plan := changeset.Plan{Base: client.PrefixState{Prefix: prefix, Cursor: result.Cursor}}
+		plan := changeset.Plan{Base: client.PrefixState{Prefix: prefix, Cursor: result.Cursor}, GuardsPrefix: prefix == guardedPrefix}
 		for i := range changeCount {
 			plan.Changes = append(plan.Changes, changeset.Change{Operation: client.NewPermanentPut(fmt.Sprintf("%s%05d", prefix, i), []byte("new"))})
 		}
@@ -59,6 +62,9 @@ func checkEditOfAnotherKey(t *testing.T, shell testShell) {
 		return func() { shell.runCommand("put "+prefix+"other edit", "", exitSuccess) }
 	}
 	output, err := runOutdatedPlan(shell, "a/", kv.MaxOperationCount, "", putOther("a/"))
+	require.NoError(t, err)
+	require.Contains(t, output, "in one write")
+	output, err = runOutdatedPlan(shell, guardedPrefix, kv.MaxOperationCount, "--in-parts", putOther(guardedPrefix))
 	require.NoError(t, err)
 	require.Contains(t, output, "in one write")
 	_, err = runOutdatedPlan(shell, "b/", kv.MaxOperationCount+1, "", putOther("b/"))

@@ -61,7 +61,7 @@ func (b *addressBook) startRound(avoided string) {
 	if b.reachesDiscovered {
 		b.round = slices.Concat(discovered, endpoints)
 	}
-	if slices.Contains(b.discovered, avoided) && !slices.Contains(b.endpoints, avoided) {
+	if avoided != "" && !slices.Contains(b.endpoints, avoided) {
 		b.round = append(b.round, address{avoided, true})
 	}
 }

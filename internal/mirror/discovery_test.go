@@ -67,11 +67,13 @@ func TestMirrorReturnsToItsDiscoveredNodeOnceItsEndpointIsGone(t *testing.T) {
 	m.streams[0].sendResponse(&api.SubscribeResponse{ClusterId: testCluster, NodeAddresses: []string{"replica:1"}})
 	current := m.getLastStream()
 	current.sendResponse(current.newSnapshot(10))
-	current.renewFor(time.Second, nil)
+	current.renewFor(time.Second, func(response *api.SubscribeResponse) { response.NodeAddresses = []string{"removed:1"} })
 	current.endStream(errUnavailable)
 
-	endpoint := m.waitForStream()
-	require.Equal(t, "removed:1", endpoint.address)
-	endpoint.endStream(errUnavailable)
+	for range 2 { // As a discovered node, and as the endpoint.
+		removed := m.waitForStream()
+		require.Equal(t, "removed:1", removed.address)
+		removed.endStream(errUnavailable)
+	}
 	require.Equal(t, "replica:1", m.waitForStream().address)
 }

@@ -20,6 +20,9 @@ func TestVoterWithoutAWriterRedirectsACommand(t *testing.T) {
 		n.crashNode()
 	}
 	testnode.WaitUntil(t, "the voter has lost the writer", isolated.voter.HasLostWriter)
+	isolated.crashNode()
+	isolated.startNode()
+	testnode.WaitUntil(t, "the restarted voter has no writer", isolated.voter.HasLostWriter)
 	server := &admin.Server{Store: isolated.store.Reader, Voter: isolated.voter, Forwarder: isolated.forwarder}
 	_, err := server.GetCommandHeader(t.Context(), &peerpb.GetCommandHeaderRequest{})
 	require.Equal(t, codes.Unavailable, status.Code(err))

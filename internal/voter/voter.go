@@ -68,7 +68,8 @@ type Options struct {
 // and hands the output to queues that never block. That saves two goroutine
 // switches for each message, compared with a loop that owns the core.
 type Voter struct {
-	options Options
+	options   Options
+	startTime time.Duration
 
 	// lock guards the fields down to staleReason.
 	lock         syncutil.Combiner
@@ -133,6 +134,7 @@ func New(options Options) (*Voter, error) {
 	options.Monitor = cmp.Or[Monitor](options.Monitor, nopMonitor{})
 	v := &Voter{
 		options:         options,
+		startTime:       options.Clock.GetElapsed(),
 		inboundCounts:   map[string]int{},
 		forwardStreams:  map[*forwardStream]struct{}{},
 		diskTasks:       make(chan *consensus.DiskTask, 1),

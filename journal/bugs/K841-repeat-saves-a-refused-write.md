@@ -14,6 +14,9 @@ Any other refusal of a first attempt is `unknown` with `attempt_refused`. The Go
 
 **Cost.** A refusal in a failover takes one more round trip to the new writer. A Go client of bde1430 ignores the new field, so it resends until its deadline where it used to be refused.
 
+**Review.** A tester found no violation among 26,000 request IDs under faults. Clients of earlier releases also report `unknown` for a denied write, where they reported `refused`.
+A node could recognize their generated IDs, but that would be code for old programs only, so the changelog says to upgrade clients first.
+
 **Test.** `forward.TestRefusedFirstAttemptClosesItsID`, `TestFirstAttemptReportsARepeatThatOvertookItsClose`, `native.TestRefusalThatClosesNoIDIsReportedAsUnknown` and `client.TestRefusedFirstAttemptIsFinalAndHidesItsID`.
 Three tests of `forward` and one row of `test/options_test.go` asserted the early refusal, and now assert its absence.
 

@@ -13,4 +13,6 @@ A mirror applies the rule of 1 s by itself, so the node lowers the lower bound t
 
 **Cost.** Until the next proof after any failover or handover, a read that covers a key within the outage's length of its deadline is refused. For a mirror, that lasts until its next renewal.
 
+**Review.** With 40 ms round trips and handovers, pauses and kills, a tester saw the earliest end fall from 636 to 170 ms. A key still returned in 6 cases, against 49, when a tighter sample followed. After a handover, an agent refused lists of expiring keys for about 0.7 s.
+
 **Test.** `ttlclock.TestShortOutageEndsNoKeyEarly`.

@@ -9,4 +9,6 @@ The search clears that flag once the disk is in the membership record, and a rev
 
 **Fix.** A revert records the batches that were durable on that disk, and only those count. That is stricter than the flag, which also counted batches that the voter never had.
 
+**Review.** A second reader found the check as strict in the search, and stricter outside it. The search's key omits the forgotten batches, so of two states that differ only there, one is checked.
+
 **Test.** `consensus.TestRevertSearch/Preempted` runs the failing schedule in CI. With the mutation "save a batch on half of the voters", the new check reports I1 in the first state.

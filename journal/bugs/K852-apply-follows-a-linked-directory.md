@@ -10,4 +10,7 @@
 
 **Rejected.** Allowing a link that stays inside the checkout: CI systems write credential files into the workspace, which `policies -> .` would publish.
 
+**Review.** A tester published the token with `cd policies && tidemark apply .`. The path through which the shell entered the working directory is now checked too, and no directory in `.git` is accepted.
+A link that the shell has followed out of a tree without `.git` looks like one of the machine's own.
+
 **Test.** `filetree.TestListRefusesALinkInThePathOfTheDirectory`.

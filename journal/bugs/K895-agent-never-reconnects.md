@@ -8,4 +8,6 @@
 
 **Fix.** That node ends each round. A node sends `node_addresses` again, beside a renewal, when its region's nodes have changed. All streams of a node share one scan of the roster a second.
 
+**Review.** A stopping node names only the others, so after its restart the mirror had forgotten it. The last node now ends each round whether or not it is listed.
+
 **Test.** `mirror.TestMirrorReturnsToItsDiscoveredNodeOnceItsEndpointIsGone` and `test.TestOpenStreamLearnsOfANewReplica`.

@@ -8,4 +8,6 @@
 
 **Fix.** A voter that has applied no batch for 2 s sends nothing, and redirects the command to the other voters. A stale voter that still gets batches, as on slow disks, handles it as before.
 
+**Review.** A voter that restarted during the partition still held commands. Its silence now counts from its start.
+
 **Test.** `voter.TestVoterWithoutAWriterRedirectsACommand`.

@@ -6,9 +6,11 @@
 
 **Cause.** If no current key has a TTL, the writer counts an unmeasured outage as 31 s. The keys of earlier cursors were still judged by that clock.
 
-**Fix.** The downtime row records the cursor of that outage. At earlier cursors the clock is only a lower bound, so a key that may have expired is refused.
+**Fix.** The downtime row records the cursor of that outage. At earlier cursors a read that covers a key with a TTL is refused.
 The field is at the end of the row, where bde1430 ignores it. A writer of that release drops it.
 
 **Rejected.** Compacting up to that cursor would end every watch that resumes across the reboot.
+
+**Review.** The first version kept the clock as a lower bound, which hid keys up to 31 s early after a short reboot.
 
 **Test.** `service.TestTTLAtACursorBeforeAnUnmeasuredOutageIsUndecided` and `sequencer.TestGapEndsWithTheLastTTL`.

@@ -8,4 +8,6 @@
 
 **Fix.** An empty directory that the checkout's `.gitmodules` names is an error.
 
+**Review.** A tester lost the keys in a tree from `git archive`, and after a failed `git submodule update`. Every ancestor's `.gitmodules` now counts, and a directory with only `.git` is empty.
+
 **Test.** `filetree.TestListRefusesASubmoduleThatIsNotCheckedOut`.

@@ -73,7 +73,7 @@ func PlanTree(ctx context.Context, tree filetree.Tree, pages iter.Seq2[client.Pa
 		}
 	}
 	plan.sortChanges()
-	plan.GuardsPrefix = options.Prunes || len(plan.ExtraKeys) == 0 // The tree stands for the whole prefix, so two runs must not mix.
+	plan.GuardsPrefix = len(plan.ExtraKeys) == 0 // The tree stands for the whole prefix, so two runs must not mix.
 	return plan, nil
 }
 

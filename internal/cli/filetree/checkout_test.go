@@ -12,10 +12,12 @@ func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
 	links := []string{"../secrets/rules/key", "real/rule", "outside -> ../secrets", "inside -> real", "../machine -> tree"}
 	checkout, archive := createTree(t, append(links, ".git/config", "git -> .git")...), createTree(t, links...)
 	for workingDirectory, paths := range map[string][]string{
-		checkout:          {"git", "git/", "git/.", "./outside", "outside/rules", "outside/../secrets", "real/../inside", checkout + "/git"},
-		archive:           {"outside", "outside/rules", archive + "/outside"},
-		archive + "/real": {"../outside"},
-		"/":               {checkout + "/git", checkout + "/../machine/outside/rules"},
+		checkout:              {"git", "git/", "git/.", "./outside", "outside/rules", "outside/../secrets", "real/../inside", checkout + "/git"},
+		archive:               {"outside", "outside/rules", archive + "/outside"},
+		archive + "/real":     {"../outside"},
+		checkout + "/git":     {"."},
+		checkout + "/outside": {"rules"},
+		"/":                   {checkout + "/git", checkout + "/../machine/outside/rules"},
 	} {
 		t.Chdir(workingDirectory)
 		for _, path := range paths {
@@ -26,6 +28,11 @@ func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, tree.Paths, 1)
 	}
+}
+
+func TestListRefusesGitsOwnDirectory(t *testing.T) {
+	_, err := List(t.Context(), createTree(t, ".git/config")+"/.git", Filter{})
+	require.ErrorContains(t, err, "is in .git")
 }
 
 func TestListRefusesASubmoduleThatIsNotCheckedOut(t *testing.T) {
@@ -40,4 +47,11 @@ func TestListRefusesASubmoduleThatIsNotCheckedOut(t *testing.T) {
 		_, err = List(t.Context(), checkout+path, Filter{})
 		require.ErrorContains(t, err, `the submodule "policies/team a" is not checked out`)
 	}
+
+	require.NoError(t, os.RemoveAll(filepath.Join(checkout, ".git")))
+	_, err = List(t.Context(), checkout+"/policies", Filter{})
+	require.ErrorContains(t, err, "is not checked out", "in an archive")
+	require.NoError(t, os.WriteFile(filepath.Join(checkout, "policies/team a/.git"), nil, 0o600))
+	_, err = List(t.Context(), checkout+"/policies", Filter{})
+	require.ErrorContains(t, err, "is not checked out", "after a failed update")
 }

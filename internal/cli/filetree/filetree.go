@@ -73,11 +73,11 @@ func List(ctx context.Context, directory string, filter Filter) (Tree, error) {
 	if !info.IsDir() {
 		return Tree{}, fmt.Errorf("%q is not a directory", directory)
 	}
-	if err := checkRootLinks(directory); err != nil {
-		return Tree{}, err
-	}
 	root, err := resolvePath(directory)
 	if err != nil {
+		return Tree{}, err
+	}
+	if err := checkRoot(directory, root); err != nil {
 		return Tree{}, err
 	}
 	l := lister{ctx: ctx, root: root, filter: filter, tree: Tree{Paths: map[string]string{}}}
@@ -117,7 +117,7 @@ func (l *lister) addDirectory(keyPrefix string, ancestors []string) error {
 	if err != nil {
 		return err
 	}
-	if len(entries) == 0 {
+	if len(entries) == 0 || len(entries) == 1 && entries[0].Name() == gitDirectory {
 		return checkSubmodule(directory)
 	}
 	if directory != filepath.Join(l.root, keyPrefix) {

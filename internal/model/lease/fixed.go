@@ -49,7 +49,7 @@ type Downtime struct {
 	Epoch uint64
 	// HasGap is true from an outage that no voter could measure, until an administrator adds it or no key has a TTL.
 	HasGap bool
-	// UnmeasuredCursor, if not 0, was the head when a gap was discarded. The clock is only a lower bound for the keys of earlier cursors.
+	// UnmeasuredCursor, if not 0, was the head when a gap was discarded. The clock says nothing about the keys of earlier cursors.
 	UnmeasuredCursor uint64
 }
 

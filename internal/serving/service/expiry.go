@@ -55,7 +55,7 @@ func (v View) GetTTLClock() lease.TTLTimestamp {
 		return lease.TTLTimestamp{Time: t.timestamp.Time}
 	}
 	if v.cursor < t.unmeasuredCursor {
-		return lease.TTLTimestamp{Time: t.timestamp.Time, IsLowerBound: true}
+		return lease.TTLTimestamp{IsLowerBound: true} // The outage may also have been shorter than the clock has counted it.
 	}
 	return t.timestamp
 }

@@ -15,7 +15,9 @@ import (
 
 func TestTTLAtACursorBeforeAnUnmeasuredOutageIsUndecided(t *testing.T) {
 	n := startTTLNode(t)
+	n.Write(t, &txn.Operation{Key: []byte("a/short"), TtlMs: 30_000})
 	temporaryCursor := n.Write(t, &txn.Operation{Key: []byte("a/temporary"), TtlMs: 45_000})
+	n.Put(t, "a/short", "permanent")
 	n.saveDowntime(lease.Downtime{}.DiscardGap(n.Put(t, "a/temporary", "permanent")))
 	readAtCursor := func(key string) error {
 		_, err := n.native.Get(testnode.NewContext(t), &api.GetRequest{Key: []byte(key), Options: &api.ReadOptions{AtCursor: temporaryCursor}})
@@ -24,5 +26,6 @@ func TestTTLAtACursorBeforeAnUnmeasuredOutageIsUndecided(t *testing.T) {
 	err := readAtCursor("a/temporary")
 	require.Equal(t, codes.Aborted, status.Code(err))
 	require.ErrorContains(t, err, "no clock has measured the outage")
+	require.Equal(t, codes.Aborted, status.Code(readAtCursor("a/short")))
 	require.NoError(t, readAtCursor("a/permanent"))
 }
