@@ -21,5 +21,5 @@ A narrow link had the same effect as a partition, because each chunk timed out. 
 
 **Cost.** A removal waits for the slowest new voter instead of the majority.
 
-**Test.** `archive.TestRandomCopiesLoseNoChangeThatAVoterHad` replaces disks and exchanges voters as soon as the checks pass, with errors, delays, empty answers and crashes. 200 seeds erased 2,567 disks and lost nothing (`-copy-seeds`).
+**Test.** `archive.TestRandomCopiesLoseNoChangeThatAVoterHad` replaces disks and exchanges voters as soon as the checks pass, with errors, delays, empty answers and crashes. 500 seeds erased 4,318 disks and lost nothing (`-copy-seeds`).
 `archive/completeness_test.go` and `consensus/retirement_test.go` have the single rules, with mutations. `TestRemovalWaitsUntilEveryNewVoterHasTheHistory` replaces the test that accepted a majority.

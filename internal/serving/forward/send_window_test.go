@@ -39,6 +39,10 @@ func takeAllMessages(session *Session, class writeClass) (messages []*peerpb.For
 func TestKeepAlivePassesItsClientsImport(t *testing.T) {
 	session := newTestCluster(t).startImport()
 	takeAllMessages(session, liveClass)
+	for !session.windows[liveClass].isFull(1) { // Other clients fill what the import has left of the live window.
+		session.Submit(Request{Transaction: txn.New(txn.NewPut([]byte("key"), nil)), Client: identity.Client{Name: "other"}}, func(Result) {}, 0)
+		takeAllMessages(session, liveClass)
+	}
 	session.Submit(Request{Lease: &peerpb.LeaseRequest{Action: peerpb.LeaseAction_LEASE_ACTION_RENEW, Id: 1}}, func(Result) {}, 0)
 	message := session.TakeMessage(1)
 	require.Len(t, message.Writes, 1)

@@ -33,6 +33,8 @@ type copySimulation struct {
 	copying          []*fixture
 	erasedDiskCount  int
 	pendingStepCount int
+	// commonFault, if not 0, hits every listing of a voter that has the history, as a partition does.
+	commonFault int
 }
 
 // faultySource has the result of ListFiles ready, because FetchListings would draw from the generator in any order.
@@ -76,7 +78,11 @@ func (s *copySimulation) drawFault(kindCount int) int {
 func (s *copySimulation) newSource(peer *fixture, spans []Span) Source {
 	source := faultySource{Archive: peer.archive, simulation: s}
 	source.listing, source.listErr = peer.archive.ListFiles(s.t.Context(), spans)
-	switch s.drawFault(4) {
+	fault := s.drawFault(4)
+	if s.commonFault != 0 && !hasPendingCopy(peer) {
+		fault = s.commonFault
+	}
+	switch fault {
 	case 1:
 		source.listErr = context.DeadlineExceeded
 	case 2:
@@ -198,13 +204,14 @@ func TestRandomCopiesLoseNoChangeThatAVoterHad(t *testing.T) {
 			}
 			for range 8 {
 				s.faultPercent = []int{5, 30, 70}[s.random.IntN(3)]
+				s.commonFault = max(s.random.IntN(8)-4, 0)
 				for range 50 {
 					s.runStep()
 				}
 			}
 			erasedDiskCount, pendingStepCount = erasedDiskCount+s.erasedDiskCount, pendingStepCount+s.pendingStepCount
 
-			s.faultPercent = 0
+			s.faultPercent, s.commonFault = 0, 0
 			for range 3 {
 				for _, voter := range s.voters {
 					require.NoError(t, voter.runArchive())

@@ -369,6 +369,7 @@ func TestCopyLimitAppliesToEachTransaction(t *testing.T) {
 		require.NoError(t, late.store.Apply(b))
 	}
 	require.NoError(t, errors.Join(late.runArchive(), late.archive.flushFile()))
+	late.trimUnarchivedChanges()
 	late.checkUndoMatchesPeer(peer, "", cursor)
 }
 
@@ -439,6 +440,7 @@ func TestFileThatTheRetentionWouldRemoveIsNotCopied(t *testing.T) {
 	f := newFixture(t, 1, Options{MaxBytes: 30 << 10})
 	peer, cursors := f.writeFilesInGap(6)
 	require.NoError(t, f.copyFiles(peer.archive))
+	require.LessOrEqual(t, f.archive.computeSize(), f.options.MaxBytes)
 	f.restartNode()
 	f.checkChangesAfter(cursors[2])
 	require.NoError(t, f.copyFiles(forbidReads(peer)))
