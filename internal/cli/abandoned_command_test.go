@@ -198,11 +198,14 @@ func checkAbandonedRemoval(t *testing.T) {
 func checkAbandonedHandover(t *testing.T) {
 	shell := startVoterShell(t)
 	shell.repeatWhileRefused("admin handover voter-1")
-	deliverRequest := shell.abandonCommand("admin handover voter-2")
-	shell.repeatWhileRefused("admin handover voter-2")
-	shell.repeatWhileRefused("admin handover voter-1")
-	deliverRequest()
-	require.Regexp(t, "voter-1 .*writer", shell.runCommand("admin voters", "", exitSuccess))
+	for _, successors := range [][]string{{"voter-1"}, {"voter-2", "voter-1"}} {
+		deliverRequest := shell.abandonCommand("admin handover voter-2")
+		for _, name := range successors {
+			shell.repeatWhileRefused("admin handover " + name)
+		}
+		deliverRequest()
+		require.Regexp(t, "voter-1 .*writer", shell.runCommand("admin voters", "", exitSuccess))
+	}
 }
 
 func checkAbandonedForcedQuorum(t *testing.T) {
@@ -233,6 +236,11 @@ func checkAbandonedVoterChange(t *testing.T) {
 	shell := startVoterShell(t)
 	addLine := "admin add-voter --rollback-tolerance 0 --timeout 1s voter-4 region-4 " + testnode.ReserveAddress(t)
 	deliverRequest := shell.abandonCommand(addLine)
+	Run(shell.buildArguments("admin remove-voter --rollback-tolerance 0 voter-4"), nil, io.Discard, io.Discard) // It changes nothing.
+	deliverRequest()
+	require.NotContains(t, shell.runCommand("admin voters", "", exitSuccess), "voter-4")
+
+	deliverRequest = shell.abandonCommand(addLine)
 	testnode.WaitUntil(t, "voter-4, which never starts, is a learner", func() bool {
 		Run(shell.buildArguments(addLine), nil, io.Discard, io.Discard)
 		return strings.Contains(shell.runCommand("admin voters", "", exitSuccess), "voter-4")

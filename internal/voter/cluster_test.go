@@ -124,7 +124,7 @@ func (n *testNode) startNode() {
 	server := transport.NewServer(nil)
 	n.voter.Register(server)
 	copier.Register(server)
-	(&admin.Server{Store: n.store.Reader, Voter: n.voter}).Register(server)
+	(&admin.Server{Logger: slog.New(slog.DiscardHandler), Store: n.store.Reader, Voter: n.voter}).Register(server)
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(t, err)
 

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,7 @@ func TestVoterWithoutAWriterRedirectsACommand(t *testing.T) {
 	isolated.crashNode()
 	isolated.startNode()
 	testnode.WaitUntil(t, "the restarted voter has no writer", isolated.voter.HasLostWriter)
-	server := &admin.Server{Store: isolated.store.Reader, Voter: isolated.voter, Forwarder: isolated.forwarder}
+	server := &admin.Server{Logger: slog.New(slog.DiscardHandler), Store: isolated.store.Reader, Voter: isolated.voter, Forwarder: isolated.forwarder}
 	_, err := server.GetCommandHeader(t.Context(), &peerpb.GetCommandHeaderRequest{})
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.Len(t, status.Convert(err).Details(), 1)

@@ -34,7 +34,7 @@ func (v *Voter) Leave(ctx context.Context) {
 
 // HandOver calls consensus.StateMachine.HandOver if expected is nil or the current version.
 func (v *Voter) HandOver(name string, expected *peerpb.MembershipVersion) (successorName string, epoch uint64, err error) {
-	err = v.runAtVersion(expected, func(core *Core) (err error) {
+	err = v.runCountedCommand(expected, func(core *Core) (err error) {
 		successorName, epoch, err = core.HandOver(name)
 		return err
 	})
@@ -43,7 +43,10 @@ func (v *Voter) HandOver(name string, expected *peerpb.MembershipVersion) (succe
 
 // GetMembershipVersion returns a value that changes with each election and each replacement that this voter learns of.
 func (v *Voter) GetMembershipVersion() (version *peerpb.MembershipVersion) {
-	v.lock.Run(func() { version = v.core.getMembershipVersion() })
+	v.lock.Run(func() {
+		version = v.core.getMembershipVersion()
+		version.CommandCount = v.commandCount
+	})
 	return version
 }
 
@@ -68,6 +71,17 @@ func (v *Voter) runAtVersion(expected *peerpb.MembershipVersion, input func(*Cor
 		err = input(core)
 	})
 	return err
+}
+
+// runCountedCommand is runAtVersion for a command that can leave the membership as it is. It then still ends the delayed requests that precede it.
+func (v *Voter) runCountedCommand(expected *peerpb.MembershipVersion, input func(*Core) error) error {
+	return v.runAtVersion(expected, func(core *Core) error {
+		if expected != nil && expected.CommandCount != v.commandCount {
+			return ErrMembershipChanged
+		}
+		v.commandCount++
+		return input(core)
+	})
 }
 
 // ReplaceVoter calls consensus.StateMachine.ReplaceVoter if expected is nil or the current version. Unless abandonsHistory, no history may be lost.

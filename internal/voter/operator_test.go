@@ -196,7 +196,7 @@ func TestReplaceVoterSucceedsOnlyForItsOwnArguments(t *testing.T) {
 			request := &peerpb.ReplaceVoterRequest{OldName: old.config.Name, Replacement: &peerpb.VoterSlot{Name: slot.Name, Region: slot.Region, Address: slot.Address}}
 			results := make(chan error, 1)
 			go func() {
-				_, err := (&admin.Server{Store: observed.Reader, Voter: writer.voter}).ReplaceVoter(t.Context(), request)
+				_, err := (&admin.Server{Logger: slog.New(slog.DiscardHandler), Store: observed.Reader, Voter: writer.voter}).ReplaceVoter(t.Context(), request)
 				results <- err
 			}()
 			testnode.WaitUntil(t, "the writer has accepted the request", func() bool {

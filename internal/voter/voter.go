@@ -75,6 +75,8 @@ type Voter struct {
 	lock         syncutil.Combiner
 	core         *Core
 	resumeRecord consensus.ResumeRecord
+	// commandCount is peerpb.MembershipVersion.CommandCount.
+	commandCount uint64
 	// isRunning is true from the start of Run until it begins to return.
 	isRunning bool
 	timer     *eventloop.Timer

@@ -28,7 +28,7 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 		return 0, fmt.Errorf("the file is for cluster %q, but this is cluster %q", clusterName, own)
 	}
 	change.ExpectedChangeCount = expected.ChangeCount
-	err = v.runAtVersion(expected, func(core *Core) (err error) {
+	err = v.runCountedCommand(expected, func(core *Core) (err error) {
 		changeCount, err = core.ChangeVoters(change)
 		return err
 	})

@@ -8,6 +8,9 @@
 
 **Fix.** It carries the epoch that the CLI read before the attempt, as `replace-voter` and `force-quorum` do.
 
+**Second fix.** A model tester of the fix kept the writer with `handover voter-1`, which changes no epoch, and the delayed request still moved it. A change of the voters without an effect had the same gap.
+The writer now counts the requests of both kinds, and each carries the count that the CLI read. The same tester found that no log named the author of `handover`, `replace-voter` or `force-quorum`, which the voter now logs.
+
 **Cost.** One more call for the command. A voter of the previous release ignores the condition.
 
 **Test.** `cli.TestRequestOfAnAbandonedCommandUndoesNoLaterChange/HandOver`.

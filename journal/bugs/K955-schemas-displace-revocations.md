@@ -8,6 +8,6 @@
 
 **Fix.** Schemas have a category of their own. Setting an unchanged schema adds no entry. The previous release lists the new category, and only does not trim it.
 
-**Cost.** The trail can take 8 MiB instead of 6.
+**Cost.** The trail can take 10 MiB instead of 6, with the category for the locks of [K859](K859-revoked-client-keeps-its-locks.md).
 
 **Test.** `cli.TestLargeSchemasDisplaceNoRevocationFromTheAuditTrail`.

@@ -78,8 +78,14 @@ func countEditRows(rows []clusterstate.Change, maxSize uint64) int {
 
 // NewNeutralEdit returns an EditSet that leaves g as it is. Like any other, it ends the abandoned commands that precede it.
 func (g *Grants) NewNeutralEdit() Edit {
-	row := g.state.GetRow(clusterstate.Grants, encodeRowKey("", wildcardName))
-	return Edit{Kind: EditSet, Rows: []clusterstate.Change{row}, BaseDigest: new(g.digest)}
+	edit := Edit{Kind: EditSet, BaseDigest: new(g.digest)}
+	for row := range g.iterateRows() { // A writer of the previous release audits the row, and an absent one as a withdrawal.
+		if edit.Rows = []clusterstate.Change{row}; edit.Validate() == nil {
+			return edit
+		}
+	}
+	edit.Rows = []clusterstate.Change{g.state.GetRow(clusterstate.Grants, encodeRowKey("", wildcardName))}
+	return edit
 }
 
 // ListReplicaWithdrawals returns the edits that withdraw the prefixes of grant, or else all, from its replica for

@@ -36,6 +36,8 @@ const (
 	ManagerGrants
 	// Schemas are apart because each entry holds a whole schema.
 	Schemas
+	// PrefixLocks are apart because any client that may write can add them.
+	PrefixLocks
 )
 
 // Entry is one saved change.

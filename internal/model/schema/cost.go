@@ -24,14 +24,18 @@ const (
 	maxInlineEnumCost = 4
 )
 
-var errTooCostly = errors.New("validation exceeds the limit on its cost")
+var (
+	errTooCostly   = errors.New("validation exceeds the limit on its cost")
+	errNeedsMemory = errors.New("the library could keep more errors than maxErrorCount")
+)
 
 // getCostLimit returns the cost that the validation of a value of size bytes may have, for each schema.
 func getCostLimit(size int) int { return min(baseCostLimit+costLimitPerByte*size, maxCostLimit) }
 
 // validate returns nil if value meets the schema, and the cost that it used. newViolation describes its error.
-func (v *validator) validate(value []byte) (cost int, err error) {
-	v.countsPatternStates = false
+// Each application of a subschema can leave an error, so it returns errNeedsMemory if one run of the library makes over maxErrorCount.
+func (v *validator) validate(value []byte, maxErrorCount int) (cost int, err error) {
+	v.countsPatternStates, v.maxErrorCount, v.remainingErrorCount = false, maxErrorCount, 0
 	cost, err = v.validateWithinLimit(value)
 	if errors.Is(err, errTooCostly) && v.programSize > 0 {
 		firstCost := cost
@@ -50,6 +54,9 @@ func (v *validator) validateWithinLimit(value []byte) (cost int, err error) {
 		if v.remainingCost < 0 {
 			_ = recover()
 			err = errTooCostly
+		} else if v.remainingErrorCount < 0 {
+			_ = recover()
+			err = errNeedsMemory
 		}
 		cost += len(value)/bytesPerScanCost + costLimit - max(0, v.remainingCost)
 	}()
@@ -66,6 +73,7 @@ func (v *validator) validateWithinLimit(value []byte) (cost int, err error) {
 
 func (v *validator) runLibrary(subschema *jsonschema.Schema, value parsedValue) error {
 	v.addCost(1 + value.depthSum/8) // Each error holds a copy of its path.
+	v.remainingErrorCount = v.maxErrorCount
 	return subschema.Validate(value.root)
 }
 
@@ -81,7 +89,10 @@ func (v *validator) addCost(cost int) {
 func (v *validator) installCostCounter(s *jsonschema.Schema) {
 	v.moveCostlyConstants(s)
 	replaceItemKeywords(s)
-	fixedCost := 1 + measureInlineConstants(s) + len(listInPlaceSubschemas(s)) + len(s.Required)/8 + len(s.Dependencies)
+	patternCount := len(s.PatternProperties)
+	replaceMemberKeywords(s)
+	inPlaceCount := 1 + len(listInPlaceSubschemas(s))
+	fixedCost := inPlaceCount + measureInlineConstants(s) + len(s.Required)/8 + len(s.Dependencies)
 	for _, names := range s.DependentRequired {
 		fixedCost += 1 + len(names)/8
 	}
@@ -95,17 +106,20 @@ func (v *validator) installCostCounter(s *jsonschema.Schema) {
 		format, stringWeight = addSyntaxCheck(*s.Format), stringWeight+16
 	}
 	s.Format = &jsonschema.Format{Name: format.Name, Validate: func(value any) error {
-		cost := fixedCost
+		cost, applicationCount := fixedCost, inPlaceCount
 		switch value := value.(type) {
 		case string:
 			cost += len(value) * stringWeight / bytesPerCost
 		case []any:
-			cost += len(value)
+			cost, applicationCount = cost+len(value), applicationCount+len(value)
 			if needsUniqueItems {
 				cost += measureComparison(value)
 			}
 		case map[string]any:
-			cost += len(value) * (1 + len(s.PatternProperties))
+			cost, applicationCount = cost+len(value)*(1+patternCount), applicationCount+len(value)
+		}
+		if v.remainingErrorCount -= applicationCount; v.remainingErrorCount < 0 {
+			panic(errNeedsMemory)
 		}
 		v.addCost(cost)
 		return format.Validate(value)

@@ -45,7 +45,7 @@ func (v *validator) findIntegerRanges() (ranges []integerRange) {
 		if i+1 < len(starts) {
 			last = starts[i+1] - 1
 		}
-		_, err := v.validate(strconv.AppendInt(nil, first, 10))
+		_, err := v.validate(strconv.AppendInt(nil, first, 10), math.MaxInt)
 		switch {
 		case err != nil:
 		case len(ranges) > 0 && ranges[len(ranges)-1].last == first-1:

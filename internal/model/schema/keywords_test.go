@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,10 +36,50 @@ func TestArrayOfInvalidItemsKeepsOneError(t *testing.T) {
 	} {
 		compiled, err := compileValidator([]byte(document))
 		require.NoError(t, err)
-		_, err = compiled.validate([]byte("[" + strings.Repeat("7,", 10_000) + "7]"))
+		_, err = compiled.validate([]byte("["+strings.Repeat("7,", 10_000)+"7]"), math.MaxInt)
 		failure, isFailure := errors.AsType[*jsonschema.ValidationError](err)
 		require.True(t, isFailure, err)
 		assert.Equal(t, 2, countFailures(failure), document)
+	}
+}
+
+// recordingHost lists its reservations.
+type recordingHost struct {
+	Host
+	reservedSizes []int
+}
+
+func (*recordingHost) AddCost(int)    {}
+func (*recordingHost) ReleaseMemory() {}
+
+func (h *recordingHost) ReserveMemory(size int) error {
+	h.reservedSizes = append(h.reservedSizes, size)
+	return nil
+}
+
+func TestErrorsOfAnObjectsMembersAreDroppedOrReserved(t *testing.T) {
+	var members []string
+	for index := range 1000 {
+		members = append(members, fmt.Sprintf(`"%d":7`, index))
+	}
+	value, alternatives := []byte("{"+strings.Join(members, ",")+"}"), `{"anyOf": [`+strings.Repeat(`{"const": 1},`, 50)+`false]}`
+	for document, keepsAllErrors := range map[string]bool{
+		`{"additionalProperties": ` + alternatives + `}`:     false,
+		`{"patternProperties": {".": ` + alternatives + `}}`: false,
+		`{"unevaluatedProperties": ` + alternatives + `}`:    true,
+	} {
+		compiled, err := compileValidator([]byte(document))
+		require.NoError(t, err)
+		_, err = compiled.validate(value, math.MaxInt)
+		failure, isFailure := errors.AsType[*jsonschema.ValidationError](err)
+		require.True(t, isFailure, err)
+		require.Equal(t, keepsAllErrors, countFailures(failure) > 100, document)
+
+		host := new(recordingHost)
+		violation, err := newSet(t, map[string]string{"": document}).checkWithMemory([]byte("key"), value, host)
+		require.NoError(t, err)
+		require.Equal(t, "/0", violation.Field)
+		require.Greater(t, slices.Max(host.reservedSizes), errorSize*countFailures(failure))
 	}
 }
 
@@ -48,7 +90,10 @@ func (g generator) generateArraySchema(depth int, hasTuples bool) any {
 	document := map[string]any{}
 	for range 1 + g.IntN(4) {
 		subschema := g.generateArraySchema(g.IntN(depth), hasTuples)
-		switch keyword := choose(g, "items", "prefixItems", "additionalItems", "contains", "minContains", "maxContains", "unevaluatedItems", "allOf", "not", "enum", "const"); {
+		switch keyword := choose(g, "items", "prefixItems", "additionalItems", "contains", "minContains", "maxContains", "unevaluatedItems", "allOf", "not", "enum", "const",
+			"properties", "patternProperties", "additionalProperties", "unevaluatedProperties"); {
+		case keyword == "properties", keyword == "patternProperties":
+			document[keyword] = map[string]any{choose(g, "a", "b", "[ac]"): subschema}
 		case keyword == "prefixItems", keyword == "allOf", keyword == "items" && hasTuples && g.IntN(2) == 0:
 			document[keyword] = []any{subschema}
 		case keyword == "minContains", keyword == "maxContains":
@@ -86,7 +131,7 @@ func TestExtensionsHaveTheResultOfTheLibrary(t *testing.T) {
 			value := []byte(choose(g, g.generateValue(2), "[1.0, 2]", "["+g.generateValue(1)+","+g.generateValue(0)+"]"))
 			parsed, err := parseJSON(value, 0)
 			expected := err == nil && library.Validate(parsed.root) == nil
-			if _, err := compiled.validate(value); (err == nil) != expected {
+			if _, err := compiled.validate(value, math.MaxInt); (err == nil) != expected {
 				t.Fatalf("the result is %v for the value %s and the schema %s", err, value, document)
 			}
 			if expected {

@@ -86,7 +86,7 @@ func TestScannerAcceptsExactlyWhatTheLibraryAccepts(t *testing.T) {
 			if g.IntN(10) == 0 {
 				value = append(value[:g.IntN(len(value)+1)], choose(g, "", " ", ",", "]", "}", "1")...)
 			}
-			compiled.remainingCost = maxCostLimit
+			compiled.remainingCost, compiled.remainingErrorCount, compiled.maxErrorCount = maxCostLimit, maxCostLimit, maxCostLimit
 			parsed, err := parseJSON(value, 0)
 			expected := err == nil && compiled.root.Validate(parsed.root) == nil
 			if compiled.scanner.acceptsText(value) != expected {

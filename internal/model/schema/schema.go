@@ -89,7 +89,7 @@ func DecodeRow(row clusterstate.Change) *Schema {
 }
 
 // validate returns the cost that it used, and an input of newViolation or nil.
-func (s *Schema) validate(value []byte) (cost int, err error) {
+func (s *Schema) validate(value []byte, maxErrorCount int) (cost int, err error) {
 	compiled, isPooled := s.validators.Get().(*validator)
 	if !isPooled {
 		compiled, err = compileValidator([]byte(s.Document))
@@ -98,5 +98,5 @@ func (s *Schema) validate(value []byte) (cost int, err error) {
 		}
 	}
 	defer s.validators.Put(compiled)
-	return compiled.validate(value)
+	return compiled.validate(value, maxErrorCount)
 }

@@ -1,8 +1,10 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -74,21 +76,25 @@ func (s *Set) ListOverlapping(prefix string) (overlapping []*Schema) {
 
 // CheckValue returns a *Violation unless value meets the schemas of key.
 func (s *Set) CheckValue(key, value []byte) error {
-	if _, violation := s.findViolation(key, value); violation != nil {
+	if _, violation, _ := s.findViolation(key, value, math.MaxInt); violation != nil {
 		return violation
 	}
 	return nil
 }
 
-func (s *Set) findViolation(key, value []byte) (cost int, _ *Violation) {
+// findViolation has no result if needsMemory, which means that maxErrorCount is too low.
+func (s *Set) findViolation(key, value []byte, maxErrorCount int) (cost int, _ *Violation, needsMemory bool) {
 	for applicable := range s.ListApplicable(key) {
-		schemaCost, err := applicable.validate(value)
+		schemaCost, err := applicable.validate(value, maxErrorCount)
 		cost += schemaCost
+		if errors.Is(err, errNeedsMemory) {
+			return cost, nil, true
+		}
 		if err != nil {
-			return cost, newViolation(key, applicable.Prefix, err)
+			return cost, newViolation(key, applicable.Prefix, err), false
 		}
 	}
-	return cost, nil
+	return cost, nil, false
 }
 
 // Cache decodes the schemas of a state once, and keeps those that later states share. The zero value is ready for concurrent use.

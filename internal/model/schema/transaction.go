@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"math"
+
 	"github.com/dosmark/tidemark/internal/model/kv"
 	"github.com/dosmark/tidemark/internal/model/txn"
 )
@@ -37,8 +39,10 @@ type Host interface {
 const (
 	// nanosecondsPerCost converts the unit of cost.
 	nanosecondsPerCost = 128
-	// memoryPerByte covers the tree of a value that consists of the smallest objects, and the library's errors for its members.
+	// memoryPerByte covers the tree of a value that consists of the smallest objects.
 	memoryPerByte = 64
+	// errorSize is the memory of one error of the library.
+	errorSize = 256
 	// minValidationMemorySize bounds the number of concurrent validations, each of which has a compiled schema.
 	minValidationMemorySize = 512 << 10
 )
@@ -60,17 +64,29 @@ func (s *Set) CheckTransaction(transaction *txn.Transaction, host Host) (check C
 				return
 			}
 		}
-		if err = host.ReserveMemory(minValidationMemorySize + memoryPerByte*len(record.Value)); err != nil {
-			return
-		}
-		cost, violation := s.findViolation(operation.Key, record.Value)
-		host.ReleaseMemory()
-		host.AddCost(cost * nanosecondsPerCost)
+		var violation *Violation
+		violation, err = s.checkWithMemory(operation.Key, record.Value, host)
 		if violation != nil {
 			check.Rejections = append(check.Rejections, Rejection{OperationIndex: index, KeptVersion: record.Version, Violation: violation})
 		}
 	})
 	return check, err
+}
+
+// checkWithMemory first reserves what nearly every value needs. If that could be too little, it starts again with the most that the cost limit allows.
+func (s *Set) checkWithMemory(key, value []byte, host Host) (violation *Violation, _ error) {
+	memorySize := minValidationMemorySize + memoryPerByte*len(value)
+	for maxErrorCount, needsMemory := memorySize/errorSize, true; needsMemory; maxErrorCount = math.MaxInt {
+		if err := host.ReserveMemory(memorySize); err != nil {
+			return nil, err
+		}
+		var cost int
+		cost, violation, needsMemory = s.findViolation(key, value, maxErrorCount)
+		host.ReleaseMemory()
+		host.AddCost(cost * nanosecondsPerCost)
+		memorySize += errorSize * getCostLimit(len(value))
+	}
+	return violation, nil
 }
 
 // HasSchema reports whether any schema applies to key.

@@ -22,7 +22,7 @@ func TestWorkOfUniqueItemsIsLinear(t *testing.T) {
 	require.NoError(t, err)
 	compiled, err := compileValidator([]byte(`{"uniqueItems": true}`))
 	require.NoError(t, err)
-	allocationCount := testing.AllocsPerRun(1, func() { _, err = compiled.validate(value) })
+	allocationCount := testing.AllocsPerRun(1, func() { _, err = compiled.validate(value, maxCostLimit) })
 	require.NoError(t, err)
 	require.Less(t, allocationCount, float64(30*bitCount*len(items)))
 }

@@ -37,6 +37,8 @@ type validator struct {
 	programSizes  map[string]int
 	programSize   int
 	remainingCost int
+	// remainingErrorCount starts at maxErrorCount in each run of the library.
+	maxErrorCount, remainingErrorCount int
 	// countsPatternStates selects the exact cost of patterns, which doubles their time, instead of an upper bound.
 	countsPatternStates bool
 }

@@ -461,7 +461,9 @@ type MembershipVersion struct {
 	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplacementCount uint64                 `protobuf:"varint,2,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	// Only ChangeVoters compares it. With another value, a request that would change anything is refused.
-	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	ChangeCount uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Counts the requests of HandOver and ChangeVoters that this process has taken, also those without an effect. Only those two compare it.
+	CommandCount  uint64 `protobuf:"varint,4,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *MembershipVersion) GetReplacementCount() uint64 {
 func (x *MembershipVersion) GetChangeCount() uint64 {
 	if x != nil {
 		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *MembershipVersion) GetCommandCount() uint64 {
+	if x != nil {
+		return x.CommandCount
 	}
 	return 0
 }
@@ -1239,11 +1248,12 @@ const file_internal_transport_peerpb_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12#\n" +
 	"\rabsent_voters\x18\x03 \x03(\tR\fabsentVoters\"\x1d\n" +
-	"\x1bGetMembershipVersionRequest\"y\n" +
+	"\x1bGetMembershipVersionRequest\"\x9e\x01\n" +
 	"\x11MembershipVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11replacement_count\x18\x02 \x01(\x04R\x10replacementCount\x12!\n" +
-	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\"\xea\x01\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12#\n" +
+	"\rcommand_count\x18\x04 \x01(\x04R\fcommandCount\"\xea\x01\n" +
 	"\x13ReplaceVoterRequest\x12\x19\n" +
 	"\bold_name\x18\x01 \x01(\tR\aoldName\x12=\n" +
 	"\vreplacement\x18\x02 \x01(\v2\x1b.tidemark.peer.v1.VoterSlotR\vreplacement\x12N\n" +

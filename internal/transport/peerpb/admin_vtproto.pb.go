@@ -443,6 +443,11 @@ func (m *MembershipVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommandCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
 		i--
@@ -1273,6 +1278,9 @@ func (m *MembershipVersion) SizeVT() (n int) {
 	}
 	if m.ChangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	if m.CommandCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2547,6 +2555,25 @@ func (m *MembershipVersion) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandCount", wireType)
+			}
+			m.CommandCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

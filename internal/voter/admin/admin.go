@@ -67,6 +67,7 @@ func (s *Server) ListVoters(context.Context, *peerpb.ListVotersRequest) (*peerpb
 // HandOver moves the writer.
 func (s *Server) HandOver(ctx context.Context, request *peerpb.HandOverRequest) (*peerpb.EpochChange, error) {
 	successor, epoch, err := s.Voter.HandOver(request.Successor, request.ExpectedVersion)
+	s.Logger.Info("administrator moves the writer", "name", auth.GetClient(ctx).Name, "successor", successor, "error", err)
 	if err != nil {
 		return nil, s.convertError(err)
 	}
@@ -85,7 +86,9 @@ func (s *Server) GetMembershipVersion(context.Context, *peerpb.GetMembershipVers
 // ReplaceVoter gives a slot to another voter. A repeat succeeds, because the caller may have missed the first answer.
 func (s *Server) ReplaceVoter(ctx context.Context, request *peerpb.ReplaceVoterRequest) (*peerpb.ReplaceVoterResponse, error) {
 	slot := config.Slot{Name: request.Replacement.GetName(), Region: request.Replacement.GetRegion(), Address: request.Replacement.GetAddress()}
-	if err := s.requestReplacement(ctx, request, slot); err != nil {
+	err := s.requestReplacement(ctx, request, slot)
+	s.Logger.Info("administrator replaces a voter", "name", auth.GetClient(ctx).Name, "old_name", request.OldName, "new_name", slot.Name, "error", err)
+	if err != nil {
 		// Only the writer refuses, so only its membership can show that the replacement has been made.
 		err = s.convertError(err)
 		if status.Code(err) != codes.FailedPrecondition || !isReplaced(s.Voter.GetStatus(), request.OldName, slot) {
@@ -129,6 +132,7 @@ func isReplaced(view consensus.Status, oldName string, replacement config.Slot) 
 // ForceQuorum holds a cold start without the voters that are absent.
 func (s *Server) ForceQuorum(ctx context.Context, request *peerpb.ForceQuorumRequest) (*peerpb.EpochChange, error) {
 	absentNames, epoch, err := s.Voter.ForceQuorum(request.ChosenVoter, request.ExpectedVersion)
+	s.Logger.Info("administrator forces a quorum", "name", auth.GetClient(ctx).Name, "absent_voters", absentNames, "error", err)
 	if lostData, hasLostData := errors.AsType[*consensus.LostDataError](err); hasLostData && len(lostData.IntactAddresses) > 0 {
 		return nil, newRedirectError(err, lostData.IntactAddresses)
 	}

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 
+	"github.com/dosmark/tidemark/internal/model/audit"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/clusterstate"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -72,7 +73,7 @@ func (s *Sequencer) orderWrite(incoming *incomingWrite, scans *scanSet, areScans
 	s.builder.AppendEntry(entry, changes)
 	if len(lockChanges) > 0 {
 		s.builder.ChangeState(lockChanges...)
-		s.recordAuditEntries(getGrantCategory(client), client, describeLockChanges(lockChanges))
+		s.recordAuditEntries(audit.PrefixLocks, client, describeLockChanges(lockChanges))
 	}
 	s.requestReports(write, entry.Outcome)
 	s.state.addEntry(s.getOpenIndex(), &entry, changes, &s.executor.deleted)
