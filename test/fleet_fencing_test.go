@@ -57,6 +57,7 @@ func TestPauseOfAVoterDoesNotDelayFencing(t *testing.T) {
 	require.Equal(t, len(s.listNodes())-3, confirmation.ConfirmedCount)
 	require.Zero(t, confirmation.ExpiredCount)
 	require.Equal(t, http.StatusServiceUnavailable, s.callHTTP("eu-west-replica-1", "/v1/get?key=a", ""))
+	require.True(t, s.getStatus("eu-west-replica-1").Complete, "a fenced node still holds its values")
 	s.healFaults()
 	require.Positive(t, s.checkPromises().GetResult(checker.PromiseConfirmations).CheckCount)
 }

@@ -111,7 +111,7 @@ func (s *Service) GetStatus() Status {
 		NodeInfo:         node,
 		Header:           header,
 		IsServing:        isServing,
-		IsComplete:       isServing && head.IsComplete(),
+		IsComplete:       (isServing || serving.ExceedsStalenessBound) && head.IsComplete(),
 		Membership:       head.Membership,
 		Index:            head.Index,
 		TrimCursor:       getTrimCursor(head),
