@@ -163,3 +163,9 @@ and counts each handshake for 4 ms, so most scrapes saw their own and the test s
 **Fix.** The check ignores a count of exactly one handshake. A timer releases each one unconditionally, so this hides no leak. The loads and limits are unchanged. No second reader has seen this change.
 
 Behind that timeout, the test had a second failure: its request for the new method `StreamJournal` had no position, so the node refused it. The request now has the node's head.
+
+## Three failures on a machine with a load of 100
+
+- `client.TestReadConnectionIsProbedAfterAGoAway` failed 1 of 30 runs. The cause was in the fix of [K891](bugs/K891-clients-never-finish-their-handshakes.md).
+- `test.TestWriterFailoverMakesNoMirrorRefuseARead` saw three stale notices after 2.1 to 2.3 s, once. A mirror's own timer gives that notice, so starved cores are the likely cause. The test is unchanged.
+- `node.TestStatusWarnsWhileUDPIsBlocked` failed once, because another process had the UDP port of one voter. A test reserves only the TCP port. The test is unchanged.
