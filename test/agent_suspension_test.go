@@ -81,7 +81,8 @@ func TestRestartedAgentWritesNoNewFileOfASuspendedKey(t *testing.T) {
 	c.stopAndLoseTTLClocks()
 	c.startHosts(c.listHosts()...)
 
-	agent.startProcess().waitUntilReady()
+	agent.startProcess().waitUntilReady().stopProcess(syscall.SIGKILL)
+	agent.startProcess().waitUntilReady() // Its files have now reached the key's version.
 	require.FileExists(t, filepath.Join(directory, "current/policy/lasting"))
 	require.NoFileExists(t, filepath.Join(directory, "current/policy/temporary"))
 	testnode.WaitUntil(t, "confirmations name the key", func() bool {

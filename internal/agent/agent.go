@@ -153,8 +153,8 @@ func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mir
 // followMirror passes each state of mirror to the outputs, until ctx ends.
 func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	tracker := delivery.Tracker{AllowStale: a.settings.AllowStale}
-	if a.files != nil {
-		tracker.Inherited = a.files.GetInherited()
+	if a.files != nil && a.files.HasInheritedFiles() {
+		tracker.IsInherited = a.files.HasFile
 	}
 	isRefusing, isRegistered, lastRefusalReason := true, false, ""
 	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.

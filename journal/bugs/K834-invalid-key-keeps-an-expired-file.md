@@ -6,10 +6,11 @@
 
 **Cause.** The agent rejected the whole snapshot, including its removals.
 
-**Fix.** While it rejects the records, the agent publishes its last tree without the temporary keys that have ended, and reloads. Their files are read-only, so a restarted agent recognizes them without a further file to keep in step.
+**Fix.** While it rejects the records, the agent publishes its last tree without the temporary keys that have ended, and reloads. Their files are read-only, with the end of the TTL as their access time, so a restarted agent recognizes them without a further file to keep in step.
 
-**Not chosen.** Delivering every deletion would split transactions, such as one that replaces a ban.
+**Failed attempt.** The first fix removed every temporary key that the records lacked. A tester replaced a temporary ban by a permanent one in one transaction, and the agent delivered only the deletion. A file now stays until its TTL has passed.
 
-**Limit.** A temporary key that is overwritten while the records are rejected keeps its earlier value, like every other key. That write's confirmation fails.
+**Limits.** An etcd lease has no end that the agent knows, so any deletion of such a key counts as its end. So does any deletion after a restart on a file system that loses the access time.
+A temporary key that is overwritten while the records are rejected keeps its earlier value, like every other key. That write's confirmation fails.
 
 **Test.** `files.TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey`.

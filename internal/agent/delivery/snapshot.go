@@ -16,7 +16,8 @@ const SuspensionAdvice = "if tidemark status says that TTLs are suspended, run t
 // Snapshot is the state of an agent's prefixes at one position, without the keys whose TTL has passed. It is immutable.
 type Snapshot struct {
 	Position client.MirrorPosition
-	Records  recordset.Set
+	// In Records, TTLDeadline is the Unix time in milliseconds at which the TTL was to end when the agent received the key, or 0 if that is unknown.
+	Records recordset.Set
 	// Generation starts at 1, and increases whenever Records or the cluster changes.
 	Generation uint64
 	// SafeTime is a wall time such that Records has every write that was saved before it.

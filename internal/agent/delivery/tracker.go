@@ -8,19 +8,12 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
-// Inherited describes the records that an earlier process has delivered.
-type Inherited struct {
-	ClusterID string
-	Cursor    uint64
-	HasKey    func(key string) bool
-}
-
 // Tracker turns the views of a mirror into snapshots. The zero value is ready to use, by one goroutine.
 type Tracker struct {
 	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
 	AllowStale bool
-	// Inherited is nil unless the consumers have records from an earlier process.
-	Inherited *Inherited
+	// IsInherited reports whether the consumers have key from an earlier process. It is nil if they have nothing from one.
+	IsInherited func(key string) bool
 
 	view     client.View
 	snapshot Snapshot
@@ -60,9 +53,12 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		remainingTTL, _, err := view.GetTTL(event.Key)
 		read, _ := view.Get(event.Key) // Beyond a staleness bound, this misses only a lease without a TTL.
 		record := &recordset.Record{Key: event.Key, Value: event.Value, Version: event.Cursor, HasLease: read.HasLease || err != nil || remainingTTL > 0}
+		if remainingTTL > 0 {
+			record.TTLDeadline = startTime.Add(remainingTTL).UnixMilli()
+		}
 		builder.PutRecord(record)
 		if err != nil && isFirstView {
-			t.scheduleExpiry(event.Key, t.inheritExpiry(&previous, view.ClusterID, record, startTime))
+			t.scheduleExpiry(event.Key, t.inheritExpiry(&previous, record, startTime))
 		} else if err != nil || remainingTTL > 0 {
 			t.hasTTL[event.Key] = err == nil
 			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
@@ -96,17 +92,15 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 
 // inheritExpiry returns the expiry time of a record whose TTL the first view of a cluster cannot tell, as after a restore.
 // The consumers keep the key if they have it, and otherwise do not get it, since its TTL may have passed. previous is t before that view.
-func (t *Tracker) inheritExpiry(previous *Tracker, clusterID string, record *recordset.Record, now time.Time) time.Time {
+func (t *Tracker) inheritExpiry(previous *Tracker, record *recordset.Record, now time.Time) time.Time {
 	key := record.Key
 	switch delivered := previous.snapshot.Records.GetRecord(key); {
 	case delivered != nil && delivered.Version == record.Version && previous.hasTTL[key]:
 		t.hasTTL[key] = true
 		return previous.expiryTimes[key]
 	case delivered != nil:
-	case previous.snapshot.Generation != 0:
+	case previous.snapshot.Generation != 0 || t.IsInherited != nil && !t.IsInherited(key):
 		t.hasTTL[key], t.isWithheld[key] = true, true
-	case t.Inherited != nil && !t.Inherited.HasKey(key): // An earlier process that had reached this version has ended the TTL.
-		t.hasTTL[key], t.isWithheld[key] = true, t.Inherited.ClusterID != clusterID || t.Inherited.Cursor < record.Version
 	}
 	return now
 }

@@ -20,7 +20,7 @@ func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
 	}
 	tracker := Tracker{hasTTL: map[string]bool{}, isWithheld: map[string]bool{}, expiryTimes: map[string]time.Time{}}
 	for _, key := range []string{"ended", "running"} {
-		tracker.scheduleExpiry(key, tracker.inheritExpiry(&previous, "restored", &recordset.Record{Key: key, Version: 1}, now))
+		tracker.scheduleExpiry(key, tracker.inheritExpiry(&previous, &recordset.Record{Key: key, Version: 1}, now))
 	}
 	snapshot, nextExpiry := tracker.OmitExpiredKeys(now)
 	require.Equal(t, []string{"ended"}, tracker.omittedKeys)

@@ -83,7 +83,10 @@ func (d *directory) reopen() error {
 }
 
 func (d *directory) loadState() (err error) {
-	d.hasFailed, d.isPublished, d.retired, d.stamps, d.pruneTime = false, false, nil, map[string]fileStamp{}, time.Now().Add(pruneDelay)
+	if !d.hasFailed || d.pruneTime.IsZero() { // Repeated failures must not postpone it.
+		d.pruneTime = time.Now().Add(pruneDelay)
+	}
+	d.hasFailed, d.isPublished, d.retired, d.stamps = false, false, nil, map[string]fileStamp{}
 	if err := os.MkdirAll(d.path, outputDirectoryMode); err != nil {
 		return err
 	}
@@ -175,7 +178,8 @@ func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
 }
 
 // removeEndedKeys replaces switchTree for a snapshot that forms no tree. It keeps the files, except those of the temporary keys that snapshot lacks.
-func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot) (isSwitched bool, err error) {
+// A key that is deleted before the end of its TTL stays until then, since that deletion may be a part of a transaction.
+func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) (isSwitched bool, err error) {
 	if d.records == nil {
 		if d.currentPath == "" {
 			return false, nil
@@ -187,7 +191,7 @@ func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot) (isSwitched boo
 	}
 	remaining := recordset.NewBuilder(*d.records)
 	for key, record := range snapshot.Records.ListChanges(d.records) {
-		if record == nil && d.records.GetRecord(key).HasLease {
+		if delivered := d.records.GetRecord(key); record == nil && delivered.HasLease && delivered.TTLDeadline <= now.UnixMilli() {
 			remaining.DeleteRecord(key)
 		}
 	}
@@ -230,7 +234,7 @@ func (d *directory) publishTree(records *recordset.Set, clusterID string, cursor
 	}
 	d.minSwitchTime = startTime.Add(min(scanIntervalFactor*update.scanDuration, pruneDelay))
 	if err := update.addMissingFiles(d.currentPath); err != nil {
-		return err
+		return errors.Join(err, d.root.RemoveAll(update.path)) // It may have filled the disk.
 	}
 	if err := update.syncChanges(); err != nil {
 		return err

@@ -33,10 +33,10 @@ type Options struct {
 
 // Output is safe for concurrent use.
 type Output struct {
-	options         Options
-	snapshotChanged syncutil.Wakeup
-	hasFiles        atomic.Bool
-	inherited       *delivery.Inherited
+	options           Options
+	snapshotChanged   syncutil.Wakeup
+	hasFiles          atomic.Bool
+	hasInheritedFiles bool
 	// directory, needsReload and switched, the latest snapshot that its link has named, belong to Run.
 	needsReload bool
 	directory   *directory
@@ -54,14 +54,7 @@ func Open(options Options) (*Output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened}
-	if opened.currentPath != "" {
-		o.inherited = &delivery.Inherited{ClusterID: opened.clusterID, Cursor: opened.cursor, HasKey: func(key string) bool {
-			info, err := os.Lstat(filepath.Join(options.Directory, currentName, key))
-			return err == nil && !info.IsDir()
-		}}
-	}
-	return o, nil
+	return &Output{options: options, snapshotChanged: syncutil.NewWakeup(), directory: opened, hasInheritedFiles: opened.currentPath != ""}, nil
 }
 
 // Close follows the end of Run, and leaves the files.
@@ -70,8 +63,14 @@ func (o *Output) Close() error { return o.directory.close() }
 // HasFiles reports whether this process has made its first switch.
 func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 
-// GetInherited describes the files of an earlier process, or returns nil if there were none.
-func (o *Output) GetInherited() *delivery.Inherited { return o.inherited }
+// HasInheritedFiles reports whether an earlier process has left a tree.
+func (o *Output) HasInheritedFiles() bool { return o.hasInheritedFiles }
+
+// HasFile reports whether the current tree has a file for key.
+func (o *Output) HasFile(key string) bool {
+	info, err := os.Lstat(filepath.Join(o.options.Directory, currentName, key))
+	return err == nil && !info.IsDir()
+}
 
 // SetSnapshot does not wait for the delivery, which may skip to a later snapshot.
 func (o *Output) SetSnapshot(snapshot *delivery.Snapshot) {
@@ -101,6 +100,7 @@ func (o *Output) Run(ctx context.Context) {
 		if !clock.Sleep(ctx, time.Until(o.directory.getSwitchTime())) {
 			return
 		}
+		o.directory.pruneRetiredTrees(time.Now()) // After a full disk, the delivery may need that space.
 		o.mutex.Lock()
 		snapshot := o.current
 		o.mutex.Unlock()
@@ -108,7 +108,6 @@ func (o *Output) Run(ctx context.Context) {
 			err = o.deliverSnapshot(ctx, snapshot)
 		}
 		o.recordOutcome(snapshot, err)
-		o.directory.pruneRetiredTrees(time.Now())
 	}
 }
 
@@ -131,7 +130,7 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 		return fmt.Errorf("the files have cursor %d, and the agent's replica only %d", o.directory.cursor, snapshot.Position.Cursor)
 	}
 	// Files carry no validity time. Existing ones still get each change, which may be a revocation.
-	if snapshot.HasUnknownTTL && o.inherited == nil && !o.HasFiles() {
+	if snapshot.HasUnknownTTL && !o.hasInheritedFiles && !o.HasFiles() {
 		return errors.New("the TTL of a key may have passed, so the first files wait; " + delivery.SuspensionAdvice)
 	}
 	if o.switched == nil || o.switched.Generation != snapshot.Generation {
@@ -155,7 +154,7 @@ func (o *Output) deliverSnapshot(ctx context.Context, snapshot *delivery.Snapsho
 
 // removeEndedKeys keeps a rejected snapshot from extending a TTL.
 func (o *Output) removeEndedKeys(ctx context.Context, rejected *delivery.Snapshot) error {
-	isSwitched, err := o.directory.removeEndedKeys(rejected)
+	isSwitched, err := o.directory.removeEndedKeys(rejected, time.Now())
 	if err != nil {
 		return err
 	}

@@ -56,18 +56,19 @@ func TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey(t *testing.T) {
 		for _, key := range []string{"ended", "later"} {
 			builder.PutRecord(&recordset.Record{Key: key, Value: []byte("1"), Version: 1, HasLease: true})
 		}
+		builder.PutRecord(&recordset.Record{Key: "ban", Value: []byte("1"), Version: 1, HasLease: true, TTLDeadline: time.Now().Add(time.Hour).UnixMilli()})
 		valid.Records = builder.Build()
 		output, stop := startOutput(t, options)
 		if waitForOutcome(t, output, valid); restarts {
 			stop()
 			output, _ = startOutput(t, options)
 		}
-		invalid := deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "added": "1", "lasting": deliverytest.Deleted, "ended": deliverytest.Deleted})
+		invalid := deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "added": "1", "lasting": deliverytest.Deleted, "ended": deliverytest.Deleted, "ban": deliverytest.Deleted})
 		require.Contains(t, waitForOutcome(t, output, invalid).Problem, `"notes/"`)
-		require.Equal(t, map[string]string{".": "directory", "lasting": "1", "later": "1"}, readTree(t, filepath.Join(options.Directory, currentName)))
+		require.Equal(t, map[string]string{".": "directory", "ban": "1", "lasting": "1", "later": "1"}, readTree(t, filepath.Join(options.Directory, currentName)))
 		loaded, err := os.ReadFile(filepath.Join(options.Directory, "loaded"))
 		require.NoError(t, err)
-		require.Equal(t, "lasting\nlater\n", string(loaded))
+		require.Equal(t, "ban\nlasting\nlater\n", string(loaded))
 	}
 }
 
@@ -141,4 +142,23 @@ func TestReplicaFromBeforeARestoreDoesNotReplaceTheFiles(t *testing.T) {
 	registered.IsRegistered, registered.Generation = true, 2
 	registered.Position.Index++
 	require.Equal(t, registered.Position, waitForOutcome(t, output, registered).Position)
+}
+
+// K946. A second copy of the files may not fit.
+func TestSwitchAfterAFailureLinksTheEqualFiles(t *testing.T) {
+	d, snapshot := openTestDirectory(t, t.TempDir()), deliverytest.ApplyWrite(nil, map[string]string{"equal": "1", "edited": "1"})
+	require.NoError(t, d.switchTree(snapshot))
+	before, err := d.root.Stat("current/equal")
+	require.NoError(t, err)
+	require.NoError(t, d.root.WriteFile("current/edited", []byte("2"), 0o600))
+	pruneTime := d.pruneTime
+	d.hasFailed = true
+	require.NoError(t, d.reopen())
+	require.Equal(t, pruneTime, d.pruneTime)
+
+	require.NoError(t, d.switchTree(snapshot))
+	after, err := d.root.Stat("current/equal")
+	require.NoError(t, err)
+	require.True(t, os.SameFile(before, after))
+	require.Equal(t, describeTree(snapshot), readTree(t, filepath.Join(d.path, currentName)))
 }

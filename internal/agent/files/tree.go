@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -21,7 +22,7 @@ const (
 	syncWorkerCount = 16
 	// The mode of the output directory decides who reads the files.
 	directoryMode, fileMode = 0o755, 0o644
-	// temporaryFileMode tells the next process which keys have a TTL or a lease.
+	// temporaryFileMode tells the next process which keys have a TTL or a lease. The access time of such a file is the end of its TTL.
 	temporaryFileMode = 0o444
 	ownerWriteMode    = 0o200
 )
@@ -112,16 +113,36 @@ func (u *treeUpdate) addMissingFiles(currentPath string) (err error) {
 	return err
 }
 
+// hasValue reports whether the file at filePath equals the one that addFile would write with mode.
+func (u *treeUpdate) hasValue(filePath string, info fs.FileInfo, value []byte, mode fs.FileMode) bool {
+	if info.Size() != int64(len(value)) {
+		return false
+	}
+	treeInfo, err := u.root.Lstat(u.path) // Its mode shows the umask.
+	if err != nil || info.Mode() != mode&treeInfo.Mode() {
+		return false
+	}
+	content, err := u.root.ReadFile(filePath)
+	return err == nil && bytes.Equal(content, value)
+}
+
+// addFile also links an equal file that this process has not stamped, because the disk may have no room for a second copy of every file.
 func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath string) error {
-	if info, err := u.root.Lstat(existingPath); err == nil && u.isFileOf(record, info) {
+	existing, err := u.root.Lstat(existingPath)
+	if err == nil && u.isFileOf(record, existing) {
 		return u.root.Link(existingPath, filePath)
 	}
 	mode := fs.FileMode(fileMode)
 	if record.HasLease {
 		mode = temporaryFileMode
 	}
-	if err := u.root.WriteFile(filePath, record.Value, mode); err != nil {
-		return err
+	if err != nil || !u.hasValue(existingPath, existing, record.Value, mode) || u.root.Link(existingPath, filePath) != nil {
+		if err := u.root.WriteFile(filePath, record.Value, mode); err != nil {
+			return err
+		}
+	}
+	if record.TTLDeadline != 0 {
+		_ = u.root.Chtimes(filePath, time.UnixMilli(record.TTLDeadline), time.Time{}) // Without it, the next process takes any deletion for the end of the TTL.
 	}
 	info, err := u.root.Lstat(filePath)
 	if err == nil {
@@ -154,6 +175,7 @@ func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
 				err = readDirectory(entryPath)
 			} else if info.Mode().IsRegular() {
 				record := &recordset.Record{Key: strings.TrimPrefix(entryPath, treePath+"/"), HasLease: info.Mode()&ownerWriteMode == 0}
+				record.TTLDeadline = info.Sys().(*syscall.Stat_t).Atim.Nano() / int64(time.Millisecond)
 				record.Value, err = root.ReadFile(entryPath)
 				builder.PutRecord(record)
 			}

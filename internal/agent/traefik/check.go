@@ -3,6 +3,7 @@ package traefik
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"go.yaml.in/yaml/v3"
 )
+
+const maxPEMFileSize = 1 << 20
 
 var (
 	loadedExtensions = []string{".yml", ".yaml", ".toml"}
@@ -37,6 +40,7 @@ type definition struct {
 func CheckFiles(directory string) error {
 	var ids []objectID
 	definitions := map[objectID]definition{}
+	directory = filepath.Clean(directory) + "/" // The slash makes the walk follow a link.
 	err := filepath.WalkDir(directory, func(filePath string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -45,7 +49,11 @@ func CheckFiles(directory string) error {
 		if err != nil {
 			return err
 		}
+		filePath = strings.TrimPrefix(filePath, directory)
 		document, err := decodeFile(strings.ToLower(filepath.Ext(filePath)), content)
+		if err == nil {
+			err = checkRoots(document, directory)
+		}
 		if err != nil {
 			return fmt.Errorf("%.100q %w", filePath, err)
 		}
@@ -101,6 +109,60 @@ func decodeYAML(content []byte) (first any, err error) {
 		err = nil
 	}
 	return first, err
+}
+
+func checkRoots(document any, directory string) error {
+	for name, value := range getFields(document) {
+		switch root := strings.ToLower(name); {
+		case root == "tls":
+			if err := checkCertificates(value, directory); err != nil {
+				return fmt.Errorf("has an invalid certificate: %.120w", err)
+			}
+		case !slices.Contains(rootNames, root) && !strings.HasPrefix(root, "x-"):
+			return fmt.Errorf("has the top-level name %.40q, which Traefik ignores; expected http, tcp, udp, tls or x-NAME", name)
+		}
+	}
+	return nil
+}
+
+// checkCertificates loads each pair of certFile and keyFile within value, if it can read both. Outside directory, Traefik may be able to read more.
+func checkCertificates(value any, directory string) (err error) {
+	children, _ := value.([]any)
+	pair := map[string][]byte{}
+	for name, field := range getFields(value) {
+		children = append(children, field)
+		text, _ := field.(string)
+		switch name = strings.ToLower(name); {
+		case name != "certfile" && name != "keyfile":
+		case strings.Contains(text, "-----BEGIN"):
+			pair[name] = []byte(text)
+		default:
+			content, err := readPEMFile(text)
+			if err == nil {
+				pair[name] = content
+			} else if strings.HasPrefix(filepath.Clean(text), directory) {
+				return err
+			}
+		}
+	}
+	if len(pair) == 2 {
+		_, err = tls.X509KeyPair(pair["certfile"], pair["keyfile"])
+	}
+	for index := 0; index < len(children) && err == nil; index++ {
+		err = checkCertificates(children[index], directory)
+	}
+	return err
+}
+
+func readPEMFile(filePath string) ([]byte, error) {
+	info, err := os.Stat(filePath)
+	if err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(filePath) || !info.Mode().IsRegular() || info.Size() == 0 || info.Size() > maxPEMFileSize {
+		return nil, fmt.Errorf("%q is not the absolute path of a regular file of 1 to %d bytes", filePath, maxPEMFileSize)
+	}
+	return os.ReadFile(filePath)
 }
 
 // getFields returns nil unless value is a mapping.

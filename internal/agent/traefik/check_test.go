@@ -2,6 +2,7 @@ package traefik
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,15 +23,20 @@ func TestFileThatTraefikWouldSkipIsNamed(t *testing.T) {
 		{"b", "[tcp.routers.b]", `"z/b" is a configuration`},
 		{"b.yml", "http: {}\n---\nhttp: {routers: {b: {}}}", "first YAML document"},
 		{"b.yml", "{{ if true }}http: {}{{ end }}", "Go template"},
+		{"b.yml", "x-common: &common {rule: a}\ntls: {certificates: [{certFile: /elsewhere/a.pem, keyFile: /elsewhere/a.key}]}", ""},
+		{"b.yml", "http:\nrouters: {b: {}}", `top-level name "routers"`},
+		{"b.yml", "tls: {certificates: [{certFile: '-----BEGIN A', keyFile: '-----BEGIN B'}]}", "invalid certificate"},
+		{"b.yml", "tls: {stores: {default: {defaultCertificate: {certFile: DIRECTORY/missing.pem}}}}", "invalid certificate"},
 		{"b.yml", "http: [", `"z/b.yml" is invalid`},
 		{"b.yml", "tcp: {routers: {b: {service: shop}}}", "missing tcp.services.shop"},
 		{"b.yml", "http: {routers: {b: {service: shop, middlewares: [office, home]}}}", "missing http.middlewares.home"},
 	} {
-		t.Chdir(t.TempDir())
+		directory := t.TempDir()
+		t.Chdir(directory)
 		require.NoError(t, os.WriteFile("a.yml", []byte(first), 0o600))
 		require.NoError(t, os.Mkdir("z", 0o700))
-		require.NoError(t, os.WriteFile("z/"+second.name, []byte(second.content), 0o600))
-		err := CheckFiles(".")
+		require.NoError(t, os.WriteFile("z/"+second.name, []byte(strings.ReplaceAll(second.content, "DIRECTORY", directory)), 0o600))
+		err := CheckFiles(directory)
 		if second.expected == "" {
 			require.NoError(t, err, second.content)
 		} else {
