@@ -14,7 +14,8 @@ func newUnlockCommand() *cobra.Command {
 		Short: "Remove every lock at or under PREFIX",
 		Long: `Remove every lock at or under PREFIX, such as those that a revoked client has left.
 
-To end a migration, use migrate-etcd --finish or --abort. One that still runs locks its prefix again.`,
+To end a migration, use migrate-etcd --finish or --abort instead. One that still runs has no lock
+until its next write, and only --compare and --finish detect what others write meanwhile.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addClientFlags(command)

@@ -35,6 +35,12 @@ func TestClientTakesHalfOfTheLocksAndAnAdministratorRemovesThem(t *testing.T) {
 	require.Equal(t, api.Outcome_OUTCOME_REFUSED, lockPrefixes(33))
 	require.Contains(t, shell.runCommand("admin permissions audit", "", exitSuccess), `client "locker": lock prefix "access/billing/x`)
 
+	shell.runCommand("admin permissions grant --client locker --write own/", "", exitSuccess)
+	ownLock := &api.Operation{Type: api.OperationType_OPERATION_TYPE_LOCK_PREFIX, Key: []byte("own/")}
+	response, err := api.NewTidemarkClient(connection).Transact(testnode.NewContext(t), &api.TransactRequest{Operations: []*api.Operation{ownLock}})
+	require.NoError(t, err)
+	require.Equal(t, api.Outcome_OUTCOME_SAVED, response.Outcome, "another client may hold the locks under the first prefix")
+
 	putLine := "put access/billing/" + strings.Repeat("x", 300) + "/31/rule deny"
 	require.Contains(t, shell.runCommand(putLine, "", exitRefused), "admin unlock")
 	shell.runCommand("admin unlock access/billing/", "", exitSuccess)

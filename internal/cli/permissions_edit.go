@@ -62,17 +62,26 @@ func addGrantEdit(kind access.EditKind, command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// withdrawFromReplica also covers the replica's grants for named clients, each of which is a row of its own.
+// withdrawFromReplica also covers the replica's grants for named clients, each of which is a row of its own. It lists them twice,
+// since the delayed request of an abandoned grant can arrive until the first edit, even a refused one, is saved.
 func (f *policyChangeFlags) withdrawFromReplica(ctx context.Context, grant access.Grant) error {
-	policy, current, err := fetchPolicy(ctx, f.clientFlags)
-	if err != nil {
-		return err
+	hasSaved := false
+	for isFirstPass := true; ; isFirstPass = false {
+		policy, current, err := fetchPolicy(ctx, f.clientFlags)
+		if err != nil {
+			return markPartial(err, hasSaved)
+		}
+		savedCount, err := saveEdits(ctx, f.clientFlags, current.ListReplicaWithdrawals(grant, !hasSaved))
+		hasSaved = hasSaved || savedCount > 0
+		failure, _ := errors.AsType[exitError](err)
+		switch {
+		case isFirstPass && (err == nil || failure.status == exitRefused):
+		case err != nil:
+			return markPartial(err, hasSaved)
+		default:
+			return f.confirmChange(policyChangeReport{}, &peerpb.PolicyChange{Cursor: policy.Cursor})
+		}
 	}
-	savedCount, err := saveEdits(ctx, f.clientFlags, current.ListReplicaWithdrawals(grant))
-	if err != nil {
-		return markPartial(err, savedCount > 0)
-	}
-	return f.confirmChange(policyChangeReport{}, &peerpb.PolicyChange{Cursor: policy.Cursor})
 }
 
 // fetchPolicy returns the policy in force, and its decoded grants.

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,4 +92,21 @@ func TestWithdrawalFromAReplicaLeavesNoneOfItsGrants(t *testing.T) {
 	shell.runCommand("admin permissions grant --replica relay --for-client billing --write b/", "", exitSuccess)
 	shell.runCommand("admin permissions withdraw --replica relay", "", exitSuccess)
 	require.NotContains(t, shell.runCommand("admin permissions show", "", exitSuccess), "relay")
+}
+
+func TestWithdrawalFromAReplicaCoversAGrantThatFollowsItsListing(t *testing.T) {
+	shell := startVoterShell(t)
+	for _, hasGrant := range []bool{false, true} {
+		if hasGrant {
+			shell.runCommand("admin permissions grant --replica relay --write a/", "", exitSuccess)
+		}
+		var isIntercepted atomic.Bool
+		startAdminProxy(t, shell.endpoint, func(method string, callVoter func() error) error {
+			if strings.HasSuffix(method, "/GetCommandHeader") && !isIntercepted.Swap(true) {
+				shell.assertSuccess("admin permissions grant --wait-fleet=false --replica relay --for-client billing --write b/")
+			}
+			return callVoter()
+		}).runCommand("admin permissions withdraw --wait-fleet=false --replica relay"+withoutTLSFlags, "", exitSuccess)
+		require.NotContains(t, shell.runCommand("admin permissions show", "", exitSuccess), "relay")
+	}
 }

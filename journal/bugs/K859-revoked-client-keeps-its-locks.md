@@ -11,6 +11,10 @@ A client gets as many locks as remain free, counted by the keys that it may writ
 
 **Regression.** A model tester of the fix found that those entries displaced managers' grants, whose category they shared. They now have their own (`sequencer.TestLocksShareNoAuditCategoryWithGrants`).
 
+The same tester blocked every client's first lock with 32 locks in a prefix that all may write. So the first lock under each of a client's prefixes is exempt while 16 remain free.
+
+**Limit.** A running migration takes its lock again only with its next write, as after any unlock through the API. `--finish` compares both sides, and so finds what others wrote meanwhile.
+
 **Not chosen.** Letting an administrator's write ignore locks would also let it corrupt a running migration. Requiring `manage` would break the documented migration by a client.
 
 **Cost.** None for a transaction without a lock.

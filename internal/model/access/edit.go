@@ -89,8 +89,8 @@ func (g *Grants) NewNeutralEdit() Edit {
 }
 
 // ListReplicaWithdrawals returns the edits that withdraw the prefixes of grant, or else all, from its replica for
-// every caller and for each named client. If a prefix is in none of those rows, it returns one edit that fails.
-func (g *Grants) ListReplicaWithdrawals(grant Grant) (edits []Edit) {
+// every caller and for each named client. If requiresAll, and a prefix is in none of those rows, it returns one edit that fails.
+func (g *Grants) ListReplicaWithdrawals(grant Grant, requiresAll bool) (edits []Edit) {
 	named := grant.ListRows()[0]
 	var rows []clusterstate.Change
 	missingRules := named.Value
@@ -104,7 +104,7 @@ func (g *Grants) ListReplicaWithdrawals(grant Grant) (edits []Edit) {
 			rows, missingRules = append(rows, row), encodeRules(subtractRules(ruleList(missingRules), held))
 		}
 	}
-	if len(rows) == 0 || missingRules != "" {
+	if requiresAll && (len(rows) == 0 || missingRules != "") {
 		named.Value = missingRules
 		rows = []clusterstate.Change{named}
 	}

@@ -58,7 +58,7 @@ func TestWithdrawalFromAReplicaCoversItsNamedClients(t *testing.T) {
 	grants := NewGrants(append(others, Grant{Replica: "edge", Write: []string{"a/"}},
 		Grant{Replica: "edge", Clients: []string{"billing", "spiffe://example.org/{name}"}, Write: []string{"a/", "b/"}})...)
 	withdrawPrefixes := func(prefixes ...string) (*Grants, error) {
-		edits := grants.ListReplicaWithdrawals(Grant{Replica: "edge", Write: prefixes})
+		edits := grants.ListReplicaWithdrawals(Grant{Replica: "edge", Write: prefixes}, true)
 		require.Len(t, edits, 1)
 		require.NoError(t, edits[0].Validate())
 		changes, err := edits[0].ListChanges(grants.state, &Rights{writesAll: true})

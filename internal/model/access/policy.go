@@ -174,6 +174,11 @@ func (r *Rights) CheckAnyWrite() error {
 	return r.newDenial("write", "any key")
 }
 
+// HasCommonWriteRule reports whether one writable prefix covers both keys.
+func (r *Rights) HasCommonWriteRule(a, b string) bool {
+	return r.CheckWrite(kv.NewPrefixRange([]byte(a[:countCommonBytes(a, b)]))) == nil
+}
+
 // CheckCompact returns an error unless the caller may write every key, since compaction affects all of them.
 func (r *Rights) CheckCompact() error { return r.CheckWrite(kv.NewPrefixRange(nil)) }
 

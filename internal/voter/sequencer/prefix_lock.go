@@ -15,6 +15,9 @@ import (
 // maxLockCount bounds the work that locks add to each transaction.
 const maxLockCount = 64
 
+// While minFreeLockCount locks remain free, a client gets the first one under each of its prefixes. Others may have locked a prefix that it shares.
+const minFreeLockCount = maxLockCount / 4
+
 var (
 	errLocksNeedUpgrade = errors.New("locking a prefix needs format version 4; run tidemark admin upgrade")
 	errTooManyLocks     = fmt.Errorf("at most %d prefixes can be locked; finish another migration first", maxLockCount)
@@ -90,13 +93,18 @@ func (s *Sequencer) checkLockShare(changes []clusterstate.Change, sender *Sender
 		return nil
 	}
 	caller, locks := s.authorizer.getCallerRights(), s.builder.GetCluster().State.ApplyChanges(changes...).GetRows(clusterstate.PrefixLocks)
-	ownCount := 0
+	ownCount, freeCount := 0, maxLockCount-locks.GetCount()
+	isExempt := freeCount >= minFreeLockCount
 	for key, end := range locks.ListFrom("") {
-		if caller.CheckWrite(kv.Range{Key: []byte(key), End: []byte(end)}) == nil {
-			ownCount++
+		if caller.CheckWrite(kv.Range{Key: []byte(key), End: []byte(end)}) != nil {
+			continue
 		}
+		ownCount++
+		isExempt = isExempt && !slices.ContainsFunc(changes, func(row clusterstate.Change) bool {
+			return row.Value != "" && row.Key != key && caller.HasCommonWriteRule(row.Key, key)
+		})
 	}
-	if ownCount > maxLockCount-locks.GetCount() && caller.CheckCompact() != nil {
+	if ownCount > freeCount && !isExempt && caller.CheckCompact() != nil {
 		return fmt.Errorf("%w, since a client may hold only as many as remain free", errTooManyLocks)
 	}
 	return nil
