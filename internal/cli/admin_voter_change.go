@@ -206,7 +206,7 @@ func isWaitingForRunningLearners(view *peerpb.ListVotersResponse) (isWaiting boo
 		}
 		switch consensus.VoterState(slot.State) {
 		case consensus.StateCatchingUp, consensus.StateJoining, consensus.StateAdmitted:
-			isWaiting = isWaiting || slot.CopiesHistory || !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetLacksHistorySpace)
+			isWaiting = isWaiting || slot.CopiesHistory && !slot.LacksHistorySpace || !slices.ContainsFunc(view.Voters, (*peerpb.VoterSlot).GetLacksHistorySpace)
 		default:
 			return false
 		}

@@ -12,12 +12,18 @@
 - A listing that offers a change makes it pending before the copy starts. It stays pending if that voter then falls silent.
 - The start marker keeps the settled prefix, in a second field that the previous release ignores. So a restart needs no answer.
 
-The writer removes a running voter only when every running voter that remains has finished, and none lacks the disk space. A majority was too weak, since voters with a disabled archive could be part of it. A voter that is down is removed once half of the others have finished.
+The writer removes a running voter only when every running voter that remains has finished, and one has the disk space for all of it. A majority was too weak, since voters with a disabled archive could be part of it. A voter that is down is removed once half of the others have finished.
 `replace-voter` had no check at all, and now has the same one. `--abandon-history` waives it. The writer keeps that flag in memory, so after a failover the command must be repeated.
 
 A narrow link had the same effect as a partition, because each chunk timed out. That timeout now doubles, from 20 s to 320 s, and a listing has 5 s instead of 2 s.
 
 **Rejected, on paper.** Comparing each voter's oldest gapless cursor: archives of equal size start at different cursors, and one permanent gap hides everything before it. Requiring an answer from every voter, always: no new voter would become ready while another is down.
+
+**Found in review,** on real processes, and repaired:
+
+- A new voter that archived an overwrite before it had the replaced value reported nothing until the file was finished, ten minutes later. 9 of 20 such changes could not be undone after an exchange. Those changes are now pending, and the file is finished as soon as the store has its values.
+- The first version refused a removal if any remaining voter lacked space. Archives that their disks limit always differ a little, so no voter could be replaced.
+- After a restore from a file with one voter absent, all cursors before the restore stayed pending. A backup without history now settles them.
 
 **Cost.** A removal waits for the slowest new voter instead of the majority.
 

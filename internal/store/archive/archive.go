@@ -134,6 +134,7 @@ func Open(options Options) (*Archive, error) {
 	}
 	a := &Archive{options: options, directory: directory, unloaded: names}
 	a.expiredCursor, a.startCursor = batch.Genesis.Cursor, options.Store.GetHead().TrimCursor
+	a.isNew, a.awaitsValues = len(names) == 0 && options.Store.GetHead().Index == 0, true
 	a.published.Store(&contents{})
 	options.Store.PinUnarchived(batch.Genesis.Cursor)
 	return a, nil
@@ -206,7 +207,11 @@ func (a *Archive) advanceArchive() (more bool, err error) {
 	a.startCursor = min(a.startCursor, head.Cursor)
 	if head.TrimIndex == 0 { // No change precedes the start of a restored journal.
 		a.startCursor = max(a.startCursor, head.TrimCursor)
+		if GetRestoreGap(head) == (Span{}) { // The backup had no history either.
+			a.markUncopiable(head.TrimCursor)
+		}
 	}
+	a.observeValues(head)
 	if err := a.enforceRetention(head); err != nil {
 		return false, err
 	}
@@ -302,6 +307,9 @@ func (a *Archive) isFileDue(head *store.Head) bool {
 	}
 	if a.builder.AfterCursor < head.TrimCursor {
 		return true // The store has trimmed past the pin, as after damage, so a restart could not archive these changes again.
+	}
+	if a.builder.missingRecordCount > 0 && head.IsComplete() {
+		return true // Only a finished file is repaired from another voter's.
 	}
 	return a.builder.isFull() || a.builder.getCurrentSize() >= a.maxSize/minFilesRetained ||
 		head.Uptime-a.builder.firstUptime >= a.getMaxFileDuration() || a.options.Store.IsWaitingForArchive() || a.builder.containsCursor(a.requestedCursor.Load())

@@ -15,6 +15,13 @@ type completeness struct {
 	awaited spanSet
 	// hasUnfitOffer is true if another voter has a missing file for which only the disk space is too small.
 	hasUnfitOffer bool
+	// lacksMostHistory is true if one voter's unfit files exceed half of maxSize. Archives on equal disks differ by less.
+	lacksMostHistory bool
+	// isNew is true from the start on an empty disk until the first round that leaves nothing to copy, and no lacksMostHistory.
+	isNew bool
+	// Changes through valuesCursor may have replaced values that the store had not copied. It is unknown while awaitsValues.
+	valuesCursor uint64
+	awaitsValues bool
 	// silentSourceCount is the number of voters that have not answered the latest listing.
 	silentSourceCount int
 }
@@ -38,11 +45,26 @@ func (c *contents) listPendingSpans(head *store.Head) spanSet {
 	if c.maxSize <= 0 {
 		return nil
 	}
-	return c.listMissingSpans(head).subtractSet(c.uncopiable)
+	pending := c.listMissingSpans(head).subtractSet(c.uncopiable)
+	if c.unfinished != nil && c.unfinished.missingRecordCount > 0 {
+		return pending.addSpan(c.unfinished.Span)
+	}
+	return pending
 }
 
-// isStarting is true until the archive has loaded its files, and the store has joined the cluster. Nothing is known to be missing before.
-func (c *contents) isStarting(head *store.Head) bool { return c.cursor == 0 || head.Index == 0 }
+// observeValues maintains valuesCursor. Call it before the archive's cursor moves to the trim point of a snapshot.
+func (s *state) observeValues(head *store.Head) {
+	s.awaitsValues = s.awaitsValues || !head.IsComplete() || s.cursor < head.TrimCursor
+	if s.awaitsValues && head.IsComplete() {
+		s.valuesCursor, s.awaitsValues = head.Cursor, false
+	}
+}
+
+// isStarting is true until the archive has loaded its files, and passed the changes from while the store joined the cluster.
+// Only then is it known what is missing.
+func (c *contents) isStarting(head *store.Head) bool {
+	return c.cursor == 0 || head.Index == 0 || c.cursor < c.valuesCursor || c.awaitsValues && head.IsComplete()
+}
 
 // isComplete reports whether the archive has every change through head, within its limits of age and size, that any voter has.
 func (c *contents) isComplete(head *store.Head) bool {
@@ -67,7 +89,7 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		}
 	}
 	if len(listings) > 0 && a.silentSourceCount == 0 {
-		awaited, a.hasUnfitOffer, settledCursor = nil, false, head.Cursor
+		awaited, a.hasUnfitOffer, a.lacksMostHistory, settledCursor = nil, false, false, head.Cursor
 	}
 	for _, listing := range listings {
 		if listing != nil {
@@ -75,6 +97,7 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		}
 	}
 	isLimitedByDisk := a.lacksSpace || a.maxSize < a.options.MaxBytes
+	unfitSizes := make([]int64, len(listings))
 	for _, file := range offered {
 		held := current.findFooter(file.footer)
 		switch {
@@ -82,7 +105,8 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		case a.wouldRetain(file.summary, current, head):
 			awaited = awaited.addSpan(file.Span)
 		case a.isWithinLimits(file.summary, current, head, a.options.MaxBytes):
-			a.hasUnfitOffer = true
+			unfitSizes[file.sourceIndex] += file.getSize()
+			a.hasUnfitOffer, a.lacksMostHistory = true, a.lacksMostHistory || unfitSizes[file.sourceIndex] > a.maxSize/2
 		}
 	}
 	a.hasUnfitOffer, a.awaited = a.hasUnfitOffer && isLimitedByDisk && len(missing) > 0, awaited.intersectSet(missing).subtractSpan(a.getRecentlyEvictedSpan(head))
@@ -90,6 +114,9 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		a.uncopiable = a.uncopiable.addSpan(span)
 	}
 	a.uncopiable = a.uncopiable.subtractSet(a.awaited)
+	a.lacksMostHistory = a.lacksMostHistory && a.hasUnfitOffer
+	isSettled := len(missing.subtractSet(a.uncopiable)) == 0 && (a.maxSize > 0 || settledCursor > 0 || len(missing) == 0)
+	a.isNew = a.isNew && (!isSettled || a.lacksMostHistory || current.isStarting(head))
 }
 
 // subtractFiles returns the part of spans that is in none of the listed files.

@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/platform/vfs"
+	"github.com/dosmark/tidemark/internal/store"
 )
 
 // newEmptyPeer returns another voter that has installed a snapshot at f's cursor, and has copied no file.
@@ -90,4 +94,48 @@ func TestArchiveThatHasNotLoadedItsFilesGivesNoListing(t *testing.T) {
 	_, err := f.archive.ListFiles(context.Background(), []Span{{1, 2}})
 	require.ErrorContains(t, err, "not loaded")
 	require.EqualError(t, f.archive.GetStats().CheckCopies(), "still loading the history")
+}
+
+func TestChangeWhoseReplacedValueTheStoreLackedIsPendingUntilItIsCopied(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	cursor := f.put("key", "replaced value")
+	f.journal.ChangeState(store.NewPurgeRow(cursor))
+	f.sealBatch()
+	f.restartNode()
+	path := f.fs.FindText("replaced value")[0]
+	content, err := vfs.ReadFile(f.fs, path)
+	require.NoError(t, err)
+	require.NoError(t, f.fs.FlipBit(path, 8*uint64(bytes.Index(content, []byte("replaced value")))))
+	f.putOnPeers("key", "new value")
+	require.NoError(t, f.runArchive())
+	require.EqualValues(t, 1, f.archive.GetStats().PendingCursorCount)
+
+	require.NoError(t, f.runArchive())
+	require.NoError(t, f.copyFiles(f.newPeer().archive))
+	require.NoError(t, f.archive.GetStats().CheckCopies())
+	f.checkChangesAfter(cursor)
+}
+
+func TestNewDiskThatIsFarTooSmallKeepsTheCopyPending(t *testing.T) {
+	for _, availableSize := range []int64{0, 40 << 10} {
+		f := newFixture(t, 1, Options{MinFreeBytes: 1})
+		f.space.AvailableSize = availableSize
+		peer, _ := f.writeFilesInGap(12)
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.ErrorContains(t, f.archive.GetStats().CheckCopies(), "the new disk lacks space")
+
+		f.space.AvailableSize = 1 << 40
+		require.NoError(t, f.runArchive())
+		require.NoError(t, f.copyFiles(peer.archive))
+		require.NoError(t, f.archive.GetStats().CheckCopies())
+		f.checkChangesAfter(1)
+	}
+}
+
+func TestRestoredVoterWaitsForNoHistoryThatItsBackupLacked(t *testing.T) {
+	f := newFixture(t, 1, Options{})
+	f.restoreEmptyBackup(0)
+	f.put("key", "value")
+	require.NoError(t, f.copyFiles(unreachableSource{}))
+	require.NoError(t, f.archive.GetStats().CheckCopies())
 }

@@ -20,6 +20,7 @@ func TestChangesAfterAPurgeCanBeUndoneIfFilesEndedWhileItWasSaved(t *testing.T) 
 		f.journal.ChangeState(store.NewPurgeRow(purgeCursor))
 		f.put("policy", "bad push")
 		require.NoError(t, f.archive.Close())
+		f.trimUnarchivedChanges()
 
 		state, err := f.undoChanges(purgeCursor)
 		require.NoError(t, err)

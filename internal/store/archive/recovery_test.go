@@ -55,6 +55,8 @@ func TestHistoryFileOutlivesAPassingReadError(t *testing.T) {
 	f.fs.Heal()
 	f.openNode()
 	require.NoError(t, f.runArchive())
+	require.NoError(t, f.archive.flushFile())
+	f.trimUnarchivedChanges()
 	changes, err := f.readAll(f.newQuery(allKeys, 1))
 	require.NoError(t, err)
 	require.Equal(t, f.changes, changes)

@@ -19,6 +19,8 @@ type Stats struct {
 	EvictedCursorCount uint64
 	// HasPendingCopy is true while another voter has, or may have, changes that this archive lacks and would retain.
 	HasPendingCopy bool
+	// IsNewDiskTooSmall is true if the copy is pending because much of the history does not fit.
+	IsNewDiskTooSmall bool
 	// PendingCursorCount is the number of those changes' cursors, or 0 while the archive starts.
 	PendingCursorCount uint64
 	// SilentSourceCount is the number of other voters that have not answered the latest call of CopyFiles.
@@ -46,7 +48,8 @@ func (a *Archive) GetStats() Stats {
 		PendingCursorCount: current.listPendingSpans(head).countCursors(), SilentSourceCount: current.silentSourceCount,
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
-	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && current.isStarting(head)
+	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && (current.isNew || current.isStarting(head))
+	stats.IsNewDiskTooSmall = current.isNew && current.lacksMostHistory
 	stats.Backlog, _ = a.GetBacklog()
 	if current.unfinished != nil {
 		stats.TruncatedCursor = current.unfinished.truncatedCursor
@@ -78,6 +81,8 @@ func (s Stats) CheckCopies() error {
 	switch {
 	case !s.HasPendingCopy:
 		return nil
+	case s.IsNewDiskTooSmall:
+		return errors.New("the new disk lacks space for the history that the other voters have; enlarge the volume, or lower bytes under [history]")
 	case s.PendingCursorCount == 0:
 		return errors.New("still loading the history")
 	case s.SilentSourceCount > 0:

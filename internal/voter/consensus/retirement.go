@@ -41,16 +41,21 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 	isRunning := func(voter batch.Voter) bool { return s.isPresent(s.findPeer(voter.Name)) }
 	removesArchive := slices.ContainsFunc(voters, func(voter batch.Voter) bool { return isLeaving(voter) && isRunning(voter) })
 	remaining := slices.DeleteFunc(slices.Clone(voters), isLeaving)
-	incompleteNames := listNames(remaining, func(voter batch.Voter) bool {
-		report := &s.findPeer(voter.Name).report
-		return isRunning(voter) && (report.CopiesHistory || removesArchive && report.LacksHistorySpace)
-	})
+	incompleteNames := listNames(remaining, func(voter batch.Voter) bool { return isRunning(voter) && s.findPeer(voter.Name).report.CopiesHistory })
 	completeCount := len(listNames(remaining, isRunning)) - len(incompleteNames)
-	if len(incompleteNames) == 0 || !removesArchive && 2*completeCount >= len(remaining) {
-		return nil // The caller requires a quorum of the remaining voters to run.
+	if len(incompleteNames) > 0 && (removesArchive || 2*completeCount < len(remaining)) {
+		return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
+			ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
 	}
-	return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
-		ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
+	// Archives that their disks limit always differ a little, so one that has all of the history suffices.
+	smallNames := listNames(remaining, func(voter batch.Voter) bool {
+		return isRunning(voter) && s.findPeer(voter.Name).report.LacksHistorySpace
+	})
+	if removesArchive && len(smallNames) > 0 && len(smallNames) == completeCount {
+		return fmt.Errorf("%w: the disks of %s lack space for the oldest part; enlarge one, or pass --abandon-history to lose that part",
+			ErrHistoryNotCopied, strings.Join(smallNames, ", "))
+	}
+	return nil // The caller requires a quorum of the remaining voters to run.
 }
 
 // ListUnreadyVoters returns the names of the voters that are down, not admitted, or still copying the history. Learners do not count.

@@ -10,18 +10,28 @@ import (
 )
 
 func TestRemovalWaitsUntilEveryNewVoterHasTheHistory(t *testing.T) {
-	for _, state := range []ArchiveState{{CopiesHistory: true}, {LacksHistorySpace: true}} {
-		c := newGrowingCluster(t, "DEF")
-		c.getMachine("D").SetArchiveState(state)
-		c.getMachine("E").SetArchiveState(state)
-		require.NoError(t, c.setVoters("DEF"))
-		for _, name := range []string{"D", "E"} {
-			c.advanceTime(10 * time.Second)
-			require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-			c.getMachine(name).SetArchiveState(ArchiveState{})
-		}
-		c.waitForVoters("DEF")
+	c := newGrowingCluster(t, "DEF")
+	c.getMachine("D").SetArchiveState(ArchiveState{CopiesHistory: true})
+	c.getMachine("E").SetArchiveState(ArchiveState{CopiesHistory: true})
+	require.NoError(t, c.setVoters("DEF"))
+	for _, name := range []string{"D", "E"} {
+		c.advanceTime(10 * time.Second)
+		require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+		c.getMachine(name).SetArchiveState(ArchiveState{})
 	}
+	c.waitForVoters("DEF")
+}
+
+func TestRemovalWaitsUntilOneNewVoterHasSpaceForTheHistory(t *testing.T) {
+	c := newGrowingCluster(t, "DEF")
+	for _, name := range []string{"D", "E", "F"} {
+		c.getMachine(name).SetArchiveState(ArchiveState{LacksHistorySpace: true})
+	}
+	require.NoError(t, c.setVoters("DEF"))
+	c.advanceTime(10 * time.Second)
+	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+	c.getMachine("E").SetArchiveState(ArchiveState{})
+	c.waitForVoters("DEF")
 }
 
 func TestRepeatWithAbandonsHistoryCompletesTheRemoval(t *testing.T) {
