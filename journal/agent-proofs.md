@@ -61,6 +61,8 @@ Seed 1, at commit ab9b1a15 on three cores, had 252 faults of single programs:
 One consumer was also asked after each confirmed put, and had the rule in 1,607 of 1,610 cases. In the other three, that OPA was down or stopping.
 The same program found a revoked rule in 311 answers of bde1430, in 60 s of faults. An earlier run without faults found [K944](bugs/K944-percent-sign-in-a-module-key.md).
 
+Seed 2, at commit f5e745eb with three faults at a time for 180 s, had 243 faults and 977 confirmed revocations. None of its 30,947 answers had a revoked rule.
+
 ## Cost
 
 - Without `--opa-count`, confirmations of an agent's keys fail for up to `--opa-validity` (30 s) after a restart of one of its OPAs. The chart's example sets the count.

@@ -86,14 +86,17 @@ func resolveDirectoryID(directory, hostName string, lock *os.File, logger *slog.
 	return use.DirectoryID, vfs.ReplaceFile(vfs.OS{}, lastUsePath, content)
 }
 
-// readStamp relies on lock never being written. A copy of the file has another inode or change time, and a clone of the disk another boot.
+// readStamp identifies the file lock. A copy of it has another inode or birth time, and a clone of the disk another boot.
 func readStamp(lock *os.File) string {
-	var status unix.Stat_t
+	var status unix.Statx_t
 	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil || unix.Fstat(int(lock.Fd()), &status) != nil {
+	if err != nil || unix.Statx(int(lock.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &status) != nil {
 		return ""
 	}
-	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev, status.Ino, status.Ctim.Nano())
+	if status.Mask&unix.STATX_BTIME == 0 { // The file is never written, so only chown and the like advance its change time.
+		status.Btime = status.Ctime
+	}
+	return fmt.Sprint(strings.TrimSpace(string(bootID)), " ", status.Dev_major, status.Dev_minor, status.Ino, status.Btime.Sec, status.Btime.Nsec)
 }
 
 func loadIdentity(directory string, lock *os.File) (string, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/dosmark/tidemark/internal/platform/vfs"
 )
@@ -32,6 +33,11 @@ func TestDataDirectoryKeepsItsIdentityUnderAnotherHostNameAndACopyDoesNot(t *tes
 	identity, err := os.ReadFile(filepath.Join(directory, identityFileName))
 	require.NoError(t, err)
 	require.Equal(t, hashStrings("container-1", directory, string(identity)), first, "an upgraded agent keeps its entry")
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_BTIME, &status))
+	if status.Mask&unix.STATX_BTIME != 0 { // Entry points of containers often change the owner or the mode.
+		require.NoError(t, os.Chmod(filepath.Join(directory, identityFileName+".lock"), 0o660))
+	}
 	require.Equal(t, first, startOn("container-2", directory))
 
 	replaceByCopy() // The stamp also changes in a reboot.

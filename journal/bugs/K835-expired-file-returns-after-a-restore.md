@@ -8,6 +8,7 @@
 
 **Fix.** In its first view of a cluster, the agent delivers a key with an unknown TTL only if the consumers have that key, and keeps the expiry time that it knew.
 A withheld key may be a ban that still holds, so the agent's confirmations fail with its name until `resume-ttls`. Other changes are still delivered.
+After that command they succeed only once the consumers have activated the key, although no record has changed.
 
 **Failed attempt.** At first, a missing file in a tree that had reached the key's version counted as proof that the TTL had ended. A tester showed two false confirmations: the agent itself publishes such a tree while it withholds the key, and an added prefix has no files either.
 

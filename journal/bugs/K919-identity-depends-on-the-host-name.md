@@ -6,7 +6,7 @@
 
 **Cause.** The identity included the host name and the path, so that a copy of the directory would be another agent.
 
-**Fix.** The directory records its ID with the boot ID, and with the device, inode and change time of its lock file. If those are unchanged, it is the same directory, and keeps its ID. An upgraded agent starts with the ID that it had.
+**Fix.** The directory records its ID with the boot ID, and with the device, inode and birth time of its lock file. The change time, which was tried first, made a `chown` look like a copy, and now serves only where the file system has no birth time. If those are unchanged, it is the same directory, and keeps its ID. An upgraded agent starts with the ID that it had.
 
 **Not chosen.** Without the host name, a machine that starts from an image would take the entry of a sibling that is cut off, and confirm for that sibling's consumers.
 

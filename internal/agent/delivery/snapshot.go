@@ -108,7 +108,7 @@ func MergeActivations(a, b client.Activation) client.Activation {
 // GetPositionOf returns the latest position that is known to have the records of an earlier snapshot, which may be nil.
 func (s *Snapshot) GetPositionOf(earlier *Snapshot) client.MirrorPosition {
 	switch {
-	case earlier == nil:
+	case earlier == nil || earlier.WithheldKey != "":
 		return client.MirrorPosition{}
 	case earlier.Generation == s.Generation:
 		return s.Position

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
@@ -26,4 +27,12 @@ func TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL(t *testing.T) {
 	require.Equal(t, []string{"ended"}, tracker.omittedKeys)
 	require.Equal(t, "ended", snapshot.WithheldKey)
 	require.Equal(t, now.Add(time.Minute), nextExpiry)
+}
+
+// The mirror lets a position stand for the later ones with the same records, and resuming the TTLs changes no record.
+func TestSnapshotThatWithholdsAKeyStandsForNoPosition(t *testing.T) {
+	withholding := &Snapshot{Position: client.MirrorPosition{ClusterID: "cluster", Index: 1, Cursor: 1}, Generation: 1, WithheldKey: "ban"}
+	resumed := &Snapshot{Position: client.MirrorPosition{ClusterID: "cluster", Index: 2, Cursor: 1}, Generation: 2}
+	require.Zero(t, resumed.GetPositionOf(withholding))
+	require.Equal(t, resumed.Position, resumed.GetPositionOf(resumed))
 }
