@@ -33,6 +33,9 @@ type connection struct {
 	isStale    atomic.Bool
 	epoch      atomic.Uint64
 	startProbe sync.Once
+	// transportLifetime ends at the first dial after pinTransport, through endTransport.
+	transportLifetime context.Context
+	endTransport      atomic.Pointer[context.CancelFunc]
 	// caller is the node's name for this client, or empty. It is set before the session is used.
 	caller string
 	// progressTime is when receivedSize last passed a multiple of progressSize.
@@ -46,12 +49,25 @@ func (c *connection) recordRead(size int) {
 	}
 }
 
+// pinTransport declares that the probe uses the current transport of the channel. No dial may be in progress.
+func (c *connection) pinTransport(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	c.transportLifetime = ctx
+	c.endTransport.Store(&cancel)
+}
+
+func (c *connection) recordDial() {
+	if cancel := c.endTransport.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
 // newConnection returns a connection that opens on first use, and closes when ctx ends.
 func (c *Client) newConnection(ctx context.Context, endpoint string, options ...grpc.DialOption) (*connection, error) {
 	opened := new(connection)
 	opened.progressTime.Store(new(time.Time))
 	security := rpc.ObserveReads(rpc.NewCredentials(c.options.TLS), opened.recordRead)
-	channel, err := c.dialEndpoint(endpoint, security, options...)
+	channel, err := c.dialEndpoint(endpoint, security, opened.recordDial, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -63,9 +79,9 @@ func (c *Client) newConnection(ctx context.Context, endpoint string, options ...
 	return opened, nil
 }
 
-// waitUntilReady dials until the handshakes have succeeded. It returns false if they have not within timeout, or ctx ends.
-func (c *connection) waitUntilReady(ctx context.Context, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// waitUntilReady dials until the handshakes have succeeded, and pins that transport. It returns false if they have not within timeout, or lifetime ends.
+func (c *connection) waitUntilReady(lifetime context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(lifetime, timeout)
 	defer cancel()
 	for state := c.channel.GetState(); state != connectivity.Ready; state = c.channel.GetState() {
 		c.channel.Connect()
@@ -73,6 +89,7 @@ func (c *connection) waitUntilReady(ctx context.Context, timeout time.Duration) 
 			return false
 		}
 	}
+	c.pinTransport(lifetime)
 	return true
 }
 
@@ -154,7 +171,8 @@ func (s *session) endAfterSilence(ctx context.Context, c *connection, timer *tim
 // endAfterGoAway ends the session once the calls in flight have had time to finish. Streams outlive
 // a GOAWAY, whereas gRPC dials again for new calls, which could then reach a node that has no probe.
 func (s *session) endAfterGoAway(c *connection) {
-	if c.channel.WaitForStateChange(s.ctx, connectivity.Ready) && clock.Sleep(s.ctx, silenceTimeout) {
+	c.channel.WaitForStateChange(c.transportLifetime, connectivity.Ready) // The channel may be ready again already, after another dial.
+	if clock.Sleep(s.ctx, silenceTimeout) {
 		s.endSession(errGoAway)
 	}
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"math"
+	"net"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -12,8 +14,12 @@ import (
 // dialer is shared, so that all clients of a process have the result of each lookup.
 var dialer rpc.Dialer
 
-// dialEndpoint returns a connection that opens on first use. The node limits the size of a response.
-func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+// dialEndpoint returns a connection that opens on first use, and calls onDial before each dial. The node limits the size of a response.
+func (c *Client) dialEndpoint(endpoint string, security credentials.TransportCredentials, onDial func(), options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options = append(options, grpc.WithTransportCredentials(security), rpc.WithSilenceTimeout(readSilenceTimeout))
-	return rpc.NewClient(endpoint, dialer.DialContext, math.MaxInt32, options...)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		onDial()
+		return dialer.DialContext(ctx, network, address)
+	}
+	return rpc.NewClient(endpoint, dial, math.MaxInt32, options...)
 }

@@ -57,7 +57,7 @@ func (c *Client) retryIfTrimmed(ctx context.Context, s *session, err error, minC
 // getEndpointStatus calls GetStatus on a connection of its own, within connectTimeout.
 // It accepts a node of the Client's cluster, and one that has not joined a cluster yet.
 func (c *Client) getEndpointStatus(ctx context.Context, endpoint string) (*api.NodeStatus, error) {
-	channel, err := c.dialEndpoint(endpoint, rpc.NewCredentials(c.options.TLS))
+	channel, err := c.dialEndpoint(endpoint, rpc.NewCredentials(c.options.TLS), func() {})
 	if err != nil {
 		return nil, err
 	}

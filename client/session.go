@@ -24,6 +24,8 @@ const (
 	connectTimeout = 3 * time.Second
 	// maxReadDialTimeout caps Client.readDialTimeout.
 	maxReadDialTimeout = 8 * readSilenceTimeout
+	// minCandidateTimeout lets one session pass several silent backends. A dial also gets twice the time that the write connection took.
+	minCandidateTimeout = connectTimeout / 8
 	// maxDialCount is how often one read connection is dialed to pass a load balancer's stale nodes.
 	maxDialCount = 16
 )
@@ -77,9 +79,10 @@ func (c *Client) openSession(ctx context.Context, endpointIndex int, minCursor u
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { s.cancel(fmt.Errorf("not ready within %v", connectTimeout)) })
 
+	startTime := time.Now()
 	err := s.openWriteConnection(minCursor, mustBeLive)
 	if err == nil {
-		err = s.addReadConnections(mustBeLive)
+		err = s.addReadConnections(mustBeLive, max(2*time.Since(startTime), minCandidateTimeout))
 	}
 	if !keepOpen() {
 		<-s.ctx.Done()
@@ -112,31 +115,33 @@ func (s *session) openWriteConnection(minCursor uint64, mustBeLive bool) (err er
 	if err != nil {
 		return err
 	}
+	s.writeConnection.pinTransport(s.ctx)
 	s.clusterID, s.openingCursor = header.GetClusterId(), header.GetCursor()
 	return checkHeader(header)
 }
 
-func (s *session) addReadConnections(mustBeLive bool) error {
+func (s *session) addReadConnections(mustBeLive bool, candidateTimeout time.Duration) error {
 	s.readConnections = make([]*connection, s.client.options.GetConnections)
 	var dials errgroup.Group
 	for index := range s.readConnections {
 		s.getStreams = append(s.getStreams, newGetStream(s, index))
 		dials.Go(func() (err error) {
-			s.readConnections[index], err = s.dialReadConnection(mustBeLive)
+			s.readConnections[index], err = s.dialReadConnection(mustBeLive, candidateTimeout)
 			return err
 		})
 	}
 	return dials.Wait()
 }
 
-func (s *session) dialReadConnection(mustBeLive bool) (*connection, error) {
+// dialReadConnection passes a load balancer's backend that is stale, or silent for candidateTimeout, if mustBeLive.
+func (s *session) dialReadConnection(mustBeLive bool, candidateTimeout time.Duration) (*connection, error) {
 	for range maxDialCount {
 		// A call that failed with the first dial would make the Client open further sessions, while the node is short of handshakes.
 		candidate, err := s.client.newConnection(s.ctx, s.endpoint, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 		if err != nil || !mustBeLive {
 			return candidate, err
 		}
-		if candidate.waitUntilReady(s.ctx, connectTimeout/2) { // The other half remains if a load balancer's backend is silent.
+		if candidate.waitUntilReady(s.ctx, candidateTimeout) {
 			if header, err := candidate.openStream(s.ctx, acceptAnyHeader); err == nil && !header.GetStale() {
 				s.probeConnection(candidate)
 				return candidate, nil

@@ -19,8 +19,11 @@ The last part matters most with one client on each host. Hosts take turns, so a 
 | Refuse a handshake after 1 s in the queue | Bursts that succeed today would fail, for programs that do not retry, and the refused clients would return three times as often |
 | A longer `connectTimeout` in the client | It slows every failover from a silent node, and helps no other client |
 
-The first attempt failed `TestReadConnectionIsProbedAfterAGoAway`: while the client looked for live nodes behind a load balancer, one silent backend used up the whole timeout of each attempt. It now gets half.
-It also missed closed sockets on the gRPC address, where another wrapper hid the descriptor. The case passed all the same, so the test now goes through a node's credentials.
+The first attempt failed `TestReadConnectionIsProbedAfterAGoAway`: while the client looked for live nodes behind a load balancer, one silent backend used up the whole timeout of each attempt. Giving it half still failed 1 run in 30, in which a connection met that backend twice.
+A dial now gets twice the time that the session's first connection took, and at least an eighth of the timeout.
+That test still failed 4 times in 600 on saturated cores, through an older race that the wait had widened. The client looked for a GOAWAY only once a connection's probe had its first message.
+If gRPC had dialed again by then, the channel was ready as before, and reads went to a node without a probe. Any later dial now counts as a GOAWAY.
+The first attempt also missed closed sockets on the gRPC address, where another wrapper hid the descriptor. The case passed all the same, so the test now goes through a node's credentials.
 
 **Result.** All 3,000 clients are live after 18 s. Their 6,000 handshakes need 12 s.
 
