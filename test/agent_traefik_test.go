@@ -1,9 +1,13 @@
 package test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // K838.
@@ -17,4 +21,13 @@ func TestDefinitionThatTraefikSkipsFailsTheConfirmation(t *testing.T) {
 	c.requireRejected(revokeInTraefik("revoked"), "block@edge")
 	require.Equal(t, "deny", traefik.getDecision("revoked"))
 	c.runScript(exitSuccess, "tidemark delete "+key+" --wait-fleet")
+
+	// This error appears only in Traefik's log.
+	output := c.runScript(exitSuccess, "tidemark put "+key+" 'tcp: {routers: {db: {rule: HostSNI(`*`), entryPoints: [web], service: db}}, "+
+		"services: {db: {loadBalancer: {servers: [{address: 127.0.0.1}]}}}}' --wait-fleet || true")
+	var err error
+	if strings.Contains(output, "1 of 1 agents") {
+		err = errors.New("a server without a port is confirmed")
+	}
+	knownbug.ExpectFailure(t, "K838", err, "is confirmed")
 }

@@ -11,6 +11,6 @@ contains `%` or starts with `.` fits no root, and is rejected by name. A prefix 
 
 **Not chosen.** The root `""` for every prefix without a whole first segment would exclude all other bundles from such an OPA.
 
-**Cost.** Keys such as `100%/a` are no longer delivered. An OPA that has had the root `""` needs one restart after the upgrade.
+**Cost.** Keys such as `100%/a` are no longer delivered. An OPA that has had the root `""` needs one restart after the upgrade. The new agent cannot erase what it does not know of, except with that same root.
 
 **Tests.** `opa.TestNoRootIsEmptyOrCoversTheManifests` and `opa.TestKeyThatFormsNoTreeIsNamed`.

@@ -14,4 +14,4 @@ A tester then found three more: an unknown top-level name, an invalid certificat
 **Cost.** Each reload runs one more program and three requests. Confirmations fail for Go templates, whose result depends on Traefik's environment.
 A Traefik without `api`, as in the earlier `traefik.yml`, still works, but then an invalid rule or middleware is not detected.
 
-**Tests.** `traefik.TestFileThatTraefikWouldSkipIsNamed` and `test.TestDefinitionThatTraefikSkipsFailsTheConfirmation`.
+**Tests.** `traefik.TestFileThatTraefikWouldSkipIsNamed` and `test.TestDefinitionThatTraefikSkipsFailsTheConfirmation`, whose last step is expected to fail.

@@ -10,4 +10,4 @@
 Loopback carries no identity that separates OPA from other processes: in a pod they have other users and PID namespaces. Without a secret that the operator gives to both programs, such a process is indistinguishable from a restarted OPA, so no default can refuse it.
 The Unix socket does not help here. A trial showed that OPA 1.22.4 accepts `unix://` only in `http.send`, and not for a service. The manual therefore names the network namespace as the boundary.
 
-**Test.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`.
+**Tests.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`. `opa.TestCallerThatPosesAsAnOPAReplacesNoDisconnectedOne` is expected to fail.

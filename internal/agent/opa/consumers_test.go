@@ -1,10 +1,13 @@
 package opa
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // K833.
@@ -147,4 +150,19 @@ func TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn(t *testing.T) {
 		h.receiveReport(report{active: guess})
 	}
 	require.False(t, h.isConfirmed())
+}
+
+// The rest of K943. Nothing distinguishes such a caller from a restarted OPA.
+func TestCallerThatPosesAsAnOPAReplacesNoDisconnectedOne(t *testing.T) {
+	h := newHost()
+	h.restartAgent(1)
+	running := h.startOPA(t)
+	running.closeConnection()
+	h.saveWrite()
+	h.startOPA(t)
+	var err error
+	if h.isConfirmed() && running.active.cursor < h.snapshot.Position.Cursor {
+		err = errors.New("the write is confirmed without the running OPA")
+	}
+	knownbug.ExpectFailure(t, "K943", err, "confirmed without the running OPA")
 }
