@@ -22,6 +22,8 @@ A watch whose shared page fails, or covers less than half of its span, continues
 The 116 s are from the first attempt at sharing, which shared only each watch's first page. A full page ends within a transaction, and such a request could join no group. Shared pages now end between transactions.
 That attempt had groups of 128 and no limit on a page. A voter reads 16 KiB for each scattered value and one page at a time, so 23 such pages risk the timeout of 6 s. A shared page now has at most 512 changes.
 
+A tester found that idle etcd watches then failed as compacted beside watches of changed keys. They needed a second shared page, and their timeout of 5 s counted the wait for it. A limit of 32 pages replaces that timeout (`TestIdleWatchResumesAfterALongWaitForItsSecondPage`).
+
 | Other option | Why not |
 |---|---|
 | One query of the range that covers a group, without a new field | With a few thousand scattered watches it would fetch most of the journal |

@@ -51,6 +51,8 @@ type queuedArchive struct {
 	ctx       context.Context
 	grant     admission.Grant
 	readCount atomic.Int64
+	// onFirstRead, if set, runs during the first read, whose page then covers one cursor.
+	onFirstRead func()
 	// options selects a watch from a trimmed cursor.
 	options service.WatchOptions
 }
@@ -61,7 +63,10 @@ func startQueuedArchive(t *testing.T) *queuedArchive {
 	a := new(queuedArchive)
 	options := testnode.Options{Store: store.Options{Retention: store.Retention{MinAge: time.Nanosecond, MaxChanges: retainedCount}}}
 	options.Service.ReadArchive = func(_ context.Context, query archive.Query) (archive.Page, error) {
-		a.readCount.Add(1)
+		if a.readCount.Add(1) == 1 && a.onFirstRead != nil {
+			a.onFirstRead()
+			return archive.Page{Next: archive.NewPositionAfter(query.Start.Cursor)}, nil
+		}
 		return archive.Page{Next: query.End}, nil
 	}
 	a.Instance = testnode.Start(t, options)
@@ -111,6 +116,25 @@ func TestReplayThatQueuesForLongerThanTheRetentionReadsOnePage(t *testing.T) {
 func TestIdleWatchResumesAfterQueueingForLongerThanTheRetention(t *testing.T) {
 	t.Parallel()
 	node, ready := startQueuedArchive(t), syncutil.NewWakeup()
+	watch, err := node.Service.OpenWatch(node.ctx, node.options, ready.Notify)
+	require.NoError(t, err)
+	defer watch.Close()
+	testWatch{watch, node.ctx, ready}.collectThrough(t, node.resumeReads(t))
+}
+
+func TestIdleWatchResumesAfterALongWaitForItsSecondPage(t *testing.T) {
+	t.Parallel()
+	const queueDuration = 5500 * time.Millisecond
+	node, ready := startQueuedArchive(t), syncutil.NewWakeup()
+	node.onFirstRead = func() {
+		go func() {
+			grant, err := admission.GetCall(node.ctx).BeginArchiveRead(node.ctx, archive.PageMemorySize)
+			if err == nil {
+				time.AfterFunc(queueDuration, grant.Release)
+			}
+		}()
+		time.Sleep(100 * time.Millisecond) // That read queues in front of the watch's second.
+	}
 	watch, err := node.Service.OpenWatch(node.ctx, node.options, ready.Notify)
 	require.NoError(t, err)
 	defer watch.Close()

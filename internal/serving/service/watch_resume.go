@@ -1,17 +1,15 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/store/archive"
 )
 
-// idleCheckTimeout bounds the reads of an archive after the first page. A watch from a trimmed cursor then fails.
-const idleCheckTimeout = 5 * time.Second
+// maxIdlePageCount bounds the reads of an archive, after which a watch from a trimmed cursor fails. A timeout would also count its waits in the queue.
+const maxIdlePageCount = 32
 
 // skipIfUnchanged advances the watch into the store's history if a voter's archive shows that
 // none of its keys has changed until then. Otherwise the watch fails as trimmed.
@@ -19,16 +17,14 @@ func (w *Watch) skipIfUnchanged() {
 	reads, skippedCursor := w.newReplay(), w.cursor
 	reads.limit = 1
 	w.startFetch(func(ctx context.Context) ([]EncodedEvents, error) {
-		var deadline time.Time
-		for skippedCursor < w.service.options.Store.GetHead().TrimCursor {
+		for pageCount := 1; skippedCursor < w.service.options.Store.GetHead().TrimCursor; pageCount++ {
 			page, grant, err := reads.readPage(ctx, archive.NewPositionAfter(skippedCursor))
 			grant.Release()
 			if ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %s", ErrUnavailable, ctx.Err().Error()) // clientv3 resumes a watch only after that.
 			}
-			deadline = cmp.Or(deadline, time.Now().Add(idleCheckTimeout))
 			trimCursor := w.service.options.Store.GetHead().TrimCursor
-			if err != nil || time.Now().After(deadline) || len(page.Changes) > 0 && page.Changes[0].Cursor <= trimCursor {
+			if err != nil || pageCount > maxIdlePageCount || len(page.Changes) > 0 && page.Changes[0].Cursor <= trimCursor {
 				return nil, &store.TrimmedError{TrimCursor: trimCursor}
 			}
 			if skippedCursor = page.Next.Cursor - 1; len(page.Changes) > 0 {
