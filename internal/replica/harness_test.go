@@ -234,7 +234,7 @@ func (c *testCluster) startNode(options Options, disk *faultfs.Memory) *testNode
 	listener, err := net.Listen("tcp", testnode.ReserveAddress(c.t))
 	require.NoError(c.t, err)
 	options.GetVoterSafeTime = clock.System{}.GetElapsed
-	options.Address, options.Clock, options.Store = cmp.Or(options.Address, listener.Addr().String()), clock.System{}, c.openStore(disk, options.IsVoter)
+	options.Address, options.Clock, options.Store = cmp.Or(options.Address, listener.Addr().String()), cmp.Or[clock.Clock](options.Clock, clock.System{}), c.openStore(disk, options.IsVoter)
 	options.Liveness = liveness.NewTracker(options.Clock)
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", options.Name)
 	if options.Network.Dialer == nil {

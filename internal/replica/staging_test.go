@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // returningRegion is replicas that serve reads, and have missed the changes of all keys.
@@ -14,6 +19,17 @@ type returningRegion struct {
 	*testCluster
 	replicas  []*testNode
 	isServing atomic.Bool
+	clock     skippingClock
+}
+
+// skippingClock is the system's clock plus the time that a test has skipped.
+type skippingClock struct {
+	clock.System
+	skipped atomic.Int64
+}
+
+func (c *skippingClock) GetElapsed() time.Duration {
+	return c.System.GetElapsed() + time.Duration(c.skipped.Load())
 }
 
 // startReturningRegion returns as soon as the replicas can reach the voter again.
@@ -24,7 +40,7 @@ func startReturningRegion(t *testing.T, retention store.Retention, replicaCount 
 	dialer := &faultyDialer{address: r.voters[0].self.Address}
 	for range replicaCount {
 		r.replicas = append(r.replicas, r.startReplica(withRateLimit(rateLimit), func(options *Options) {
-			options.Network.Dialer, options.IsServing = dialer, r.isServing.Load
+			options.Network.Dialer, options.IsServing, options.Clock = dialer, r.isServing.Load, &r.clock
 		}))
 		r.requireConverged(r.replicas...)
 	}
@@ -79,4 +95,22 @@ func TestReplicaThatRefusesReadsSwitchesAtOnce(t *testing.T) {
 	r.isServing.Store(false)
 	r.waitUntilLive(replica)
 	require.False(t, replica.getHead().IsComplete())
+}
+
+func TestWholeRegionServesItsOldStateForOneStagingAtMost(t *testing.T) {
+	const replicaCount = 4
+	r := startReturningRegion(t, shortRetention, replicaCount, 256<<10)
+	isStaging := func(replica *testNode) bool { return replica.getHead().CopyTarget.StagedCursor != 0 }
+	hasSwitched := func(replica *testNode) bool { return replica.snapshotCount.Load() > 1 }
+	r.waitUntil("an index is staged", func() bool { return slices.ContainsFunc(r.replicas, isStaging) })
+	waiting := slices.DeleteFunc(slices.Clone(r.replicas), func(replica *testNode) bool { return replica.isInstalling.Load() })
+	r.clock.skipped.Store(int64(maxStagingDuration + time.Second))
+	var err error
+	r.waitUntil("every other replica has switched, or one stages", func() bool {
+		if slices.ContainsFunc(waiting, isStaging) {
+			err = errors.New("a replica begins its staging after that of its parent has used up maxStagingDuration")
+		}
+		return err != nil || !slices.ContainsFunc(waiting, func(replica *testNode) bool { return !hasSwitched(replica) })
+	})
+	knownbug.ExpectFailure(t, "K894", err, "begins its staging after")
 }
