@@ -13,5 +13,12 @@ Live and bulk writes have separate debts, and each repays at half of the rate or
 
 **Cost.** One more stream for each forwarder that is in use, and barriers no longer share a message with writes. The protocol is unchanged: a writer of the previous release takes the second stream as a live one.
 
+Three voters and the load shared four cores, for 100,000 puts of 1 KiB in 12 s beside 16 linearizable readers. The builds ran alternately, and the second also has the fixes of K823, K824, K863 and K871. The differences are within the noise.
+
+| | Voters' CPU time | Linearizable read, median | p99 |
+|---|---|---|---|
+| Before | 24.6, 24.5, 24.8 s | 90, 91, 90 ms | 102, 108, 107 ms |
+| After | 25.6, 24.5, 23.7 s | 93, 90, 89 ms | 111, 124, 103 ms |
+
 **Test.** `voter.TestBarrierAndLeaseCallPassTheWritesThatTheArchivesHoldBack` and `TestControlRequestsPassTheThrottleAndTakeTurnsWithWrites`, with mutations.
 `TestWriteWaitsUntilTheArchivesCatchUp` required that a small put waits behind a large one, and now uses two large ones.
