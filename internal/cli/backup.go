@@ -111,9 +111,21 @@ func (f *clientFlags) newBackupSource(pool *transport.Pool, connection *grpc.Cli
 // compareFunc returns a positive number if a is the better source of a backup.
 type compareFunc func(a, b *api.NodeStatus) int
 
-// compareProgress compares the cursors first, because an earlier release reports no index.
+// compareProgress needs the index, because a change of the cluster state has no cursor.
 func compareProgress(a, b *api.NodeStatus) int {
 	return cmp.Or(cmp.Compare(a.GetCursor(), b.GetCursor()), cmp.Compare(a.GetBatchIndex(), b.GetBatchIndex()))
+}
+
+// omitIncomparableIndexes keeps a node of an earlier release, which reports no index, from seeming to be behind at its cursor.
+func omitIncomparableIndexes(statuses []*api.NodeStatus) {
+	if !slices.ContainsFunc(statuses, func(other *api.NodeStatus) bool { return other.GetClusterId() != "" && other.GetBatchIndex() == 0 }) {
+		return
+	}
+	for _, nodeStatus := range statuses {
+		if nodeStatus != nil {
+			nodeStatus.BatchIndex = 0
+		}
+	}
 }
 
 // compareLiveness prefers any live node, and otherwise the more advanced one.
@@ -146,6 +158,7 @@ func (f *clientFlags) callFreshestEndpoint(
 				return err
 			}
 		}
+		omitIncomparableIndexes(statuses)
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
 		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return compare(getStatus(b), getStatus(a)) })
 		isForeign := func(endpoint string) bool {

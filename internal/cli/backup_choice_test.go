@@ -20,7 +20,7 @@ type indexedSource struct {
 }
 
 func (s indexedSource) GetStatus(context.Context, *api.GetStatusRequest) (*api.NodeStatus, error) {
-	return &api.NodeStatus{Cursor: s.cursor, BatchIndex: s.batchIndex}, nil
+	return &api.NodeStatus{Cursor: s.cursor, BatchIndex: s.batchIndex, ClusterId: "cluster"}, nil
 }
 
 func (s indexedSource) Backup(request *api.BackupRequest, stream api.Tidemark_BackupServer) error {
@@ -37,6 +37,8 @@ func TestStaleBackupPrefersTheLaterBatchAtOneCursor(t *testing.T) {
 	fenced := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5}, 9, codes.Unavailable})
 	require.Contains(t, runWithoutTLS(t, exitFailure, "backup", path, "--allow-stale", "--endpoint", behind+","+fenced), "omit it from --endpoint")
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", behind+","+ahead), "ahead")
+	earlierRelease := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5, isPartitioned: true, sourceID: "earlier"}, 0, codes.OK})
+	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", earlierRelease+","+behind), "earlier")
 }
 
 func TestBackupTriesTheNextEndpointIfOneLacksCapacityOrHistory(t *testing.T) {

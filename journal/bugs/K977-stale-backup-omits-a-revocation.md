@@ -8,6 +8,8 @@
 
 **Fix.** A node's status has the index of its newest batch, which decides between equal cursors. The command also refuses to fall back to a lower index.
 
-**Cost.** A node that lacks only heartbeats counts as behind too, so if the first is unavailable, the operator must omit it. Nodes of earlier releases report no index, and come last at their cursor.
+**Cost.** A node that lacks only heartbeats counts as behind too, so if the first is unavailable, the operator must omit it.
+
+**Remainder.** Nodes of earlier releases report no index, so beside one only the cursors count. The first version ranked them last, and a tester showed that this lost a revocation during an upgrade.
 
 **Test.** `cli.TestStaleBackupPrefersTheLaterBatchAtOneCursor`.

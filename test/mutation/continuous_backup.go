@@ -112,7 +112,7 @@ var continuousBackupMutations = []mutation{
 	},
 	{
 		"continuous backup: give up a gap that one endpoint lacks",
-		[]edit{{continuousPackage + "/gaps.go", `result.trimmedCount >= a.options.EndpointCount`, `result.trimmedCount > 0`}},
+		[]edit{{continuousPackage + "/gaps.go", `a.trimmedRoundCounts[g.afterIndex] >= maxTrimmedRoundCount`, `result.trimmedCount > 0`}},
 		continuousPackage + ".TestGapIsFilledFromAnEndpointThatReturns",
 	},
 	{

@@ -26,13 +26,13 @@ func (s Source) CheckAccess(ctx context.Context) (clusterID string, err error) {
 	return cmp.Or(s.ClusterID, nodeStatus.GetClusterId()), err
 }
 
-// FetchSavedCursor returns a cursor that covers every write that was saved before the call.
-func (s Source) FetchSavedCursor(ctx context.Context) (uint64, error) {
+// FetchSavedEnd returns a cursor and an index that cover every change that was saved before the call. An earlier release gives the index 0.
+func (s Source) FetchSavedEnd(ctx context.Context) (cursor, index uint64, _ error) {
 	if _, err := s.fetchRequestIDs(ctx, s.Node, &api.ExportRequestIDsRequest{Options: s.newReadOptions(s.ClusterID, true)}); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	nodeStatus, err := s.Node.GetStatus(ctx, &api.GetStatusRequest{})
-	return nodeStatus.GetCursor(), err
+	return nodeStatus.GetCursor(), nodeStatus.GetBatchIndex(), err
 }
 
 // StreamJournal passes the batches after position to receive, until either side fails.

@@ -34,8 +34,10 @@ type auditor struct {
 	gaps []gap
 	// trimmedIndex is the greatest index after which no endpoint has the next batch.
 	trimmedIndex uint64
-	fillTime     time.Time
-	fillDelay    time.Duration
+	// trimmedRoundCounts is keyed by gap.afterIndex.
+	trimmedRoundCounts map[uint64]int
+	fillTime           time.Time
+	fillDelay          time.Duration
 
 	// These describe the latest complete audit.
 	auditTime     time.Time
@@ -45,7 +47,10 @@ type auditor struct {
 
 // auditObjects returns only a permanent error, or that of ctx.
 func (f *Follower) auditObjects(ctx context.Context) error {
-	a := auditor{Follower: f, verifiedIndex: f.getSnapshot().Position.Index, damagedJournal: map[journalObject]bool{}, recheckTimes: map[uint64]time.Time{}}
+	a := auditor{
+		Follower: f, verifiedIndex: f.getSnapshot().Position.Index,
+		damagedJournal: map[journalObject]bool{}, recheckTimes: map[uint64]time.Time{}, trimmedRoundCounts: map[uint64]int{},
+	}
 	for clock.Sleep(ctx, maintenanceInterval) {
 		if err := f.retryTask(ctx, "checking and deleting objects", maxSnapshotRetryDelay, func() error { return a.runStep(ctx) }); err != nil {
 			return err

@@ -65,3 +65,27 @@ func (r repository) checkTimeIsUnique(ctx context.Context, c *catalog, target ti
 	return fmt.Errorf("the writer's clock has stepped back, so it passed %s more than once: first at cursor %d, and last at cursor %d; select a state with --to-cursor",
 		formatTime(target), restored.Cursor, last.Cursor)
 }
+
+// checkTimeWasNotPassed returns an error if a batch before start has a time after target. A gap can keep a restore from starting before it.
+func (r repository) checkTimeWasNotPassed(ctx context.Context, c *catalog, target time.Time, start manifest) error {
+	if !start.UploadTime.After(target) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	journal := slices.DeleteFunc(slices.Clone(c.journal), func(object journalObject) bool {
+		return object.firstIndex > start.Position.Index || time.Unix(object.storeTime, 0).Add(maxClockDifference).Before(target)
+	})
+	for batches, err := range r.readJournal(ctx, journal, c.clusterID) {
+		if err != nil {
+			return fmt.Errorf("the writer's clock may have passed %s before cursor %d, so select a state with --to-cursor: %w", formatTime(target), start.Position.Cursor, err)
+		}
+		for _, next := range batches {
+			if next.GetIndex() <= start.Position.Index && next.GetTime().After(target) {
+				return fmt.Errorf("the writer's clock has stepped back, so it passed %s more than once: first at cursor %d, and again after cursor %d; select a state with --to-cursor",
+					formatTime(target), next.GetPreviousCursor(), start.Position.Cursor)
+			}
+		}
+	}
+	return nil
+}

@@ -43,3 +43,16 @@ func TestRestoreFindsAStepBeforeItsSnapshot(t *testing.T) {
 		require.Equal(t, expected, p.snapshot)
 	}
 }
+
+func TestRestoreFindsAStepInAGapBeforeItsSnapshot(t *testing.T) {
+	j, start := newScriptedJournal(t), time.Now()
+	j.appendPut("a")
+	j.storeBatches(j.sealBatch(start.Add(2 * time.Second)))
+	j.sealBatch(start.Add(-time.Minute)) // The backup lacks this batch.
+	head := j.node.Store.GetHead()
+	c, err := repository{j.objects}.loadCatalog(t.Context())
+	require.NoError(t, err)
+	afterGap := manifest{Position: head.Position, Time: start.Add(-time.Minute), UploadTime: start.Add(time.Minute)}
+	require.ErrorContains(t, repository{j.objects}.checkTimeWasNotPassed(t.Context(), c, start.Add(time.Second), afterGap), "stepped back")
+	require.NoError(t, repository{j.objects}.checkTimeWasNotPassed(t.Context(), c, start.Add(3*time.Second), afterGap))
+}

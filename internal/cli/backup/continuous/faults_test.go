@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -24,7 +25,10 @@ import (
 	"github.com/dosmark/tidemark/internal/cli/backup"
 	"github.com/dosmark/tidemark/internal/cli/backup/objectstore"
 	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/clusterstate"
+	"github.com/dosmark/tidemark/internal/serving/forward"
 	"github.com/dosmark/tidemark/internal/testing/testnode"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // storeRequest is a request with its response.
@@ -373,11 +377,46 @@ func TestStoppingFollowerStoresTheSavedWrites(t *testing.T) {
 	}
 	follower := f.startFollower()
 	testnode.WaitUntil(t, "the stream has failed", func() bool { return follower.GetStatus().FailureCount > 0 })
-	cursor := f.node.Put(t, "a", "newest")
+	row := clusterstate.Change{Table: clusterstate.Settings, Key: "setting", Value: "newest"} // It has no cursor.
+	require.NoError(t, f.node.Forwarder.Write(t.Context(), forward.Request{StateUpdate: peerpb.NewStateUpdate(row)}).Err)
 	follower.cancel()
 	isStopping.Store(true)
 	require.NoError(t, follower.waitForExit())
-	f.requireRestored(Target{}, cursor)
+	require.Equal(t, row.Value, f.requireRestored(Target{}, 1).Cluster.State.GetRow(row.Table, row.Key).Value)
+}
+
+func TestFollowerThatIsStoppedWhileItStartsWarns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testnode.Options{})
+	var log strings.Builder
+	f.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, NewFollower(f.options).Run(ctx))
+	require.Contains(t, log.String(), "may lack the newest writes")
+}
+
+func TestGapIsFilledThroughALoadBalancer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testnode.Options{})
+	f.addSnapshot()
+	gapCursor := f.node.Put(t, "a", "in the gap")
+	f.node.Put(t, "a", "in the snapshot")
+	var reachesVoter atomic.Bool
+	f.options.UseSource = func(ctx context.Context, clusterID string, use func(backup.Source) error) error {
+		return f.useSource(ctx, clusterID, func(source backup.Source) error {
+			if !reachesVoter.Load() {
+				source.Node = joinedClient{source.Node, f}
+			}
+			return use(source)
+		})
+	}
+	follower := f.startFollower()
+	testnode.WaitUntil(t, "the follower reports a gap", func() bool { return follower.GetStatus().GapCount == 1 })
+	time.Sleep(4 * maintenanceInterval) // The first requests for the gap reach the node that lacks it.
+	reachesVoter.Store(true)
+	testnode.WaitUntil(t, "the gap is filled", func() bool { return follower.GetStatus().GapCount == 0 })
+	f.requireRestored(Target{Cursor: gapCursor}, gapCursor)
 }
 
 func TestJournalObjectIsReadBackAndRepaired(t *testing.T) {

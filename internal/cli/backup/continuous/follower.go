@@ -80,6 +80,8 @@ type Follower struct {
 
 	// needsListing is set if the head was damaged, because other objects may be too, and when a gap opens or closes.
 	needsListing atomic.Bool
+	// finalIndex, if not 0, is that of the batch for which a stopping follower waits.
+	finalIndex atomic.Uint64
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -141,17 +143,23 @@ func (f *Follower) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			if err := f.waitForSavedWrites(workContext); err != nil {
-				f.options.Logger.Warn("the follower stops, and the backup may lack the newest writes", "error", rpc.DescribeError(err))
+				f.reportIncompleteStop(err)
 			}
 			cancel()
 		case <-workContext.Done():
 		}
 		err = tasks.Wait()
+	} else if ctx.Err() != nil {
+		f.reportIncompleteStop(fmt.Errorf("it had not finished starting: %w", err))
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+func (f *Follower) reportIncompleteStop(err error) {
+	f.options.Logger.Warn("the follower stops, and the backup may lack the newest writes", "error", rpc.DescribeError(err))
 }
 
 // waitForSavedWrites returns once the backup has every write that was saved before the call.
@@ -160,21 +168,27 @@ func (f *Follower) waitForSavedWrites(ctx context.Context) error {
 	defer cancel()
 	queryContext, cancelQuery := context.WithTimeout(ctx, catchUpQueryTimeout)
 	defer cancelQuery()
-	var cursor uint64
+	var cursor, index uint64
 	err := f.options.UseSource(queryContext, f.clusterID, func(source backup.Source) (err error) {
-		cursor, err = source.FetchSavedCursor(queryContext)
+		cursor, index, err = source.FetchSavedEnd(queryContext)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	// The first sleep outlasts the node's poll, so a current stream also delivers the changes that have no cursor.
-	for clock.Sleep(ctx, maintenanceInterval) {
-		if f.GetStatus().Cursor >= cursor {
+	f.finalIndex.Store(index)
+	// Without an index, the first sleep lets a current stream deliver the changes that have no cursor.
+	for {
+		isRunning := clock.Sleep(ctx, maintenanceInterval)
+		f.mutex.Lock()
+		stored := f.position
+		f.mutex.Unlock()
+		if stored.Cursor >= cursor && stored.Index >= index {
 			return nil
+		} else if !isRunning {
+			return fmt.Errorf("the backup has cursor %d and batch %d, expected cursor %d and batch %d", stored.Cursor, stored.Index, cursor, index)
 		}
 	}
-	return fmt.Errorf("the backup has cursor %d, expected cursor %d", f.GetStatus().Cursor, cursor)
 }
 
 // resumeBackup finds the end of the backup or takes its first snapshot, and replaces any other follower.

@@ -15,7 +15,11 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/rpc"
 )
 
-const maxFillDelay = 15 * time.Second
+const (
+	maxFillDelay = 15 * time.Second
+	// maxTrimmedRoundCount allows for a load balancer, behind which each round can reach another node.
+	maxTrimmedRoundCount = 64
+)
 
 // gap is the batches after afterIndex through lastIndex, which the backup lacks.
 type gap struct {
@@ -85,7 +89,7 @@ func (a *auditor) recordGaps(c *catalog, storedIndex uint64) {
 	a.status.GapCount, a.status.GapTime, a.status.DamagedCount = len(a.gaps), gapTime, damagedCount
 }
 
-// fillGaps asks for each gap until it is filled, or until every endpoint has said that it lacks the batches.
+// fillGaps asks for each gap until it is filled, or until every endpoint has repeatedly said that it lacks the batches.
 func (a *auditor) fillGaps(ctx context.Context) {
 	if time.Now().Before(a.fillTime) {
 		return
@@ -95,12 +99,15 @@ func (a *auditor) fillGaps(ctx context.Context) {
 			return true
 		}
 		result := a.fillGap(ctx, g)
+		if result.trimmedCount >= a.options.EndpointCount {
+			a.trimmedRoundCounts[g.afterIndex]++
+		}
 		switch {
 		case result.err == nil:
 			a.options.Logger.Info("filled a gap in the journal", "first_index", g.afterIndex+1, "last_index", g.lastIndex)
 			a.needsListing.Store(true)
 			return true
-		case result.trimmedCount >= a.options.EndpointCount:
+		case a.trimmedRoundCounts[g.afterIndex] >= maxTrimmedRoundCount:
 			a.options.Logger.Warn("no endpoint has the batches of a gap, so its cursors cannot be restored", "first_index", g.afterIndex+1, "last_index", g.lastIndex)
 			a.trimmedIndex = g.afterIndex
 			a.needsListing.Store(true) // An earlier attempt may have filled the gap's start.

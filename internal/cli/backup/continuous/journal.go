@@ -162,7 +162,8 @@ func (f *Follower) copyFromNode(ctx context.Context, source backup.Source) error
 		case <-ticker.C:
 		}
 		// A backlog goes into one object, or a store that needs longer than flushInterval would receive ever more of them.
-		if err == nil && len(responses) == 0 && pending.isDue() {
+		finalIndex := f.finalIndex.Load()
+		if err == nil && (len(responses) == 0 && pending.isDue() || f.position.Index < finalIndex && pending.last.Index >= finalIndex) {
 			err = f.storeObject(ctx, &pending)
 		}
 		if errors.As(err, new(permanentError)) {

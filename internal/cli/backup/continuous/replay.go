@@ -76,6 +76,9 @@ func Replay(ctx context.Context, options ReplayOptions) (Result, error) {
 	if err == nil && !options.Target.Time.IsZero() {
 		err = r.checkTimeIsUnique(ctx, c, options.Target.Time, replay.store.GetHead().Position)
 	}
+	if err == nil && !options.Target.Time.IsZero() {
+		err = r.checkTimeWasNotPassed(ctx, c, options.Target.Time, p.snapshot)
+	}
 	if err := errors.Join(err, replay.history.Close(), replay.store.Close()); err != nil {
 		return Result{}, err
 	}

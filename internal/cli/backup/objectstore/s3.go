@@ -110,7 +110,7 @@ func isFromS3(response minio.ErrorResponse) bool { return response.XMLName.Local
 // isRefusal reports whether a repeat of the request would get the same response.
 func isRefusal(response minio.ErrorResponse) bool {
 	return response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusTooManyRequests &&
-		!slices.Contains([]string{"RequestTimeout", "OperationAborted", "SlowDown", minio.PreconditionFailed}, response.Code)
+		!slices.Contains([]string{"RequestTimeout", "OperationAborted", "SlowDown", "InvalidRange", minio.PreconditionFailed}, response.Code)
 }
 
 // isConfigurationError reports whether err is typical of a wrong endpoint or token file.

@@ -176,3 +176,21 @@ func TestWebIdentityTokenGoesToTheConfiguredEndpoint(t *testing.T) {
 		require.Equal(t, expectedURL, transport.urls.String())
 	}
 }
+
+func TestDownloadThatFailsAfterItsLastByteIsRepeated(t *testing.T) {
+	b := startBucket(t, func(writer http.ResponseWriter, request *http.Request, number int64) {
+		switch {
+		case number == 1: // The body is chunked, and lacks only its terminator.
+			writer.Header().Set("ETag", `"tag"`)
+			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			fmt.Fprint(truncatingWriter{writer, func() {}}, "abc and the terminator")
+		case request.Header.Get("Range") != "":
+			sendS3Error(writer, http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
+		default:
+			sendObject(writer, request, "abc")
+		}
+	})
+	data, err := NewRetryingStore(b, func(error) {}).GetObject(t.Context(), "object")
+	require.NoError(t, err)
+	require.Equal(t, "abc", string(data))
+}
