@@ -20,8 +20,8 @@ type ChangeSearch struct {
 }
 
 // StartChangeSearch returns a search of the cursors after afterCursor, through at most lastCursor, which the store
-// must have reached. It returns nil if those are trimmed, or if the journal has fewer changes there than the range has keys.
-func (r *Reader) StartChangeSearch(keys kv.Range, afterCursor, lastCursor uint64) *ChangeSearch {
+// must have reached. It returns nil if those are trimmed, or if the range has more keys than maxKeyCount or than the journal has changes there.
+func (r *Reader) StartChangeSearch(keys kv.Range, afterCursor, lastCursor uint64, maxKeyCount int) *ChangeSearch {
 	afterIndex, afterErr := r.FindIndex(afterCursor)
 	lastIndex, lastErr := r.FindIndex(lastCursor)
 	interval := newInterval(keys)
@@ -29,7 +29,8 @@ func (r *Reader) StartChangeSearch(keys kv.Range, afterCursor, lastCursor uint64
 	if afterErr != nil || lastErr != nil || afterIndex < r.GetHead().TrimIndex {
 		return nil
 	}
-	if r.journal.getRecord(lastIndex).totalChanges-r.journal.getRecord(afterIndex).totalChanges < int64(r.index.EstimateItemCount(&interval)) {
+	changeCount := r.journal.getRecord(lastIndex).totalChanges - r.journal.getRecord(afterIndex).totalChanges
+	if r.index.EstimateItemCount(&interval) > min(maxKeyCount, int(changeCount)) {
 		return nil
 	}
 	return &ChangeSearch{state: r.state, interval: interval, list: index.ChangeList{AfterCursor: afterCursor, LastCursor: lastCursor, MaxCount: maxSearchResultCount}}

@@ -12,7 +12,10 @@ That is about 0.5 ms for each second of lag and each watch, so beyond a few thou
 - The client took the resulting refusal as final.
 
 **Fix.** The store's index has every retained revision of every key. After two steps without an event, a watch lists the cursors of its changes from there (`store.ChangeSearch`), and reads only those batches, without read-ahead.
-A pass costs the smaller of the range's keys and the journal's changes, so it stops growing with the lag. The list has at most 256 cursors, and covers a shorter span if there are more.
+The cost of a search follows the range's keys, and does not grow with the lag. The list has at most 256 cursors, and covers a shorter span if there are more.
+
+At first a watch searched whenever the journal had more changes left than its range had keys. A tester found that 50 watches of 200,000 keys, with 5% of all changes, then needed 20 s instead of 0.5: each of 200 searches read every key.
+A watch now searches only once its scan since the last search has cost twice as much. Those watches need 0.39 s, and 0.31 s on the previous release.
 
 The wait for a slot ends with the call, or after 250 ms with whatever the update has so far. A watch that a node has accepted once retries an overloaded one.
 
@@ -26,4 +29,4 @@ The wait for a slot ends with the call, or after 250 ms with whatever the update
 **Cost.** None that shows on a shared machine. In three alternating runs, `BenchmarkWatchers` with 10,000 watches took 134, 117 and 134 µs of CPU time for each write before, and 129, 126 and 151 after.
 `BenchmarkWatchFanout` took 92, 81 and 53 ms before, and 89, 56 and 77 after.
 
-**Tests.** `service.TestLaggingWatchSkipsTheChangesOfOtherKeys`, `index.TestListedChangesMatchTheJournal`, `admission.TestWaitForASlotEndsAtItsDeadlineOrWithItsCall` and `client.TestOnlyAWatchThatWasOpenRetriesAnOverloadedNode`.
+**Tests.** `service.TestLaggingWatchSkipsTheChangesOfOtherKeys`, `service.TestLaggingWatchOfManyKeysCostsLittleMoreThanAScan`, `index.TestListedChangesMatchTheJournal`, `admission.TestWaitForASlotEndsAtItsDeadlineOrWithItsCall` and `client.TestOnlyAWatchThatWasOpenRetriesAnOverloadedNode`.

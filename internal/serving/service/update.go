@@ -17,6 +17,8 @@ const (
 	// maxEmptyStepCount consecutive steps without an event start a search of the index. Scanning the changes of
 	// all other keys would make a watch that is behind more expensive than a current one, so thousands would never catch up.
 	maxEmptyStepCount = 2
+	// scanCostPerSearchCost keeps the searches of a watch within half of the cost of its scans.
+	scanCostPerSearchCost = 2
 	// stepCost, matchCost and searchCost are the bulk work of finding a run, of each change that is passed on the way, and of each key of a search.
 	stepCost   = 1 << 10
 	matchCost  = 16
@@ -86,7 +88,10 @@ func (w *Watch) readEvents(update *Update, lastCursor uint64) error {
 		if w.emptyStepCount++; changeCount > 0 {
 			w.emptyStepCount = 0
 		}
-		remainingSize, cost = remainingSize-size, cost+matchCost*(start-w.position.changeIndex)+size
+		if cost += matchCost * (start - w.position.changeIndex); w.search == nil {
+			w.scanCost += cost
+		}
+		remainingSize, cost = remainingSize-size, cost+size
 		w.moveTo(block, start+changeCount)
 	}
 	return nil
@@ -98,7 +103,11 @@ func (w *Watch) updateSearch(lastCursor uint64) {
 		w.search = nil
 	}
 	if w.search == nil && !w.isPartial && w.emptyStepCount >= maxEmptyStepCount {
-		w.search, w.emptyStepCount = w.service.options.Store.StartChangeSearch(w.keys, w.cursor, lastCursor), 0
+		// A search may cover only a short span, so it must cost less than the scan since the last one.
+		w.search, w.emptyStepCount = w.service.options.Store.StartChangeSearch(w.keys, w.cursor, lastCursor, w.scanCost/(scanCostPerSearchCost*searchCost)), 0
+		if w.search != nil {
+			w.scanCost = 0
+		}
 	}
 }
 

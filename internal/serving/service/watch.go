@@ -56,6 +56,8 @@ type Watch struct {
 	// search, if not nil, covers the cursors after cursor. emptyStepCount counts the latest steps of readEvents without an event.
 	search         *store.ChangeSearch
 	emptyStepCount int
+	// scanCost is the bulk work of scanning the journal since the watch last started a search, or was current.
+	scanCost int
 	// staleCount is the liveness.State.StaleCount that has been reported.
 	staleCount uint64
 	fetch      *watchFetch
@@ -227,7 +229,7 @@ func (w *Watch) advanceCursor(update *Update, targetCursor uint64) error {
 		}
 	}
 	if w.cursor >= unread.last {
-		w.cursor, w.search = max(w.cursor, targetCursor), nil
+		w.cursor, w.search, w.scanCost = max(w.cursor, targetCursor), nil, 0
 	}
 	return nil
 }

@@ -3,7 +3,9 @@ package service_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,6 +45,49 @@ func TestLaggingWatchSkipsTheChangesOfOtherKeys(t *testing.T) {
 		require.Equal(t, expected, delivered)
 		require.Equal(t, lastCursor, update.Cursor)
 	}
+}
+
+// A search lists at most 256 changes, and reads every key of its range.
+func TestLaggingWatchOfManyKeysCostsLittleMoreThanAScan(t *testing.T) {
+	t.Parallel()
+	const keyCount, eventCount, putsPerTransaction = 100_000, 2000, 1000
+	node := testnode.Start(t, testnode.Options{})
+	putKeys := func(prefix string) (cursor uint64) {
+		for firstIndex := 0; firstIndex < keyCount; firstIndex += putsPerTransaction {
+			puts := make([]*txn.Operation, putsPerTransaction)
+			for index := range puts {
+				puts[index] = txn.NewPut(fmt.Append(nil, prefix, firstIndex+index), nil)
+			}
+			cursor = node.Write(t, puts...)
+		}
+		return cursor
+	}
+	firstCursor := putKeys("watched/") + 1
+	for range eventCount {
+		for _, key := range []string{"watched/0", "other", "other"} {
+			node.Put(t, key, "")
+		}
+	}
+	putKeys("other/")
+	lastCursor := putKeys("other/")
+	controller := admission.NewController(admission.Limits{}, slog.New(slog.DiscardHandler))
+	call, err := controller.BeginCall(controller.StreamingCalls, "client")
+	require.NoError(t, err)
+	options := service.WatchOptions{Keys: kv.NewPrefixRange([]byte("watched/")), FirstCursor: firstCursor}
+	watch, err := node.Service.OpenWatch(admission.WithCall(t.Context(), call), options, func() {})
+	require.NoError(t, err)
+	defer watch.Close()
+	deliveredCount := 0
+	for watch.GetCursor() < lastCursor {
+		update, err := watch.PollThrough(lastCursor)
+		require.NoError(t, err)
+		deliveredCount += len(update.Events)
+	}
+	require.Equal(t, eventCount, deliveredCount)
+	reports := controller.GetReports()
+	slots := reports[slices.IndexFunc(reports, func(report admission.Report) bool { return report.Name == "steps of bulk work" })]
+	const scanSlotCount = 40
+	require.Less(t, slots.Clients[0].GrantedCount, int64(2*scanSlotCount))
 }
 
 // queuedArchive is a node that retains only a few changes, with an empty archive. The reads of the call in ctx queue until resumeReads.
