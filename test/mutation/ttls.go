@@ -78,7 +78,12 @@ var ttlMutations = []mutation{
 	{
 		"ttl: end a key by an upper bound that is far from the lower one",
 		[]edit{{estimatorFile, "bounds.Uncertainty < maxEarlyExpiry", "true"}},
-		"store/ttlclock.TestKeyThatFollowsAnOutageIsNeverEndedEarly",
+		"store/ttlclock.TestProofFromLongBeforeItsBatchEndsNoKeyEarly",
+	},
+	{
+		"ttl: end a key by an upper bound that counts a short outage twice",
+		[]edit{{estimatorFile, " && !precedesOutage {", " && (true || precedesOutage) {"}},
+		"store/ttlclock.TestShortOutageEndsNoKeyEarly",
 	},
 	{
 		"ttl: count an outage of up to 30 s twice",

@@ -26,8 +26,8 @@ func TestNodeWhoseStoreHasStoppedLeavesTheRoster(t *testing.T) {
 		if clock.Sleep(ctx, (liveness.SilenceTimeout+deregistrationTimeout)/2); ctx.Err() != nil {
 			return 0, ctx.Err()
 		}
-		_, err := v.orderRequest(request) // The store applies nothing.
-		return 0, err
+		saved, err := v.orderRequest(request) // The store applies nothing.
+		return saved.GetIndex(), err
 	}
 	member.Deregister(t.Context())
 	var err error
