@@ -14,6 +14,9 @@ If its feed trails the stream from the other relay, it ends that feed and keeps 
 
 One feed gives no comparison, so a relay on a bad path could stay behind for good. It therefore opens its usual feeds while no batch has arrived for 2 s, and for 3 s after each 15 s in which the backlog has not shrunk. Only its primary voter can be dropped then.
 
+A tester found that the first version made a relay slower on links of 5 Mbit/s: it was not live after 100 s, where the previous release needed 53 to 62 s. The backlog delays the reports of the voter that sends it, so the relay changed its voter about once a second, and each change now discarded the batches in transit.
+During a backlog the ranking therefore does not replace the voter, and late reports end its link only once no batch has arrived for 2 s. That relay is live after 43 and 47 s, for 35 s of data.
+
 | Other option | Why not |
 |---|---|
 | Drop a voter if the backlog does not shrink | After an import, the backlog grows both in batches and in seconds while a healthy voter sends it |
@@ -21,6 +24,6 @@ One feed gives no comparison, so a relay on a bad path could stay behind for goo
 
 **Result.** No healthy voter is dropped, where five were.
 
-**Cost.** A relay that changes its voter during a backlog receives nothing for a round trip. On a link that is too slow for the journal, a sixth of the time carries duplicates.
+**Cost.** A relay that changes its voter during a backlog loses the batches in transit, and it leaves a paused voter after 2 s instead of 1. On a link that is too slow for the journal, a sixth of the time carries duplicates.
 
 **Tests.** Those of `tree/relay_backlog_test.go`.

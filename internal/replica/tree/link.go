@@ -215,8 +215,8 @@ func (s *Selector) checkLink(l *link) {
 	if !l.isEstablished() && l.peer.Region != s.self.Region {
 		timeout += remoteHandshakeTimeout
 	}
-	switch {
-	case now-l.reportedAt > timeout:
+	switch isDelivering := s.isCarryingBacklog(l) && now-l.receivedAt <= stalledFeedTimeout; {
+	case now-l.reportedAt > timeout && !isDelivering:
 		s.failLink(l, errNoReport, reattachDelay)
 	case l.role == roleVoter && now-l.currentAt > stalledFeedTimeout:
 		s.handleTrailingFeed(l)

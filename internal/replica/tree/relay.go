@@ -146,6 +146,9 @@ func (s *Selector) selectRedundantFeeds(voters []*link, partner *link) {
 
 // selectPrimaryVoter is selectVoter for the primary upstream, with a time limit on highRateBias.
 func (s *Selector) selectPrimaryVoter(voters []*link, shared *peerpb.Peer) *link {
+	if s.isCarryingBacklog(s.primary) && slices.Contains(voters, s.primary) && canFeed(s.primary.NodeStatus) {
+		return s.primary
+	}
 	selected, earliest := s.selectVoter(voters, s.primary, shared), s.selectVoterWithBias(voters, s.primary, shared, false)
 	switch r := &s.relay; {
 	case selected != s.primary || earliest == s.primary:

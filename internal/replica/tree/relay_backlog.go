@@ -42,6 +42,12 @@ func (s *Selector) updateBacklog() {
 	b.usesOtherRelay = b.usesOtherRelay && !b.comparesFeeds && slices.ContainsFunc(s.links, s.isLocalStream)
 }
 
+// isCarryingBacklog reports whether l is the voter from which the relay takes a backlog. That feed delays the
+// voter's reports, so they must not count against it: each change of the voter would discard the batches in transit.
+func (s *Selector) isCarryingBacklog(l *link) bool {
+	return l != nil && l == s.primary && l.role == roleVoter && l.mode == ModePush && s.relay.backlog.exists
+}
+
 // handleTrailingFeed runs when the feed of the voter at l has been behind another stream for stalledFeedTimeout.
 func (s *Selector) handleTrailingFeed(l *link) {
 	r := &s.relay

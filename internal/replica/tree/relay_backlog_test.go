@@ -46,7 +46,7 @@ func TestRelayTakesItsBacklogFromOneFeed(t *testing.T) {
 // The successor starts a round trip behind the replaced feed, and has no more bandwidth.
 func TestReplacedFeedOfABacklogEndsAtOnce(t *testing.T) {
 	h := startBacklog(false)
-	h.voters["west-1"].delay, h.feedLags["west-2"] = 400*time.Millisecond, 1
+	h.voters["west-1"].impairment, h.feedLags["west-2"] = "its disk is full", 1
 	h.runRounds(3)
 	require.Equal(t, map[string]Mode{"west-2": ModePush}, h.getFeeds())
 }
@@ -82,4 +82,21 @@ func TestRelaysWithABacklogShareTheFasterFeed(t *testing.T) {
 		h.runRounds(1)
 	}
 	require.Equal(t, map[string]Mode{"relay": ModePush, "west-1": ModePush}, h.getFeeds())
+}
+
+func TestRelayKeepsTheVoterWhoseReportsItsBacklogDelays(t *testing.T) {
+	h := startBacklog(false)
+	voter, subscriptionCount := h.voters["west-1"], h.voters["west-1"].subscriptionCount
+	voter.delay = 400 * time.Millisecond
+	h.shrinkBacklog(2 * time.Second)
+	voter.onReport = nil
+	h.shrinkBacklog(2 * reportTimeout)
+	require.Equal(t, map[string]Mode{"west-1": ModePush}, h.getFeeds())
+	require.Equal(t, subscriptionCount, voter.subscriptionCount)
+
+	for range stalledFeedTimeout/ReportInterval + 1 {
+		h.local.AppliedIndex--
+		h.runRounds(1)
+	}
+	require.Equal(t, "west-2", h.view.Upstream.Peer.Name, "the voter sends neither reports nor batches")
 }

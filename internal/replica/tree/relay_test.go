@@ -30,9 +30,9 @@ type scriptedHost struct {
 
 type scriptedVoter struct {
 	// delay is how long after its write a batch would arrive from this voter.
-	delay       time.Duration
-	staleReason string
-	onReport    func(Report)
+	delay                   time.Duration
+	staleReason, impairment string
+	onReport                func(Report)
 	// subscription is the latest one.
 	subscription      *scriptedSubscription
 	subscriptionCount int
@@ -67,7 +67,7 @@ func newScriptedHost(region string, delays ...time.Duration) *scriptedHost {
 func (h *scriptedHost) buildStatus(peer *peerpb.Peer) *peerpb.NodeStatus {
 	voter, index := h.voters[peer.Name], h.local.AppliedIndex+h.backlogLength
 	status := &peerpb.NodeStatus{
-		Peer: peer, IsVoter: true, Voters: h.peers, WriterName: "east-1", StaleReason: voter.staleReason,
+		Peer: peer, IsVoter: true, Voters: h.peers, WriterName: "east-1", StaleReason: voter.staleReason, Impairment: voter.impairment,
 		Head: &peerpb.JournalPosition{Index: index}, BatchAges: []*peerpb.BatchAge{{Index: index, AgeNanos: int64(time.Second - voter.delay)}},
 	}
 	if h.otherRelay != nil {
