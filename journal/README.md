@@ -4,7 +4,9 @@ One entry for each design decision: the problem, the options that were tried wit
 Entries describe the code of their time; [`docs/`](../docs) describes today's. [`bugs/`](bugs) has one entry for each bug.
 
 - [Admission: dividing a node among its clients](admission.md)
+- [The limits of security that the manual admits](admitted-security-limits.md)
 - [The agent's outputs: OPA, files and local reads](agent-outputs.md)
+- [What an agent takes as proof](agent-proofs.md)
 - [Agents in the cluster](agents.md)
 - [Apply and revert](apply-and-revert.md)
 - [Throttling writes by the archives' backlog](archive-throttle.md)
@@ -23,6 +25,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Trading space for writes](compaction.md)
 - [Congestion control](congestion-control.md)
 - [Continuous backup](continuous-backup.md)
+- [What the fixes after 0.4.0 cost the main job](cost-of-the-fixes.md)
 - [Fifty joiners at once](crowd-of-joiners.md)
 - [Paths that go dark](dark-paths.md)
 - [One transport between regions](datagram-transport.md)
@@ -50,6 +53,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [The full data set on separate machines](full-size-machines.md)
 - [The history checker](history-checker.md)
 - [Copying history files whole](history-files.md)
+- [Keeping the history while every disk and voter is replaced](history-rotation.md)
 - [The archive of saved changes](history.md)
 - [Plain JSON over the generated gateway](http-json.md)
 - [Identities that services already have](identities.md)
@@ -77,6 +81,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [What the code assumes about Linux and gRPC](platform-assumptions.md)
 - [Processors and garbage collection](processor-count.md)
 - [Read latency at 500,000 gets a second](read-latency.md)
+- [Recovery under a constant load](recovery-under-load.md)
 - [The relay tree](relay-tree.md)
 - [The replication protocol: one report instead of a message for each step](replication-protocol.md)
 - [The original cases, run on the fixed code](reproductions.md)

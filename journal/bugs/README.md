@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are open.
+One file for each bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../../README.md#known-issues) lists those that are open.
 
 - [K1](K001-witness-fork.md): the journal forks when an omitted witness resumes beside a clone
 - [K2](K002-second-force-quorum.md): a second force-quorum loses saved writes although its assumptions are true
@@ -442,3 +442,140 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [K813](K813-fork-after-a-joint-record-needs-an-operator.md): a fork after a joint record needs an operator although all voters run
 - [K814](K814-check-forbids-the-repeat-of-an-open-call.md): the simulator forbids the documented repeat of an open call
 - [K815](K815-simulated-operator-uses-up-the-recovery-timeout.md): the simulated operator uses up the timeout of a recovery
+- [K816](K816-set-voters-retires-the-history.md): a partition during `set-voters` retires every copy of the history
+- [K817](K817-disk-replacement-loses-the-history.md): replacing the voters' disks in turn loses the history
+- [K818](K818-one-404-deletes-backups.md): after one 404 from a proxy, the follower deletes restorable backups
+- [K819](K819-gap-from-one-endpoint.md): one endpoint without the batches makes a permanent gap in the backup
+- [K820](K820-denied-delete-stops-snapshots.md): one denied deletion stops all snapshots
+- [K821](K821-stalled-listing.md): a stalled listing stops all snapshots, and hangs a restore
+- [K822](K822-unlisted-prefix.md): a backup to `s3://b/a//c` succeeds, and restores nothing
+- [K823](K823-min-free-bytes-limits-revert.md): `min_free_bytes` silently limits what `revert` can undo
+- [K824](K824-archive-without-space-lists-nothing.md): an archive without space lists nothing, not even what the store retains
+- [K825](K825-old-follower-wins.md): in a takeover, the new follower exits instead of the old one
+- [K826](K826-delayed-grant-undoes-withdrawal.md): the delayed request of an abandoned `grant` or `apply` undoes a confirmed withdrawal
+- [K827](K827-opa-keeps-a-deleted-subtree.md): OPA keeps deleted keys after a successful confirmation
+- [K828](K828-mirror-adopts-another-cluster.md): a new mirror adopts another cluster at the address of a crashed replica
+- [K829](K829-output-path-names-another-directory.md): deletions are confirmed and never delivered once the output path names another directory
+- [K830, K831](K830-K831-agent-leaves-while-its-opa-enforces.md): an agent leaves the fleet while its OPA still enforces
+- [K832](K832-persisting-opa-gets-an-older-bundle.md): a persisting OPA receives an older bundle
+- [K833](K833-restarted-opa-stands-in-for-another.md): a restarted OPA confirms in the place of a paused one
+- [K834](K834-invalid-key-keeps-an-expired-file.md): one invalid key keeps the files of expired keys
+- [K835](K835-expired-file-returns-after-a-restore.md): after a restore, an agent writes the files of expired keys again
+- [K836](K836-restart-deletes-the-replaced-tree.md): after a restart, an agent deletes the tree that it has just replaced
+- [K837](K837-manual-change-returns.md): a manual change of the files returns at every fourth write
+- [K838](K838-traefik-skips-a-confirmed-definition.md): Traefik skips a definition, and the change is confirmed
+- [K839](K839-package-system-erases-other-manifests.md): a module of `package system` keeps another bundle's removed data in force
+- [K840](K840-apply-confirms-only-its-keys.md): `apply --wait-fleet` succeeds while an earlier revocation is unenforced
+- [K841](K841-repeat-saves-a-refused-write.md): a repeat of its request ID saves a refused write
+- [K842](K842-key-hidden-early-after-a-short-failover.md): a live node hides a key up to 1 s early after a short failover
+- [K843](K843-restore-within-a-batch.md): a restore to a cursor has changes of the cluster state from after it
+- [K844](K844-restore-runbook-order.md): the restore runbook leads to a false confirmation
+- [K845](K845-late-restore-keeps-discarded-history.md): a voter that is restored late lists the writes that the restore discarded
+- [K846](K846-export-from-agent-keeps-temporary-keys.md): `export` from an agent includes temporary keys
+- [K847](K847-import-skips-its-schema-check.md): `import` skips its schema check after one failed read
+- [K848](K848-formats-accept-invalid-values.md): formats of draft 7 accept invalid values
+- [K849](K849-lag-metric-stops-rising.md): `tidemark_replication_lag_seconds` stops rising
+- [K850](K850-delta-bundles-allow-a-banned-user.md): with `--opa-deltas`, OPA allows a banned user
+- [K851](K851-search-forgets-a-reverted-copy.md): the exhaustive search fails its durability check after a revert
+- [K852](K852-apply-follows-a-linked-directory.md): `diff` and `apply` follow a link that replaces the directory
+- [K853](K853-client-ca-escapes-trust-domain.md): a clients' CA whose trust domain does not parse signs for every client
+- [K854](K854-revoked-key-exhausts-memory.md): a revoked replica's or remover's key kills any voter
+- [K855](K855-schema-validation-exhausts-memory.md): concurrent puts that violate a schema exhaust a voter's memory
+- [K856](K856-manager-request-exhausts-memory.md): a manager exhausts a voter's memory with 20 requests
+- [K857](K857-manager-listing-exhausts-memory.md): a manager's concurrent listings exhaust a voter's memory
+- [K858](K858-agent-entries-exhaust-memory.md): a reader's agent entries take hundreds of MiB on every node
+- [K859](K859-revoked-client-keeps-its-locks.md): a client's locks bind administrators beyond its revocation
+- [K860](K860-slow-mirrors-starve-snapshots.md): one client's slow mirrors keep every other mirror of a node from starting
+- [K861](K861-one-client-takes-all-agent-slots.md): one reader takes all agent slots of a node
+- [K862](K862-purged-value-stays-in-old-trees.md): a purged secret stays in an agent's old trees
+- [K863](K863-purge-waits-for-a-large-delete.md): `purge-history` after a large delete waits until the deleted values are archived
+- [K864](K864-throttle-stops-leases-and-barriers.md): while the archives throttle, one large write stops all ordering
+- [K865](K865-resends-take-the-throttle-budget.md): above the throttle's rate, resends take its budget
+- [K866](K866-slow-region-is-not-paced.md): below a few MB/s, the writer does not slow down for a region that falls behind
+- [K867](K867-lagging-replica-gets-whole-values.md): a replica that is far behind gets whole values, and never catches up
+- [K868](K868-relay-drops-healthy-voters.md): a relay with a backlog drops healthy voters, and receives its backlog several times
+- [K869](K869-lagging-node-refuses-writes.md): a node that is behind refuses writes as its clients' overload
+- [K870](K870-false-storage-failure-after-a-catch-up.md): a voter reports a storage failure after a catch-up
+- [K871](K871-removed-files-keep-their-space.md): removed files keep their space, so a disk of the documented size fills
+- [K872](K872-long-grant-stalls-the-writer.md): a grant of 5,000 prefixes stalls the writer and a node's mirrors
+- [K873](K873-reopening-a-slow-disk-stops-the-voter.md): a voter applies nothing while it reopens a slow disk
+- [K874](K874-cold-page-cache-slows-edits.md): a cold page cache cuts the rate of edits
+- [K875](K875-absent-voter-rejects-a-new-voter.md): with TLS, a voter that missed a `set-voters` ignores a single new voter
+- [K876, K877](K876-K877-retired-voter-stays-in-the-roster.md): a retired voter stays in the roster, and fails every confirmation
+- [K878](K878-stop-during-registration-leaves-the-entry.md): SIGTERM during an agent's registration leaves its entry
+- [K879](K879-removal-by-silence-keeps-an-agent.md): `fleet remove --silent-for` keeps a dead agent that has not expired
+- [K880](K880-agent-is-ready-beyond-a-bound.md): an agent is ready while a staleness bound refuses every read
+- [K881](K881-agent-name-blocks-a-removal.md): an agent with a node's name blocks `fleet remove`
+- [K882](K882-revert-refused-under-long-keys.md): `revert` of one key is refused under a prefix with 20 MiB of key names
+- [K883](K883-valid-value-is-too-costly.md): a schema refuses a small valid value as too costly
+- [K884](K884-interrupted-download.md): one interrupted download fails a whole restore
+- [K885, K886](K885-K886-connections-of-opa-before-1.15.md): OPA before 1.15 is counted many times, and exhausts the connections
+- [K887](K887-list-flag-keeps-spaces.md): `--join "A, B"` never uses B
+- [K888](K888-rolling-reboot-stops-writes.md): rolling reboots that wait for plain `/readyz` stop writes for seconds
+- [K889](K889-withdrawal-keeps-a-replicas-named-clients.md): `withdraw --replica` keeps that replica's grants for named clients
+- [K890](K890-manager-of-many-prefixes-blocks-another.md): a manager of several prefixes blocks every other manager
+- [K891](K891-clients-never-finish-their-handshakes.md): with TLS, the clients of a stopped replica never connect to the next one
+- [K892](K892-replaying-watches-never-catch-up.md): most watches of a region without voters never leave the archive
+- [K893](K893-lagging-watches-multiply.md): lagging watches miss their heartbeats, multiply, and end as overloaded
+- [K894](K894-region-stages-level-by-level.md): a returning region serves its old state for 2 minutes for each level of its tree
+- [K895](K895-agent-never-reconnects.md): an agent never reconnects once its endpoint is gone
+- [K896](K896-expired-replica-raises-no-alert.md): no alert reports an expired replica
+- [K897](K897-failed-disk-leaves-an-entry.md): after the runbook "Failed disk", every confirmation fails
+- [K898](K898-preferred-region-change-loops.md): a rolling change of `preferred_writer_region` moves the writer every 2 s
+- [K899](K899-full-disk-runbook-erases-the-disk.md): the alert for a full disk leads to a runbook that erases the disk
+- [K900](K900-lost-region-runbook-is-incomplete.md): after the runbook "Lost region", voters warn and `verify` fails
+- [K901](K901-fenced-node-reports-missing-values.md): a fenced node reports that it lacks values
+- [K902](K902-manual-and-chart-do-not-fit.md): three commands of the manual do not give their result, and the chart does not fit the full size
+- [K903](K903-resumed-etcd-watches-stay-behind.md): etcd watches that resume from a few seconds earlier stay behind
+- [K904](K904-renamed-certificate-repeats-writes.md): the Go client applies a write twice after its certificate has got another name
+- [K905](K905-pinned-stale-mirror-ignores-a-restore.md): a mirror with `AllowStale` and `ClusterID` serves discarded data after a restore
+- [K906](K906-stale-node-denies-a-mirror.md): one cut-off node without a grant keeps a mirror refusing
+- [K907](K907-watch-yields-a-suspended-key.md): a mirror's watch yields an expired key while TTLs are suspended
+- [K908](K908-cluster-state-exceeds-a-message.md): a cluster state within its limits stops every backup, and every join
+- [K909](K909-command-waits-on-an-isolated-voter.md): an administrator's command times out while its first endpoint is cut off
+- [K910](K910-new-client-writes-to-an-isolated-node.md): every write of the CLI is refused while its first endpoint is cut off
+- [K911](K911-prefix-condition-counts-expired-keys.md): the condition `unchanged` counts expired keys
+- [K912](K912-expired-key-at-an-earlier-cursor.md): after a reboot of all voters, a read at an earlier cursor shows an expired key
+- [K913](K913-replaying-watch-is-not-marked-stale.md): a watch delivers the changes of an outage without the stale mark
+- [K914](K914-mirror-stays-on-one-ip-address.md): a mirror never tries the other IP addresses of its endpoint
+- [K915](K915-verify-ignores-expired-nodes.md): `verify` reports a consistent fleet beside a replica that serves old policy
+- [K916](K916-renamed-agent-leaves-its-entry.md): an agent whose certificate gets another name leaves its entry
+- [K917](K917-workload-api-stream-is-not-reopened.md): one `CANCELLED` from the Workload API ends the renewal of certificates
+- [K918](K918-second-failover-shortens-ttls.md): two failovers in quick succession shorten every TTL by up to 1 s
+- [K919](K919-identity-depends-on-the-host-name.md): an agent with `--data-dir` gets a new identity with each host name
+- [K920](K920-large-delete-is-not-undone-whole.md): a delete of more than an eighth of the archive cannot be undone whole, and nothing says so
+- [K930](K930-stopping-follower-omits-writes.md): a stopping follower omits the newest writes
+- [K931](K931-journal-never-read-back.md): a corrupt journal object is found only by a restore
+- [K932](K932-web-identity-endpoint.md): a web identity's token goes to AWS although `AWS_ENDPOINT_URL` names another server
+- [K933](K933-restarted-survivor-gives-no-backup.md): after the loss of a majority, a node that has restarted gives no backup
+- [K934](K934-one-clock-expires-backups.md): one wrong clock deletes restore points
+- [K935](K935-time-restore-misses-a-step.md): a restore to a time misses a step of the clock in a gap, or before its snapshot
+- [K936](K936-voter-of-another-restore.md): restored voters give up their state for that of an abandoned restore
+- [K937](K937-backup-tries-one-endpoint.md): a backup fails on a busy endpoint although the next one is free
+- [K940](K940-top-level-null-vanishes.md): a top-level `null` vanishes from every second bundle
+- [K941](K941-last-bundle-after-a-withdrawal.md): an agent gives its last bundle to new callers after a withdrawal
+- [K942](K942-refused-registration-is-silent.md): an agent with `--allow-stale` logs nothing when its registration is refused
+- [K943](K943-local-process-acknowledges-for-opa.md): a local process can acknowledge for a paused OPA
+- [K944](K944-percent-sign-in-a-module-key.md): OPA rejects every bundle once a module's key has a percent sign
+- [K945](K945-old-replica-replaces-restored-files.md): a replica from before a restore can replace an agent's newer files
+- [K946](K946-full-disk-blocks-the-files-for-good.md): after its disk has been full once, an agent never delivers files again
+- [K950](K950-delayed-handover-moves-the-writer.md): the delayed request of an abandoned `handover` moves the writer again
+- [K951](K951-empty-client-ca-file-keeps-its-ca.md): emptying `client_ca_file` keeps its CA trusted
+- [K952](K952-agent-rewrites-its-entry-without-limit.md): a reader's agent writes megabytes of journal a second
+- [K953](K953-replica-key-exhausts-a-voters-memory.md): a valid replica's key can exhaust a node's memory
+- [K954](K954-connection-age-spares-a-proxy.md): `--max-connection-age` never ends the connection of a proxy
+- [K955](K955-schemas-displace-revocations.md): large schemas displace revocations from the audit trail
+- [K956](K956-migration-misses-its-lost-lock.md): a running migration does not notice that its lock was removed
+- [K970](K970-prune-deletes-a-submodule.md): `apply --prune` deletes the keys of a submodule that is not checked out
+- [K971](K971-concurrent-applies-mix.md): two concurrent runs of `apply` both succeed, and leave a mixture
+- [K972](K972-short-bound-makes-opa-deny.md): with `max-staleness 1s`, OPA denies in a healthy cluster
+- [K973](K973-mirror-counts-uncommitted-records.md): `MaxMemory` counts the middle of a transaction
+- [K974](K974-mirror-never-passes-a-slow-link.md): a mirror with large values never opens over a slow link
+- [K975](K975-empty-body-is-saved.md): `POST /v1/transact` with an empty body answers `saved`
+- [K976](K976-graceful-stop-outruns-mirrors.md): a graceful stop of a replica makes its large mirrors refuse reads
+- [K977](K977-stale-backup-omits-a-revocation.md): `backup --allow-stale` loses a revocation that another of its endpoints has
+- [K978](K978-restore-advice-revives-a-key.md): after a restore to an earlier state, the advice for `resume-ttls` brings back an expired key
+- [K979](K979-partial-import-is-called-refused.md): `import` exits with 3, "changed nothing", after it has saved most of a file
+- [K980](K980-deleted-progress-finishes-a-migration.md): `migrate-etcd` reports a finished migration when its progress key is deleted
+- [K981](K981-revert-passes-a-restored-key.md): `revert --cursor` is not refused when a later write has restored one of its keys
+- [K982](K982-earlier-replica-registers-after-the-upgrade.md): a replica of 0.3.0 that starts after `admin upgrade` fails every confirmation

@@ -23,8 +23,8 @@ const DefaultStatePrefix = "tidemark/migrate-etcd/"
 const overwriteAdvice = "--compare lists the differences, and --overwrite makes the prefix equal to etcd's"
 
 var (
-	// ErrFinished ends a Run whose migration another process has finished.
-	ErrFinished = errors.New("the migration was finished")
+	// ErrFinished ends a Run whose migration another process has finished or aborted.
+	ErrFinished = errors.New("another command has ended the migration, with --finish or --abort")
 	// errInterrupted ends an attempt, after which Run compares both sides again.
 	errInterrupted = errors.New("the copy was interrupted")
 )

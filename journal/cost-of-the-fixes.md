@@ -1,0 +1,18 @@
+# What the fixes after 0.4.0 cost the main job
+
+**Question.** About 120 fixes changed the writer's queues, the archive, admission, watches and the forwarding of writes. Did the main job get slower?
+
+**Method.** `tidemark-bench --loss=0.1 main --duration=180s` on an otherwise idle machine with 32 cores, alternately on bde1430 and dab6216, three times each.
+That is 20,000 writes/s on 2M records with a join every 9 s. Every run checked every answer, and none refused a write or failed a read.
+
+| Commit | p50, ms | p99 | p99.9 | Slowest join is complete, s | Writer's cores | Cores that the host withheld |
+|---|---|---|---|---|---|---|
+| bde1430 | 18.9 | 45.2 | 60.9 | 5.87 | 2.06 | 1.91 |
+| dab6216 | 9.0 | 21.2 | 27.6 | 4.00 | 2.01 | 0.13 |
+| bde1430 | 8.8 | 17.9 | 31.4 | 3.82 | 2.03 | 0.10 |
+| dab6216 | 9.9 | 20.3 | 28.0 | 3.90 | 2.06 | 0.41 |
+| bde1430 | 10.1 | 22.3 | 34.7 | 4.84 | 2.12 | 0.40 |
+| dab6216 | 9.4 | 18.8 | 28.7 | 3.74 | 2.04 | 0.18 |
+
+**Result.** No cost is visible: the new p99 of 18.8 to 21.2 ms lies within the 17.9 to 22.3 ms of the two undisturbed old runs.
+The fixes were timed only together, and without the repairs that followed their reviews. The entries of single bugs give the costs outside this job.
