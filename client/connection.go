@@ -142,7 +142,9 @@ func (s *session) receiveMessages(c *connection, stream api.Tidemark_StreamWrite
 			if header.ClusterId != "" && header.ClusterId != s.clusterID {
 				return fmt.Errorf("a connection has reached cluster %s instead of %s", header.ClusterId, s.clusterID)
 			}
-			c.isStale.Store(header.GetStale())
+			if c.isStale.Store(header.GetStale()); c == s.writeConnection && !header.GetStale() {
+				s.releaseWrites()
+			}
 			c.epoch.Store(message.GetEpoch())
 		}
 		if err := handle(message); err != nil {

@@ -159,7 +159,6 @@ func (c *Client) findLiveSuccessor(current *session) *session {
 	for sleepWithJitter(current.ctx, min(max(time.Since(lastHealthy)/8, staleTimeout/8), staleTimeout)) == nil {
 		var probe probeFunc
 		if !current.isStale() {
-			current.releaseWrites()
 			lastLive, probe = time.Now(), current.takeProbe()
 			if current.runProbe(current.ctx, probe) == nil {
 				lastHealthy = time.Now()

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +42,15 @@ func TestNewClientSendsNoWriteToAStaleNodeBesideALiveOne(t *testing.T) {
 	c := connectClient(t, cluster.startNode(t, fakeFaults{staleReason: "isolated", dropResults: true}), silent, silent, cluster.startNode(t, fakeFaults{}))
 	putValue(t, c, "key", "value")
 	require.Len(t, cluster.getAttempts(), 1, "the writer closes the ID of a resend from an ended epoch")
+}
+
+func TestHeldWriteIsSentOnceItsNodeIsLive(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster("a")
+	first, silent := cluster.startNode(t, fakeFaults{staleReason: "failover"}), cluster.startNode(t, fakeFaults{silent: true})
+	c := connectClient(t, append([]*fakeNode{first}, slices.Repeat([]*fakeNode{silent}, 20)...)...) // A search of these outlasts testTimeout.
+	result := startPut(newContext(t, testTimeout), c)
+	time.Sleep(time.Second)
+	first.setFaults(fakeFaults{})
+	require.NoError(t, <-result)
 }

@@ -47,10 +47,16 @@ func (f *treeFlags) runWithPlan(command *cobra.Command, connection *clientFlags,
 		return fmt.Errorf("%w; nothing was changed", err)
 	}
 	return connection.runWithClient(func(c *client.Client) error {
-		pages := connection.newLinearizableRead().listPages(command.Context(), c, f.Prefix)
-		plan, err := changeset.PlanTree(command.Context(), tree, pages, f.TreeOptions)
+		planTree := func() (changeset.TreePlan, error) {
+			return changeset.PlanTree(command.Context(), tree, connection.newLinearizableRead().listPages(command.Context(), c, f.Prefix), f.TreeOptions)
+		}
+		plan, err := planTree()
 		if err != nil {
 			return fmt.Errorf("%w; nothing was changed", err)
+		}
+		plan.PlanAgain = func() (changeset.Plan, error) {
+			again, err := planTree()
+			return again.Plan, err
 		}
 		f.printNotes(command, tree, plan)
 		return run(c, plan)

@@ -132,13 +132,23 @@ func (f *planFlags) savePlan(command *cobra.Command, c *client.Client, plan chan
 		if !errors.Is(err, client.ErrConditionFailed) {
 			return result, err
 		}
-		if plan.GuardsPrefix && f.allowsParts { // The conditions of its own keys may still allow one write.
-			plan.GuardsPrefix = false
-			return f.savePlan(command, c, plan)
+		isGuardedTree := plan.GuardsPrefix && plan.PlanAgain != nil && len(remaining) <= kv.MaxOperationCount
+		if isGuardedTree {
+			again, err := plan.PlanAgain()
+			if err != nil {
+				return planResult{}, err
+			}
+			if plan.HasSameChanges(again) {
+				plan.GuardsPrefix = false
+				return f.savePlan(command, c, plan)
+			}
 		}
 		remaining, cursor, err = saver.ListRemainingChanges(command.Context(), remaining)
 		if err != nil {
 			return planResult{}, err
+		}
+		if len(remaining) > 0 && isGuardedTree {
+			return planResult{}, changeset.NewConflictError(fmt.Sprintf("another write has changed the prefix %q since the comparison; look at tidemark diff, and run the command again", plan.Base.Prefix))
 		}
 		if len(remaining) > 0 && !f.allowsParts {
 			return planResult{}, changeset.NewConflictError(fmt.Sprintf(

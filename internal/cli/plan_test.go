@@ -13,8 +13,8 @@ import (
 	"github.com/dosmark/tidemark/internal/model/kv"
 )
 
-// guardedPrefix makes the plan of runOutdatedPlan depend on every key under it.
-const guardedPrefix = "guarded/"
+// A plan of runOutdatedPlan under these prefixes depends on all their keys. Only under contestedPrefix does a second comparison differ.
+const guardedPrefix, contestedPrefix = "guarded/", "contested/"
 
 // runOutdatedPlan plans to put "new" in changeCount absent keys, calls interfere, and then saves the plan.
 func runOutdatedPlan(shell testShell, prefix string, changeCount int, flagLine string, interfere func()) (output string, err error) {
@@ -27,10 +27,15 @@ func runOutdatedPlan(shell testShell, prefix string, changeCount int, flagLine s
 	err = flags.runWithClient(func(c *client.Client) error {
 		result, err := c.Get(shell.t.Context(), prefix, client.WithLinearizability())
 		require.NoError(shell.t, err)
-		plan := changeset.Plan{Base: client.PrefixState{Prefix: prefix, Cursor: result.Cursor}, GuardsPrefix: prefix == guardedPrefix}
+		plan := changeset.Plan{Base: client.PrefixState{Prefix: prefix, Cursor: result.Cursor}, GuardsPrefix: prefix == guardedPrefix || prefix == contestedPrefix}
 		for i := range changeCount {
 			plan.Changes = append(plan.Changes, changeset.Change{Operation: client.NewPermanentPut(fmt.Sprintf("%s%05d", prefix, i), []byte("new"))})
 		}
+		again := plan
+		if prefix == contestedPrefix {
+			again.Changes = nil
+		}
+		plan.PlanAgain = func() (changeset.Plan, error) { return again, nil }
 		interfere()
 		return flags.runPlan(command, c, plan, nil)
 	})
@@ -64,9 +69,11 @@ func checkEditOfAnotherKey(t *testing.T, shell testShell) {
 	output, err := runOutdatedPlan(shell, "a/", kv.MaxOperationCount, "", putOther("a/"))
 	require.NoError(t, err)
 	require.Contains(t, output, "in one write")
-	output, err = runOutdatedPlan(shell, guardedPrefix, kv.MaxOperationCount, "--in-parts", putOther(guardedPrefix))
+	output, err = runOutdatedPlan(shell, guardedPrefix, kv.MaxOperationCount, "", putOther(guardedPrefix))
 	require.NoError(t, err)
 	require.Contains(t, output, "in one write")
+	_, err = runOutdatedPlan(shell, contestedPrefix, 10, "--in-parts", putOther(contestedPrefix))
+	require.ErrorContains(t, err, "look at tidemark diff")
 	_, err = runOutdatedPlan(shell, "b/", kv.MaxOperationCount+1, "", putOther("b/"))
 	require.ErrorContains(t, err, "with --in-parts if other keys under it keep changing; nothing was changed")
 	output, err = runOutdatedPlan(shell, "c/", kv.MaxOperationCount+1, "--in-parts", putOther("c/"))

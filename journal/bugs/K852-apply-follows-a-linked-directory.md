@@ -13,4 +13,7 @@
 **Review.** A tester published the token with `cd policies && tidemark apply .`. The path through which the shell entered the working directory is now checked too, and no directory in `.git` is accepted.
 A link that the shell has followed out of a tree without `.git` looks like one of the machine's own.
 
+**Second review.** One case stays open. If the job's runner starts the command inside the linked directory, or enters it in a tree without `.git`, `apply .` publishes the link's target. In the first case the process has no trace of the link.
+Refusing `.` would close both, and is untried. `filetree.TestListRefusesADirectoryThatWasEnteredThroughALink` is expected to fail.
+
 **Test.** `filetree.TestListRefusesALinkInThePathOfTheDirectory`.

@@ -15,4 +15,6 @@ Repeating the write under a new ID could save one whose sync failed.
 
 **Review.** The first version began the search after 2 s and held writes for at most 4 s. A silent second endpoint outlasted that, and slow disks made each CLI write 2 s slower.
 
+**Second review.** A held write then waited for each silent endpoint although its own node was live again. Any live header of that node now releases it.
+
 **Test.** `client.TestNewClientSendsNoWriteToAStaleNodeBesideALiveOne`.

@@ -6,9 +6,12 @@
 
 **Cause.** A push of up to 1,000 keys depended only on the keys that it changes.
 
-**Fix.** It depends on the whole prefix if the directory stands for all of it: if no key without a file remains. The writer then scans the prefix once for each run.
+**Fix.** It depends on the whole prefix if the directory stands for all of it: if only ignored keys remain without a file. The writer then scans the prefix once for each run.
 Runs can still mix under a large prefix, in parts, or where the directory shares the prefix with other keys. The manual's table states these limits.
 
-**Review.** The first version also guarded a pruned prefix with ignored keys, so a changing `.heartbeat` refused every run, and `--in-parts` split a change that fits one write. With that flag, a failed guard now falls back on the keys' own conditions.
+**Review.** The first version also guarded a pruned prefix with ignored keys, so a changing `.heartbeat` refused every run, and `--in-parts` split a change that fits one write.
+
+**Second review.** Dropping the guard for any ignored key, or with `--in-parts`, let runs mix again. After a failed guard, `apply` now compares again. It falls back on its keys' own conditions only if the changes are the same, and is otherwise refused.
+Two runs can still mix if both fall back at the same moment, beside an ignored key that keeps changing.
 
 **Test.** `changeset.TestTreeThatOwnsItsPrefixDependsOnEveryKeyOfIt`.

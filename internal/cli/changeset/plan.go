@@ -39,12 +39,19 @@ type Plan struct {
 	Changes []Change
 	// GuardsPrefix makes a push depend on the other keys under the prefix too, where a condition can cover them.
 	GuardsPrefix bool
+	// PlanAgain, if not nil, repeats the comparison. If the guard fails and the changes are still the same, only keys outside the plan's scope have changed.
+	PlanAgain func() (Plan, error)
 	// ExceedsScanLimit is set once the writer has refused a condition on the prefix for the size of its keys.
 	ExceedsScanLimit bool
 }
 
 func (p Plan) sortChanges() {
 	slices.SortFunc(p.Changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+}
+
+// HasSameChanges reports whether both plans change the same versions of the same keys.
+func (p Plan) HasSameChanges(other Plan) bool {
+	return slices.EqualFunc(p.Changes, other.Changes, func(a, b Change) bool { return a.Key == b.Key && a.Version == b.Version })
 }
 
 // CountDeletes returns the number of changes that remove a key.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/dosmark/tidemark/client"
@@ -73,7 +74,8 @@ func PlanTree(ctx context.Context, tree filetree.Tree, pages iter.Seq2[client.Pa
 		}
 	}
 	plan.sortChanges()
-	plan.GuardsPrefix = len(plan.ExtraKeys) == 0 // The tree stands for the whole prefix, so two runs must not mix.
+	// If the tree stands for every key that is not ignored, two runs must not mix.
+	plan.GuardsPrefix = !slices.ContainsFunc(plan.ExtraKeys, func(key string) bool { return !options.Filter.IsIgnored(strings.TrimPrefix(key, options.Prefix)) })
 	return plan, nil
 }
 

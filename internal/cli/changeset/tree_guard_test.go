@@ -25,5 +25,5 @@ func TestTreeThatOwnsItsPrefixDependsOnEveryKeyOfIt(t *testing.T) {
 	require.True(t, isGuarded(false))
 	require.True(t, isGuarded(true, foreign))
 	require.False(t, isGuarded(false, foreign))
-	require.False(t, isGuarded(true, client.Record{Key: "p/.heartbeat", Version: 2}))
+	require.True(t, isGuarded(true, client.Record{Key: "p/.heartbeat", Version: 2}))
 }

@@ -1,11 +1,14 @@
 package filetree
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
@@ -28,6 +31,17 @@ func TestListRefusesALinkInThePathOfTheDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, tree.Paths, 1)
 	}
+}
+
+func TestListRefusesADirectoryThatWasEnteredThroughALink(t *testing.T) {
+	entered, err := filepath.EvalSymlinks(createTree(t, ".git/config", "../secrets/token", "policies -> ../secrets") + "/policies")
+	require.NoError(t, err)
+	t.Chdir(entered)
+	tree, _ := List(t.Context(), ".", Filter{})
+	if tree.Paths["token"] != "" {
+		err = errors.New("the token is listed")
+	}
+	knownbug.ExpectFailure(t, "K852", err, "the token is listed")
 }
 
 func TestListRefusesGitsOwnDirectory(t *testing.T) {

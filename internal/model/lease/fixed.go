@@ -49,8 +49,10 @@ type Downtime struct {
 	Epoch uint64
 	// HasGap is true from an outage that no voter could measure, until an administrator adds it or no key has a TTL.
 	HasGap bool
-	// UnmeasuredCursor, if not 0, was the head when a gap was discarded. The clock says nothing about the keys of earlier cursors.
+	// UnmeasuredCursor, if not 0, was the head when a gap was discarded. The clock has no upper bound for the keys of earlier cursors.
 	UnmeasuredCursor uint64
+	// AssumedTotal is the part of Total that stands for discarded gaps, which may have been shorter.
+	AssumedTotal Milliseconds
 }
 
 // GetDowntime returns the zero Downtime if state has no such row.
@@ -62,7 +64,7 @@ func GetDowntime(state *clusterstate.State) Downtime {
 	decoder := wire.NewDecoder([]byte(value), 0)
 	return Downtime{
 		Total: Milliseconds(decoder.ReadUvarint()), Epoch: decoder.ReadUvarint(), HasGap: decoder.ReadUvarint() != 0,
-		UnmeasuredCursor: decoder.ReadUvarint(), // It is 0 if the row ends before it.
+		UnmeasuredCursor: decoder.ReadUvarint(), AssumedTotal: Milliseconds(decoder.ReadUvarint()), // These are 0 if the row ends before them.
 	}
 }
 
@@ -71,14 +73,15 @@ func (d Downtime) EncodeRow() clusterstate.Change {
 	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(d.Total)), d.Epoch)
 	value = binary.AppendUvarint(value, protowire.EncodeBool(d.HasGap))
 	if d.UnmeasuredCursor != 0 {
-		value = binary.AppendUvarint(value, d.UnmeasuredCursor)
+		value = binary.AppendUvarint(binary.AppendUvarint(value, d.UnmeasuredCursor), uint64(d.AssumedTotal))
 	}
 	return clusterstate.Change{Table: clusterstate.Settings, Key: downtimeSetting, Value: string(value)}
 }
 
 // FillGap returns d with outage as the length of its gap.
 func (d Downtime) FillGap(outage time.Duration) Downtime {
-	return Downtime{Total: d.Total + RoundUp(outage), Epoch: d.Epoch, UnmeasuredCursor: d.UnmeasuredCursor}
+	d.Total, d.HasGap = d.Total+RoundUp(outage), false
+	return d
 }
 
 // uncountedOutage exceeds the growth of the downtime up to which a node trusts a sample of any age, which is 30 s in release 0.3.0.
@@ -87,7 +90,9 @@ const uncountedOutage = 31 * time.Second
 // DiscardGap returns d after an outage of unknown length. No key may have a TTL at cursor, so the clock can advance by any amount.
 // That makes other nodes distrust a sample from before a long outage, whose age would shorten the TTLs of later keys.
 func (d Downtime) DiscardGap(cursor uint64) Downtime {
-	d.UnmeasuredCursor = cursor
+	if cursor > 1 { // An empty store has no earlier keys.
+		d.UnmeasuredCursor, d.AssumedTotal = cursor, d.AssumedTotal+RoundUp(uncountedOutage)
+	}
 	return d.FillGap(uncountedOutage)
 }
 

@@ -21,8 +21,7 @@ var ErrTTLUndecided = errors.New("the read covers a key with a TTL")
 type readTime struct {
 	once      sync.Once
 	timestamp lease.TTLTimestamp
-	// unmeasuredCursor is that of lease.Downtime.
-	unmeasuredCursor uint64
+	downtime  lease.Downtime
 	// isAfterCommit is true if head has a batch that was sealed during the call. Its
 	// clock is then exact, and agrees with the writer's. Otherwise the node estimates.
 	isAfterCommit bool
@@ -43,7 +42,7 @@ func (s *Service) observeSafeHead(state *servingstate.State) (header Header, hea
 func (v View) GetTTLClock() lease.TTLTimestamp {
 	t, options := &v.state.time, &v.service.options
 	t.once.Do(func() {
-		t.unmeasuredCursor = lease.GetDowntime(t.head.State).UnmeasuredCursor
+		t.downtime = lease.GetDowntime(t.head.State)
 		if t.isAfterCommit {
 			t.timestamp = lease.ReadTTLClock(t.head.Cluster)
 		} else {
@@ -54,8 +53,8 @@ func (v View) GetTTLClock() lease.TTLTimestamp {
 	if v.showsUndecided {
 		return lease.TTLTimestamp{Time: t.timestamp.Time}
 	}
-	if v.cursor < t.unmeasuredCursor {
-		return lease.TTLTimestamp{IsLowerBound: true} // The outage may also have been shorter than the clock has counted it.
+	if v.cursor < t.downtime.UnmeasuredCursor {
+		return lease.TTLTimestamp{Time: max(t.timestamp.Time-t.downtime.AssumedTotal, 0), IsLowerBound: true}
 	}
 	return t.timestamp
 }
@@ -126,7 +125,7 @@ func (v View) newUndecidedError() error {
 	if lease.GetDowntime(v.service.options.Store.GetHead().State).HasGap {
 		return fmt.Errorf("%w, and %s", ErrTTLUndecided, lease.GapDescription)
 	}
-	if cursor := v.state.time.unmeasuredCursor; v.cursor < cursor {
+	if cursor := v.state.time.downtime.UnmeasuredCursor; v.cursor < cursor {
 		return fmt.Errorf("%w, and no clock has measured the outage at cursor %d; read that cursor or a later one", ErrTTLUndecided, cursor)
 	}
 	return fmt.Errorf("%w, and this node cannot tell how much time has passed until it hears from a writer", ErrTTLUndecided)

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -28,4 +29,7 @@ func TestTTLAtACursorBeforeAnUnmeasuredOutageIsUndecided(t *testing.T) {
 	require.ErrorContains(t, err, "no clock has measured the outage")
 	require.Equal(t, codes.Aborted, status.Code(readAtCursor("a/short")))
 	require.NoError(t, readAtCursor("a/permanent"))
+
+	n.saveDowntime(lease.GetDowntime(n.Store.GetHead().State).FillGap(time.Minute))
+	require.NoError(t, readAtCursor("a/temporary"), "its TTL has certainly passed")
 }
