@@ -116,14 +116,16 @@ func compareProgress(a, b *api.NodeStatus) int {
 	return cmp.Or(cmp.Compare(a.GetCursor(), b.GetCursor()), cmp.Compare(a.GetBatchIndex(), b.GetBatchIndex()))
 }
 
-// omitIncomparableIndexes keeps a node of an earlier release, which reports no index, from seeming to be behind at its cursor.
-func omitIncomparableIndexes(statuses []*api.NodeStatus) {
-	if !slices.ContainsFunc(statuses, func(other *api.NodeStatus) bool { return other.GetClusterId() != "" && other.GetBatchIndex() == 0 }) {
-		return
-	}
+// fillMissingIndexes gives a node of an earlier release, which reports no index, the greatest one at its cursor, so that it does not seem to be behind.
+func fillMissingIndexes(statuses []*api.NodeStatus) {
 	for _, nodeStatus := range statuses {
-		if nodeStatus != nil {
-			nodeStatus.BatchIndex = 0
+		if nodeStatus.GetClusterId() == "" || nodeStatus.GetBatchIndex() != 0 {
+			continue
+		}
+		for _, other := range statuses {
+			if other.GetClusterId() == nodeStatus.GetClusterId() && other.GetCursor() == nodeStatus.GetCursor() {
+				nodeStatus.BatchIndex = max(nodeStatus.GetBatchIndex(), other.GetBatchIndex())
+			}
 		}
 	}
 }
@@ -158,7 +160,7 @@ func (f *clientFlags) callFreshestEndpoint(
 				return err
 			}
 		}
-		omitIncomparableIndexes(statuses)
+		fillMissingIndexes(statuses)
 		getStatus := func(endpoint string) *api.NodeStatus { return statuses[slices.Index(endpoints, endpoint)] }
 		ranked := slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int { return compare(getStatus(b), getStatus(a)) })
 		isForeign := func(endpoint string) bool {

@@ -39,6 +39,10 @@ func TestStaleBackupPrefersTheLaterBatchAtOneCursor(t *testing.T) {
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", behind+","+ahead), "ahead")
 	earlierRelease := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 5, isPartitioned: true, sourceID: "earlier"}, 0, codes.OK})
 	require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", earlierRelease+","+behind), "earlier")
+	lowerCursor := serveFakeNode(t, indexedSource{fakeBackupSource{cursor: 4, isPartitioned: true, sourceID: "lower"}, 0, codes.OK})
+	for _, last := range []string{lowerCursor, earlierRelease} {
+		require.Contains(t, runWithoutTLS(t, exitSuccess, "backup", path, "--allow-stale", "--endpoint", behind+","+ahead+","+last), "ahead")
+	}
 }
 
 func TestBackupTriesTheNextEndpointIfOneLacksCapacityOrHistory(t *testing.T) {
