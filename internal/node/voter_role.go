@@ -39,7 +39,7 @@ type VoterRole interface {
 	RegisterAdmin(server grpc.ServiceRegistrar)
 	// SaveCommand is that of admin.Server.
 	SaveCommand(ctx context.Context, header *peerpb.CommandHeader, update *peerpb.StateUpdate) (isRepeat bool, err error)
-	SetArchiveState(copiesHistory, lacksHistorySpace bool)
+	SetArchiveState(copiesHistory, lacksHistorySpace, hasAllHistory, awaitsHistoryListing bool)
 	// IsPromoted reports whether the voter counts toward the quorum.
 	IsPromoted() bool
 	GetIncarnation() batch.Incarnation

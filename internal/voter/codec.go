@@ -41,6 +41,7 @@ func encodeReport(report *consensus.Report) *peerpb.VoterReport {
 		DiskLatencyNs: int64(report.DiskLatency), Isolated: report.Isolated, RetiredVoter: report.RetiredVoter,
 		WriterName: report.Writer.Name, WriterAddress: report.Writer.Address, ArrivalCount: report.ArrivalCount,
 		NeedsWriter: report.NeedsWriter, LacksRequests: report.LacksRequests, CopiesHistory: report.CopiesHistory, LacksHistorySpace: report.LacksHistorySpace,
+		HasAllHistory: report.HasAllHistory, AwaitsHistoryListing: report.AwaitsHistoryListing,
 		AckHash: ackHash, ForkEpoch: report.ForkEpoch, Branch: []byte(report.Branch),
 		EchoProvenTimestampNs: int64(report.Echo.ProvenTimestamp), ChosenVoter: report.ChosenVoter, HasLateAcks: report.HasLateAcks,
 	}
@@ -81,7 +82,9 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 			Admitted: m.Admitted, Intact: m.Intact, Failed: m.Failed,
 			Slow: m.SlowDisk, Stalled: m.Stalled, CatchingUp: m.CatchingUp, Stopping: m.Stopping, Isolated: m.Isolated,
 			NeedsWriter: m.NeedsWriter, LacksRequests: m.LacksRequests,
-			ArchiveState: consensus.ArchiveState{CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace},
+			ArchiveState: consensus.ArchiveState{
+				CopiesHistory: m.CopiesHistory, LacksHistorySpace: m.LacksHistorySpace, HasAllHistory: m.HasAllHistory, AwaitsHistoryListing: m.AwaitsHistoryListing,
+			},
 		},
 		Handover: consensus.Handover{
 			Successor: m.HandoverSuccessor, Index: m.HandoverIndex, Planned: m.HandoverPlanned,

@@ -36,9 +36,11 @@ func (v *Voter) ChangeVoters(clusterName string, change consensus.VoterChange, e
 }
 
 // SetArchiveState sets consensus.Health.ArchiveState.
-func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace bool) {
+func (v *Voter) SetArchiveState(copiesHistory, lacksHistorySpace, hasAllHistory, awaitsHistoryListing bool) {
 	v.lock.Run(func() {
-		v.core.machine.SetArchiveState(consensus.ArchiveState{CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace})
+		v.core.machine.SetArchiveState(consensus.ArchiveState{
+			CopiesHistory: copiesHistory, LacksHistorySpace: lacksHistorySpace, HasAllHistory: hasAllHistory, AwaitsHistoryListing: awaitsHistoryListing,
+		})
 	})
 }
 

@@ -25,6 +25,12 @@ A narrow link had the same effect as a partition, because each chunk timed out. 
 - The first version refused a removal if any remaining voter lacked space. Archives that their disks limit always differ a little, so no voter could be replaced.
 - After a restore from a file with one voter absent, all cursors before the restore stayed pending. A backup without history now settles them.
 
+A second review found that the repair for disk-limited archives took the absence of a warning for evidence. A disabled archive, one with a low `history.bytes`, or a voter that had just restarted released the removal, and up to 49 of 50 changes were lost.
+Now, while a remaining voter lacks space or has not compared its archive since its start, another must report `HasAllHistory`: its archive is enabled, and lacks no unexpired file that the others have listed to this process. `archive/offers_test.go` tests that flag.
+
+**Open.** The check accepts the remaining voters' own settings. One with a shorter `history.duration` counts as having all of the history (`TestArchiveWithAShorterMaxAgeDoesNotHaveAllOffers`, expected to fail), and if none lacks disk space, disabled archives or a low `history.bytes` on all of them stop nothing.
+By reading, a restarted voter that cannot reach the holder of the oldest files does not learn that it lacks space for them.
+
 **Cost.** A removal waits for the slowest new voter instead of the majority.
 
 **Test.** `archive.TestRandomCopiesLoseNoChangeThatAVoterHad` replaces disks and exchanges voters as soon as the checks pass, with errors, delays, empty answers and crashes. 500 seeds erased 4,318 disks and lost nothing (`-copy-seeds`).

@@ -15,6 +15,11 @@ type completeness struct {
 	awaited spanSet
 	// hasUnfitOffer is true if another voter has a missing file for which only the disk space is too small.
 	hasUnfitOffer bool
+	// hasExcludedOffer is true if another voter has a missing file that the disk space or MaxBytes excludes.
+	hasExcludedOffer bool
+	// hasListedSources is true after this process's first round of listings, and hasSettledListing after the first
+	// that every voter or a complete one has answered. Until then uncopiable may hide an unfit offer from before the start.
+	hasListedSources, hasSettledListing bool
 	// lacksMostHistory is true if one voter's unfit files exceed half of maxSize. Archives on equal disks differ by less.
 	lacksMostHistory bool
 	// isNew is true from the start on an empty disk until the first round that leaves nothing to copy, and no lacksMostHistory.
@@ -90,7 +95,9 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 	}
 	if len(listings) > 0 && a.silentSourceCount == 0 {
 		awaited, a.hasUnfitOffer, a.lacksMostHistory, settledCursor = nil, false, false, head.Cursor
+		a.hasExcludedOffer = false
 	}
+	a.hasListedSources, a.hasSettledListing = a.hasListedSources || len(listings) > 0, a.hasSettledListing || settledCursor > 0
 	for _, listing := range listings {
 		if listing != nil {
 			awaited = awaited.addSpan(listing.Pending)
@@ -107,6 +114,9 @@ func (a *Archive) recordListings(requested spanSet, listings []*Listing, offered
 		case a.isWithinLimits(file.summary, current, head, a.options.MaxBytes):
 			unfitSizes[file.sourceIndex] += file.getSize()
 			a.hasUnfitOffer, a.lacksMostHistory = true, a.lacksMostHistory || unfitSizes[file.sourceIndex] > a.maxSize/2
+			a.hasExcludedOffer = true
+		case !a.isExpired(file.summary, head) && file.AfterCursor >= head.GetPurgeCursor():
+			a.hasExcludedOffer = true
 		}
 	}
 	a.hasUnfitOffer, a.awaited = a.hasUnfitOffer && isLimitedByDisk && len(missing) > 0, awaited.intersectSet(missing).subtractSpan(a.getRecentlyEvictedSpan(head))

@@ -15,6 +15,10 @@ type Stats struct {
 	LacksSpace bool
 	// HasUnfitOffer is true if another voter has changes that this archive lacks only because of the free space.
 	HasUnfitOffer bool
+	// HasAllOffers is true if the other voters' listings have shown no unexpired change that this archive lacks.
+	HasAllOffers bool
+	// AwaitsFirstListing is true while HasUnfitOffer is unknown, after a start.
+	AwaitsFirstListing bool
 	// EvictedCursorCount counts the cursors that the archive has removed or skipped because of the free space.
 	EvictedCursorCount uint64
 	// HasPendingCopy is true while another voter has, or may have, changes that this archive lacks and would retain.
@@ -49,6 +53,9 @@ func (a *Archive) GetStats() Stats {
 		DamagedFileCount: len(current.unread), Gaps: current.gaps,
 	}
 	stats.HasPendingCopy = stats.PendingCursorCount > 0 || a.options.MaxBytes > 0 && (current.isNew || current.isStarting(head))
+	hasMissingSpans := len(current.listMissingSpans(head)) > 0
+	stats.HasAllOffers = current.maxSize > 0 && !stats.HasPendingCopy && (!hasMissingSpans || current.hasSettledListing && !current.hasExcludedOffer)
+	stats.AwaitsFirstListing = hasMissingSpans && !current.hasListedSources && a.options.MaxBytes > 0 && current.maxSize < a.options.MaxBytes
 	stats.IsNewDiskTooSmall = current.isNew && current.lacksMostHistory
 	stats.Backlog, _ = a.GetBacklog()
 	if current.unfinished != nil {

@@ -78,6 +78,8 @@ type VoterReport struct {
 	CopiesHistory         bool   `protobuf:"varint,48,opt,name=copies_history,json=copiesHistory,proto3" json:"copies_history,omitempty"`
 	HasLateAcks           bool   `protobuf:"varint,49,opt,name=has_late_acks,json=hasLateAcks,proto3" json:"has_late_acks,omitempty"`
 	LacksHistorySpace     bool   `protobuf:"varint,55,opt,name=lacks_history_space,json=lacksHistorySpace,proto3" json:"lacks_history_space,omitempty"`
+	HasAllHistory         bool   `protobuf:"varint,56,opt,name=has_all_history,json=hasAllHistory,proto3" json:"has_all_history,omitempty"`
+	AwaitsHistoryListing  bool   `protobuf:"varint,57,opt,name=awaits_history_listing,json=awaitsHistoryListing,proto3" json:"awaits_history_listing,omitempty"`
 	RestoreId             uint64 `protobuf:"fixed64,58,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The sender's own diagnosis, in the first report on the stream after each new one.
 	Diagnosis     *Diagnosis `protobuf:"bytes,60,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
@@ -465,6 +467,20 @@ func (x *VoterReport) GetLacksHistorySpace() bool {
 	return false
 }
 
+func (x *VoterReport) GetHasAllHistory() bool {
+	if x != nil {
+		return x.HasAllHistory
+	}
+	return false
+}
+
+func (x *VoterReport) GetAwaitsHistoryListing() bool {
+	if x != nil {
+		return x.AwaitsHistoryListing
+	}
+	return false
+}
+
 func (x *VoterReport) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
@@ -580,7 +596,7 @@ var File_internal_transport_peerpb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\n" +
-	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"\xed\r\n" +
+	")internal/transport/peerpb/consensus.proto\x12\x10tidemark.peer.v1\x1a)internal/transport/peerpb/diagnosis.proto\"\xcb\x0e\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -636,7 +652,9 @@ const file_internal_transport_peerpb_consensus_proto_rawDesc = "" +
 	"\x0elacks_requests\x18/ \x01(\bR\rlacksRequests\x12%\n" +
 	"\x0ecopies_history\x180 \x01(\bR\rcopiesHistory\x12\"\n" +
 	"\rhas_late_acks\x181 \x01(\bR\vhasLateAcks\x12.\n" +
-	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x12\x1d\n" +
+	"\x13lacks_history_space\x187 \x01(\bR\x11lacksHistorySpace\x12&\n" +
+	"\x0fhas_all_history\x188 \x01(\bR\rhasAllHistory\x124\n" +
+	"\x16awaits_history_listing\x189 \x01(\bR\x14awaitsHistoryListing\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18: \x01(\x06R\trestoreId\x129\n" +
 	"\tdiagnosis\x18< \x01(\v2\x1b.tidemark.peer.v1.DiagnosisR\tdiagnosis\"T\n" +

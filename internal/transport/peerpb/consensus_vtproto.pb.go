@@ -69,6 +69,30 @@ func (m *VoterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.AwaitsHistoryListing {
+		i--
+		if m.AwaitsHistoryListing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HasAllHistory {
+		i--
+		if m.HasAllHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LacksHistorySpace {
 		i--
 		if m.LacksHistorySpace {
@@ -771,6 +795,12 @@ func (m *VoterReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.LacksHistorySpace {
+		n += 3
+	}
+	if m.HasAllHistory {
+		n += 3
+	}
+	if m.AwaitsHistoryListing {
 		n += 3
 	}
 	if m.RestoreId != 0 {
@@ -2002,6 +2032,46 @@ func (m *VoterReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksHistorySpace = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAllHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAllHistory = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsHistoryListing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsHistoryListing = bool(v != 0)
 		case 58:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)

@@ -18,6 +18,10 @@ type ArchiveState struct {
 	CopiesHistory bool
 	// LacksHistorySpace is true if another voter has changes for which this one's disk is too small.
 	LacksHistorySpace bool
+	// HasAllHistory is true if the archive is enabled, and has every unexpired change that the other voters have listed.
+	HasAllHistory bool
+	// AwaitsHistoryListing is true while LacksHistorySpace is unknown, after a start.
+	AwaitsHistoryListing bool
 }
 
 // SetArchiveState sets Health.ArchiveState.
@@ -47,13 +51,21 @@ func (s *peerSet) checkRetirement(isLeaving func(batch.Voter) bool) error {
 		return fmt.Errorf("%w: it is incomplete on %s, and tidemark status there gives the reason; wait, or pass --abandon-history to lose what is not copied",
 			ErrHistoryNotCopied, strings.Join(incompleteNames, ", "))
 	}
+	listRunningNames := func(isSelected func(ArchiveState) bool) []string {
+		return listNames(remaining, func(voter batch.Voter) bool {
+			return isRunning(voter) && isSelected(s.findPeer(voter.Name).report.ArchiveState)
+		})
+	}
 	// Archives that their disks limit always differ a little, so one that has all of the history suffices.
-	smallNames := listNames(remaining, func(voter batch.Voter) bool {
-		return isRunning(voter) && s.findPeer(voter.Name).report.LacksHistorySpace
-	})
-	if removesArchive && len(smallNames) > 0 && len(smallNames) == completeCount {
+	if !removesArchive || len(listRunningNames(func(state ArchiveState) bool { return state.HasAllHistory })) > 0 {
+		return nil
+	}
+	if names := listRunningNames(func(state ArchiveState) bool { return state.LacksHistorySpace }); len(names) > 0 {
 		return fmt.Errorf("%w: the disks of %s lack space for the oldest part; enlarge one, or pass --abandon-history to lose that part",
-			ErrHistoryNotCopied, strings.Join(smallNames, ", "))
+			ErrHistoryNotCopied, strings.Join(names, ", "))
+	}
+	if names := listRunningNames(func(state ArchiveState) bool { return state.AwaitsHistoryListing }); len(names) > 0 {
+		return fmt.Errorf("%w: it has not been compared on %s since the restart; repeat the command in a few seconds", ErrHistoryNotCopied, strings.Join(names, ", "))
 	}
 	return nil // The caller requires a quorum of the remaining voters to run.
 }

@@ -30,7 +30,16 @@ func TestRemovalWaitsUntilOneNewVoterHasSpaceForTheHistory(t *testing.T) {
 	require.NoError(t, c.setVoters("DEF"))
 	c.advanceTime(10 * time.Second)
 	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
-	c.getMachine("E").SetArchiveState(ArchiveState{})
+	c.getMachine("E").SetArchiveState(ArchiveState{}) // Its archive is disabled.
+	c.advanceTime(10 * time.Second)
+	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+	for _, name := range []string{"D", "F"} {
+		c.getMachine(name).SetArchiveState(ArchiveState{AwaitsHistoryListing: true})
+	}
+	c.advanceTime(10 * time.Second)
+	require.True(t, hasTransition(c.getSavedMembership().Voters, batch.TransitionLeaving))
+	c.getMachine("D").SetArchiveState(ArchiveState{LacksHistorySpace: true})
+	c.getMachine("E").SetArchiveState(ArchiveState{HasAllHistory: true})
 	c.waitForVoters("DEF")
 }
 
