@@ -154,7 +154,7 @@ func (a *Agent) openMirror(ctx context.Context, directoryID uint64) (*client.Mir
 func (a *Agent) followMirror(ctx context.Context, mirror *client.Mirror) {
 	tracker := delivery.Tracker{AllowStale: a.settings.AllowStale}
 	if a.files != nil && a.files.HasInheritedFiles() {
-		tracker.IsInherited = a.files.HasFile
+		tracker.ReadInherited = a.files.ReadRecord
 	}
 	isRefusing, isRegistered, lastRefusalReason := true, false, ""
 	// A consumer that has nothing gets no records from beyond their staleness bound (K781). Later states only replace older ones.

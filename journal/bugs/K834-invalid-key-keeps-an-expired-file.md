@@ -8,9 +8,12 @@
 
 **Fix.** While it rejects the records, the agent publishes its last tree without the temporary keys that have ended, and reloads. Their files are read-only, with the end of the TTL as their access time, so a restarted agent recognizes them without a further file to keep in step.
 
-**Failed attempt.** The first fix removed every temporary key that the records lacked. A tester replaced a temporary ban by a permanent one in one transaction, and the agent delivered only the deletion. A file now stays until its TTL has passed.
+**Failed attempt.** The first fix removed every temporary key that the records lacked. A tester replaced a temporary ban by a permanent one in one transaction, and the agent delivered only the deletion. The second fix kept the file until its deadline, which only postponed that split. It also knew no deadline for a key that had arrived during a suspension.
+A key that is deleted more than 1 s before its deadline now gets a permanent file, until the records are valid. The agent carries a deadline through a restore, and sets it when the TTLs resume.
 
-**Limits.** An etcd lease has no end that the agent knows, so any deletion of such a key counts as its end. So does any deletion after a restart on a file system that loses the access time.
+**Limits.** A deleted temporary grant stays like a deleted permanent one, beyond its TTL, and its confirmation fails. That is the behavior of bde1430.
+A deletion that the agent first sees in the last second of the TTL or later, as after its downtime, counts as the end of the TTL. So does any deletion of a key whose deadline the files never had, because of a suspension.
+An etcd lease has no end that the agent knows, so any deletion of such a key counts as its end. So does any deletion after a restart on a file system that loses the access time.
 A temporary key that is overwritten while the records are rejected keeps its earlier value, like every other key. That write's confirmation fails.
 
-**Test.** `files.TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey`.
+**Test.** `files.TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey`, `files.TestKeyThatIsDeletedBesideAnInvalidKeyKeepsItsFileBeyondItsTTL` and `delivery.TestRestoredRecordInheritsItsDeadline`. `files.TestLateDeletionBesideAnInvalidKeySplitsNoTransaction` is expected to fail.

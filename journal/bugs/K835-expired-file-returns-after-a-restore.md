@@ -6,13 +6,20 @@
 
 **Cause.** The agent forgot its expiry times when the cluster changed, and delivered every suspended key that was newer than its files.
 
-**Fix.** In its first view of a cluster, the agent delivers a key with an unknown TTL only if the consumers have that key, and keeps the expiry time that it knew.
+**Fix.** In its first view of a cluster, the agent delivers a key with an unknown TTL only if the consumers have that value, and keeps the expiry time that it knew. If they have another value, they keep it until its own deadline, and the key counts as withheld.
+A restarted agent takes the deadline from the file's access time. It keeps the file until then, and the key counts as withheld, since an equal value may have been put again with another TTL.
+
+**Cost.** An agent with files that restarts during a suspension fails its confirmations until `resume-ttls`, if one of its keys has a TTL.
 A withheld key may be a ban that still holds, so the agent's confirmations fail with its name until `resume-ttls`. Other changes are still delivered.
 After that command they succeed only once the consumers have activated the key, although no record has changed.
 
 **Failed attempt.** At first, a missing file in a tree that had reached the key's version counted as proof that the TTL had ended. A tester showed two false confirmations: the agent itself publishes such a tree while it withholds the key, and an added prefix has no files either.
 
-**What no fix can cover.** The files of an agent that is down stay, because no process is there to remove them, and its confirmations fail. An agent that starts during a suspension keeps the suspended keys that have files.
-A stored expiry time would not tell it which have ended: a lease is renewed without a new version, so removing a file could lift a ban that holds.
+The second fix asked only whether the consumers had the key. A tester showed that an expired `allow` then replaced their `deny`.
+This file also claimed that a stored expiry time could not help, because a lease is renewed without a new version. That holds only for etcd leases: the deadline of a TTL changes only with a new version.
 
-**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey` and `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL`.
+**What no fix can cover.** The files of an agent that is down stay, because no process is there to remove them, and its confirmations fail.
+
+**What remains.** An agent that starts during a suspension keeps a file whose deadline has already passed, because a past access time may be that of a read. Its confirmations fail until `resume-ttls`. A deadline that is stored apart from the access time would fix this.
+
+**Tests.** `test.TestRestartedAgentWritesNoNewFileOfASuspendedKey`, `delivery.TestRestoreNeitherReturnsAnEndedKeyNorExtendsATTL` and `delivery.TestConsumersRetainTheirValueOfASuspendedKeyUntilItsDeadline`. The last step of `files.TestRestartedAgentReadsTheDeadlineOfAFile` is expected to fail.

@@ -9,7 +9,7 @@
 **Fix.** After the load, the script runs two checks. `tidemark agent check-traefik` finds what Traefik drops before its API could show it: differing definitions of one name, other extensions and further YAML documents. It also finds missing services and middlewares.
 Then the script reads each router's errors from Traefik's API, through a route with a random name in the marker's file. The files are loaded in any case, so one bad router does not hold back a revocation.
 
-A tester then found three more: an unknown top-level name, an invalid certificate, and a router with `@` in its name. Those fail too. Errors that appear only in Traefik's log, such as an unknown `certResolver`, remain undetected.
+A tester then found three more: an unknown top-level name, an invalid certificate, and a router with `@` in its name. Those fail too, as do a certificate without its key, an empty key or key file, and PEM text in base64, which a second review found. Errors that appear only in Traefik's log, such as an unknown `certResolver`, remain undetected.
 
 **Cost.** Each reload runs one more program and three requests. Confirmations fail for Go templates, whose result depends on Traefik's environment.
 A Traefik without `api`, as in the earlier `traefik.yml`, still works, but then an invalid rule or middleware is not detected.

@@ -4,10 +4,11 @@
 
 **Cause.** A revision consisted of the ID of the agent's process and two counters. A caller could download a bundle, derive the revision of another OPA's offer, and report it.
 
-**Fix.** Each OPA's ID is a random number of 64 bits. Only a process that can query that OPA's API can learn it.
+**Fix.** Each OPA's ID is a random number of 64 bits. Only a process that can query that OPA's API, or read its persisted bundle, can learn it.
 
 **What remains.** On a TCP port, any local process can read the prefixes, and can pose as another OPA. It can thereby fail confirmations, or replace an OPA that is disconnected.
-Loopback carries no identity that separates OPA from other processes: in a pod they have other users and PID namespaces. Without a secret that the operator gives to both programs, such a process is indistinguishable from a restarted OPA, so no default can refuse it.
+A partial fix exists, and is not implemented. `/proc/net/tcp` and `sock_diag` give the UID of the peer's socket throughout a network namespace, as a tester checked across PID namespaces. A flag for OPA's UID, or pinning that of the first OPA, would refuse other users without a secret.
+Only a process with OPA's UID, or a caller beyond the namespace, is indistinguishable from a restarted OPA without a secret that the operator gives to both programs.
 The Unix socket does not help here. A trial showed that OPA 1.22.4 accepts `unix://` only in `http.send`, and not for a service. The manual therefore names the network namespace as the boundary.
 
 **Tests.** `opa.TestCallerCannotDeriveTheRevisionOfAnOPAFromItsOwn`. `opa.TestCallerThatPosesAsAnOPAReplacesNoDisconnectedOne` is expected to fail.

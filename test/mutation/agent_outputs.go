@@ -88,7 +88,7 @@ var agentOutputMutations = []mutation{
 	},
 	{
 		"agent output: link the earlier version of a changed key",
-		[]edit{{"agent/files/tree.go", "== newFileStamp(record.Version, info)", "== newFileStamp(u.stamps[record.Key].version, info)"}},
+		[]edit{{"agent/files/tree.go", "== newFileStamp(record.Version, record.TTLDeadline, info)", "== newFileStamp(u.stamps[record.Key].version, record.TTLDeadline, info)"}},
 		"agent/files.TestEachSwitchShowsExactlyItsRecordsAndLeavesThePreviousTree",
 	},
 }

@@ -16,7 +16,7 @@ const SuspensionAdvice = "if tidemark status says that TTLs are suspended, run t
 // Snapshot is the state of an agent's prefixes at one position, without the keys whose TTL has passed. It is immutable.
 type Snapshot struct {
 	Position client.MirrorPosition
-	// In Records, TTLDeadline is the Unix time in milliseconds at which the TTL was to end when the agent received the key, or 0 if that is unknown.
+	// In Records, TTLDeadline is the Unix time in milliseconds at which the TTL was to end when the agent last learned it, or 0 if that is unknown.
 	Records recordset.Set
 	// Generation starts at 1, and increases whenever Records or the cluster changes.
 	Generation uint64
@@ -26,7 +26,7 @@ type Snapshot struct {
 	StalenessBound time.Duration
 	// HasUnknownTTL is true if the TTL of some key may or may not have passed, as while TTLs are suspended.
 	HasUnknownTTL bool
-	// WithheldKey, if set, is such a key that Records lacks although it may exist. No consumer can then be known to have activated Position.
+	// WithheldKey, if set, is such a key whose value Records may lack although it may exist. No consumer can then be known to have activated Position.
 	WithheldKey string
 	// IsRegistered is true once the records have reached the registration of this process. No earlier process can then have delivered newer ones.
 	IsRegistered bool

@@ -8,12 +8,15 @@ import (
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
 )
 
+// DeadlineTolerance is the greatest difference between two times that count as the same end of a TTL.
+const DeadlineTolerance = time.Second
+
 // Tracker turns the views of a mirror into snapshots. The zero value is ready to use, by one goroutine.
 type Tracker struct {
 	// AllowStale makes each snapshot count as current, unless a staleness bound covers it.
 	AllowStale bool
-	// IsInherited reports whether the consumers have key from an earlier process. It is nil if they have nothing from one.
-	IsInherited func(key string) bool
+	// ReadInherited returns the record of key that the consumers have from an earlier process, or nil. It is nil if they have nothing from one.
+	ReadInherited func(key string) *recordset.Record
 
 	view     client.View
 	snapshot Snapshot
@@ -24,8 +27,10 @@ type Tracker struct {
 	nextExpiry  time.Time
 	// hasTTL is true for the keys of expiryTimes for which a view has shown the remaining TTL, or that inheritExpiry has omitted.
 	hasTTL map[string]bool
-	// isWithheld is true for the keys that are omitted because the consumers lacked them, and not because their TTL is known to have passed.
+	// isWithheld is true for the keys that are omitted because the consumers may lack their values, and not because their TTL is known to have passed.
 	isWithheld map[string]bool
+	// retainedRecords holds what the consumers have in place of an omitted key's record, until its own TTLDeadline.
+	retainedRecords map[string]*recordset.Record
 	// omittedKeys, in order, are those whose TTL has passed on this process's clock, while the mirror cannot tell. A later view decides about them again.
 	omittedKeys []string
 }
@@ -38,7 +43,7 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	isFirstView, previous := view.ClusterID != t.view.ClusterID, *t
 	if isFirstView {
 		t.view, t.records, t.expiryTimes = client.View{}, recordset.Set{}, map[string]time.Time{}
-		t.hasTTL, t.isWithheld = map[string]bool{}, map[string]bool{}
+		t.hasTTL, t.isWithheld, t.retainedRecords = map[string]bool{}, map[string]bool{}, map[string]*recordset.Record{}
 	}
 	isChanged, builder := isFirstView, recordset.NewBuilder(t.records)
 	for _, event := range view.ListChanges(t.view) {
@@ -46,6 +51,7 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		delete(t.expiryTimes, event.Key)
 		delete(t.hasTTL, event.Key)
 		delete(t.isWithheld, event.Key)
+		delete(t.retainedRecords, event.Key)
 		if event.Deleted {
 			builder.DeleteRecord(event.Key)
 			continue
@@ -56,26 +62,33 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 		if remainingTTL > 0 {
 			record.TTLDeadline = startTime.Add(remainingTTL).UnixMilli()
 		}
-		builder.PutRecord(record)
 		if err != nil && isFirstView {
 			t.scheduleExpiry(event.Key, t.inheritExpiry(&previous, record, startTime))
 		} else if err != nil || remainingTTL > 0 {
 			t.hasTTL[event.Key] = err == nil
 			t.scheduleExpiry(event.Key, startTime.Add(remainingTTL))
 		}
+		builder.PutRecord(record)
 	}
-	expiredKeys, areTTLsKnown := t.takeExpiredKeys(view, startTime)
+	if isChanged {
+		t.records = builder.Build()
+		builder = recordset.NewBuilder(t.records)
+	}
+	expiredKeys, updatedRecords, areTTLsKnown := t.takeExpiredKeys(view, startTime)
+	for _, record := range updatedRecords {
+		builder.PutRecord(record)
+	}
 	for _, key := range expiredKeys {
 		builder.DeleteRecord(key)
 	}
-	if isChanged = isChanged || len(expiredKeys) > 0; isChanged {
-		t.records = builder.Build()
+	if len(expiredKeys)+len(updatedRecords) > 0 {
+		t.records, isChanged = builder.Build(), true
 	}
 	var omittedKeys []string
 	if !areTTLsKnown {
 		omittedKeys, _ = t.listOverdueKeys(startTime)
 	}
-	if isChanged || !slices.Equal(omittedKeys, t.omittedKeys) {
+	if t.dropExpiredRetainedRecords(startTime) || isChanged || !slices.Equal(omittedKeys, t.omittedKeys) {
 		t.startGeneration(omittedKeys)
 	}
 	t.snapshot.HasUnknownTTL = !areTTLsKnown
@@ -90,26 +103,53 @@ func (t *Tracker) ApplyView(view client.View, startTime time.Time) *Snapshot {
 	return new(t.snapshot)
 }
 
-// inheritExpiry returns the expiry time of a record whose TTL the first view of a cluster cannot tell, as after a restore.
-// The consumers keep the key if they have it, and otherwise do not get it, since its TTL may have passed. previous is t before that view.
+// inheritExpiry returns the expiry time of a record whose TTL the first view of a cluster cannot tell, as after a restore, and sets its TTLDeadline if that is known.
+// The consumers keep what they have, and get no other value, since its TTL may have passed. previous is t before that view.
 func (t *Tracker) inheritExpiry(previous *Tracker, record *recordset.Record, now time.Time) time.Time {
 	key := record.Key
-	switch delivered := previous.snapshot.Records.GetRecord(key); {
-	case delivered != nil && delivered.Version == record.Version && previous.hasTTL[key]:
+	delivered := previous.snapshot.Records.GetRecord(key)
+	switch {
+	case delivered != nil && delivered.Version == record.Version:
+		if record.TTLDeadline = delivered.TTLDeadline; !previous.hasTTL[key] {
+			return now
+		}
 		t.hasTTL[key] = true
 		return previous.expiryTimes[key]
-	case delivered != nil:
-	case previous.snapshot.Generation != 0 || t.IsInherited != nil && !t.IsInherited(key):
-		t.hasTTL[key], t.isWithheld[key] = true, true
+	case previous.snapshot.Generation != 0:
+	case t.ReadInherited == nil:
+		return now
+	default:
+		delivered = t.ReadInherited(key) // Even an equal value may have been put again with another TTL.
+	}
+	t.hasTTL[key], t.isWithheld[key] = true, true
+	if delivered != nil {
+		t.retainedRecords[key] = delivered
 	}
 	return now
+}
+
+// dropExpiredRetainedRecords reports whether the TTL of a retained record has passed at now.
+func (t *Tracker) dropExpiredRetainedRecords(now time.Time) (isChanged bool) {
+	for key, record := range t.retainedRecords {
+		if record.TTLDeadline != 0 && record.TTLDeadline <= now.UnixMilli() {
+			delete(t.retainedRecords, key)
+			isChanged = true
+		}
+	}
+	return isChanged
 }
 
 // OmitExpiredKeys replaces ApplyView while the mirror refuses views. It returns the last snapshot without the keys whose TTL has passed
 // at now, or nil if no further TTL has. nextExpiry is the next end of a TTL, or the zero time.
 func (t *Tracker) OmitExpiredKeys(now time.Time) (_ *Snapshot, nextExpiry time.Time) {
 	omittedKeys, nextExpiry := t.listOverdueKeys(now)
-	if slices.Equal(omittedKeys, t.omittedKeys) {
+	isChanged := t.dropExpiredRetainedRecords(now)
+	for _, record := range t.retainedRecords {
+		if expiry := time.UnixMilli(record.TTLDeadline); record.TTLDeadline != 0 && (nextExpiry.IsZero() || expiry.Before(nextExpiry)) {
+			nextExpiry = expiry
+		}
+	}
+	if !isChanged && slices.Equal(omittedKeys, t.omittedKeys) {
 		return nil, nextExpiry
 	}
 	t.startGeneration(omittedKeys)
@@ -134,7 +174,11 @@ func (t *Tracker) listOverdueKeys(now time.Time) (keys []string, nextExpiry time
 func (t *Tracker) startGeneration(omittedKeys []string) {
 	builder := recordset.NewBuilder(t.records)
 	for _, key := range omittedKeys {
-		builder.DeleteRecord(key)
+		if retained := t.retainedRecords[key]; retained != nil {
+			builder.PutRecord(retained)
+		} else {
+			builder.DeleteRecord(key)
+		}
 	}
 	t.snapshot.Records, t.omittedKeys = builder.Build(), omittedKeys
 	t.snapshot.Generation++
@@ -152,9 +196,10 @@ func (t *Tracker) scheduleExpiry(key string, expiry time.Time) {
 }
 
 // takeExpiredKeys finds the keys that have ended although their deletion has not arrived, as in an outage.
-func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []string, areAllKnown bool) {
+// updatedRecords are those whose TTLDeadline was unknown or too early.
+func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []string, updatedRecords []*recordset.Record, areAllKnown bool) {
 	if t.nextExpiry.IsZero() || now.Before(t.nextExpiry) {
-		return nil, true
+		return nil, nil, true
 	}
 	t.nextExpiry, areAllKnown = time.Time{}, true
 	for key, expiry := range t.expiryTimes {
@@ -165,15 +210,22 @@ func (t *Tracker) takeExpiredKeys(view client.View, now time.Time) (keys []strin
 		remainingTTL, exists, err := view.GetTTL(key)
 		if err == nil {
 			delete(t.isWithheld, key)
+			delete(t.retainedRecords, key)
 		}
 		if err == nil && !exists {
 			keys = append(keys, key)
 			delete(t.expiryTimes, key)
 			continue
 		}
+		deadline := now.Add(remainingTTL).UnixMilli()
+		if record := t.records.GetRecord(key); remainingTTL > 0 && record != nil && deadline > record.TTLDeadline+DeadlineTolerance.Milliseconds() {
+			updated := *record
+			updated.TTLDeadline = deadline
+			updatedRecords = append(updatedRecords, &updated)
+		}
 		areAllKnown = areAllKnown && err == nil
 		t.hasTTL[key] = t.hasTTL[key] || err == nil
 		t.scheduleExpiry(key, now.Add(remainingTTL))
 	}
-	return keys, areAllKnown
+	return keys, updatedRecords, areAllKnown
 }

@@ -178,7 +178,7 @@ func (d *directory) switchTree(snapshot *delivery.Snapshot) error {
 }
 
 // removeEndedKeys replaces switchTree for a snapshot that forms no tree. It keeps the files, except those of the temporary keys that snapshot lacks.
-// A key that is deleted before the end of its TTL stays until then, since that deletion may be a part of a transaction.
+// A key that is deleted before the end of its TTL gets a permanent file, also for the next process, since that deletion may be a part of a transaction.
 func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) (isSwitched bool, err error) {
 	if d.records == nil {
 		if d.currentPath == "" {
@@ -189,13 +189,19 @@ func (d *directory) removeEndedKeys(snapshot *delivery.Snapshot, now time.Time) 
 		}
 		d.isPublished = true
 	}
-	remaining := recordset.NewBuilder(*d.records)
+	remaining, isChanged := recordset.NewBuilder(*d.records), false
 	for key, record := range snapshot.Records.ListChanges(d.records) {
-		if delivered := d.records.GetRecord(key); record == nil && delivered.HasLease && delivered.TTLDeadline <= now.UnixMilli() {
+		switch delivered := d.records.GetRecord(key); {
+		case record != nil || !delivered.HasLease:
+		case delivered.TTLDeadline <= now.UnixMilli():
 			remaining.DeleteRecord(key)
+			isChanged = true
+		case delivered.TTLDeadline > now.Add(delivery.DeadlineTolerance).UnixMilli():
+			remaining.PutRecord(&recordset.Record{Key: key, Value: delivered.Value, Version: delivered.Version})
+			isChanged = true
 		}
 	}
-	if remaining.Count == d.records.Count && d.isPublished {
+	if !isChanged && d.isPublished {
 		return false, nil
 	}
 	return true, d.publishTree(new(remaining.Build()), d.clusterID, d.cursor)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dosmark/tidemark/client"
 	"github.com/dosmark/tidemark/internal/agent/delivery"
+	"github.com/dosmark/tidemark/internal/mirror/recordset"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
@@ -66,10 +67,22 @@ func (o *Output) HasFiles() bool { return o.hasFiles.Load() }
 // HasInheritedFiles reports whether an earlier process has left a tree.
 func (o *Output) HasInheritedFiles() bool { return o.hasInheritedFiles }
 
-// HasFile reports whether the current tree has a file for key.
-func (o *Output) HasFile(key string) bool {
-	info, err := os.Lstat(filepath.Join(o.options.Directory, currentName, key))
-	return err == nil && !info.IsDir()
+// ReadRecord returns the current tree's file of key with version 0, or nil if it has no readable one.
+// TTLDeadline is 0 unless it is in the future, because a past access time may be that of a read.
+func (o *Output) ReadRecord(key string) *recordset.Record {
+	filePath := filepath.Join(o.options.Directory, currentName, key)
+	info, err := os.Lstat(filePath)
+	if err != nil || !info.Mode().IsRegular() || !filepath.IsLocal(key) {
+		return nil
+	}
+	record := newFileRecord(key, info)
+	if !record.HasLease || record.TTLDeadline <= time.Now().UnixMilli() {
+		record.TTLDeadline = 0
+	}
+	if record.Value, err = os.ReadFile(filePath); err != nil {
+		return nil
+	}
+	return record
 }
 
 // SetSnapshot does not wait for the delivery, which may skip to a later snapshot.

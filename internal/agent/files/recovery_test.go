@@ -15,6 +15,7 @@ import (
 	"github.com/dosmark/tidemark/internal/agent/delivery"
 	"github.com/dosmark/tidemark/internal/agent/delivery/deliverytest"
 	"github.com/dosmark/tidemark/internal/mirror/recordset"
+	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // K829.
@@ -70,6 +71,57 @@ func TestInvalidKeyDoesNotKeepTheFileOfAnEndedKey(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "ban\nlasting\nlater\n", string(loaded))
 	}
+}
+
+// newBanSnapshot returns a snapshot with the temporary key "ban".
+func newBanSnapshot(ttlDeadline int64) *delivery.Snapshot {
+	snapshot := deliverytest.ApplyWrite(nil, map[string]string{"lasting": "1"})
+	builder := recordset.NewBuilder(snapshot.Records)
+	builder.PutRecord(&recordset.Record{Key: "ban", Value: []byte("1"), Version: 1, HasLease: true, TTLDeadline: ttlDeadline})
+	snapshot.Records = builder.Build()
+	return snapshot
+}
+
+// K834.
+func TestKeyThatIsDeletedBesideAnInvalidKeyKeepsItsFileBeyondItsTTL(t *testing.T) {
+	d, now := openTestDirectory(t, t.TempDir()), time.Now()
+	valid := newBanSnapshot(now.Add(time.Hour).UnixMilli())
+	require.NoError(t, d.switchTree(newBanSnapshot(0)))
+	require.NoError(t, d.switchTree(valid))
+	invalid := deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "ban": deliverytest.Deleted})
+	for _, checkTime := range []time.Time{now, now.Add(2 * time.Hour)} {
+		require.NoError(t, d.close())
+		d = openTestDirectory(t, d.path)
+		_, err := d.removeEndedKeys(invalid, checkTime)
+		require.NoError(t, err)
+		require.FileExists(t, filepath.Join(d.path, currentName, "ban"))
+	}
+}
+
+// K834. The agent first sees the deletion after the deadline, as if it had been down.
+func TestLateDeletionBesideAnInvalidKeySplitsNoTransaction(t *testing.T) {
+	d, now := openTestDirectory(t, t.TempDir()), time.Now()
+	valid := newBanSnapshot(now.UnixMilli())
+	require.NoError(t, d.switchTree(valid))
+	_, err := d.removeEndedKeys(deliverytest.ApplyWrite(valid, map[string]string{"notes/": "1", "ban": deliverytest.Deleted, "permanent-ban": "1"}), now)
+	require.NoError(t, err)
+	_, err = os.Stat(filepath.Join(d.path, currentName, "ban"))
+	knownbug.ExpectFailure(t, "K834", err, "no such file")
+}
+
+// K835. Without the deadline, an agent that starts during a suspension keeps the file.
+func TestRestartedAgentReadsTheDeadlineOfAFile(t *testing.T) {
+	d := openTestDirectory(t, t.TempDir())
+	checkDeadline := func(offset time.Duration) error {
+		expected := time.Now().Add(offset).UnixMilli()
+		require.NoError(t, d.switchTree(newBanSnapshot(expected)))
+		if actual := (&Output{options: Options{Directory: d.path}}).ReadRecord("ban").TTLDeadline; actual != expected {
+			return fmt.Errorf("TTLDeadline is %d, expected %d", actual, expected)
+		}
+		return nil
+	}
+	require.NoError(t, checkDeadline(time.Hour))
+	knownbug.ExpectFailure(t, "K835", checkDeadline(-time.Hour), "TTLDeadline is 0,")
 }
 
 // K836.

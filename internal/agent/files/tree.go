@@ -32,10 +32,11 @@ type fileStamp struct {
 	version, inode  uint64
 	size, writeTime int64
 	mode            fs.FileMode
+	ttlDeadline     int64
 }
 
-func newFileStamp(version uint64, info fs.FileInfo) fileStamp {
-	return fileStamp{version, info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano(), info.Mode()}
+func newFileStamp(version uint64, ttlDeadline int64, info fs.FileInfo) fileStamp {
+	return fileStamp{version, info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano(), info.Mode(), ttlDeadline}
 }
 
 // treeUpdate makes a tree hold one file for each record, and nothing else. It examines every file, because any program may have changed
@@ -60,7 +61,7 @@ func newTreeUpdate(root *os.Root, treePath string, records *recordset.Set, stamp
 }
 
 func (u *treeUpdate) isFileOf(record *recordset.Record, info fs.FileInfo) bool {
-	return record != nil && u.stamps[record.Key] == newFileStamp(record.Version, info)
+	return record != nil && u.stamps[record.Key] == newFileStamp(record.Version, record.TTLDeadline, info)
 }
 
 func listDirectory(root *os.Root, directoryPath string) ([]fs.FileInfo, error) {
@@ -146,7 +147,7 @@ func (u *treeUpdate) addFile(record *recordset.Record, filePath, existingPath st
 	}
 	info, err := u.root.Lstat(filePath)
 	if err == nil {
-		u.stamps[record.Key], u.needsSync[filePath] = newFileStamp(record.Version, info), true
+		u.stamps[record.Key], u.needsSync[filePath] = newFileStamp(record.Version, record.TTLDeadline, info), true
 	}
 	return err
 }
@@ -163,6 +164,11 @@ func (u *treeUpdate) syncChanges() error {
 	return cmp.Or(errs...)
 }
 
+// newFileRecord returns the record of a file without its value.
+func newFileRecord(key string, info fs.FileInfo) *recordset.Record {
+	return &recordset.Record{Key: key, HasLease: info.Mode()&ownerWriteMode == 0, TTLDeadline: info.Sys().(*syscall.Stat_t).Atim.Nano() / int64(time.Millisecond)}
+}
+
 // readRecords returns the files of a tree that an earlier process has written, with version 0.
 func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
 	builder := recordset.NewBuilder(recordset.Set{})
@@ -174,8 +180,7 @@ func readRecords(root *os.Root, treePath string) (*recordset.Set, error) {
 			if info.IsDir() {
 				err = readDirectory(entryPath)
 			} else if info.Mode().IsRegular() {
-				record := &recordset.Record{Key: strings.TrimPrefix(entryPath, treePath+"/"), HasLease: info.Mode()&ownerWriteMode == 0}
-				record.TTLDeadline = info.Sys().(*syscall.Stat_t).Atim.Nano() / int64(time.Millisecond)
+				record := newFileRecord(strings.TrimPrefix(entryPath, treePath+"/"), info)
 				record.Value, err = root.ReadFile(entryPath)
 				builder.PutRecord(record)
 			}

@@ -19,7 +19,11 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const maxPEMFileSize = 1 << 20
+const (
+	maxPEMFileSize = 1 << 20
+	// base64PEMPrefix starts the base64 encoding of "-----BEGIN".
+	base64PEMPrefix = "LS0tLS1CRUdJT"
+)
 
 var (
 	loadedExtensions = []string{".yml", ".yaml", ".toml"}
@@ -128,22 +132,23 @@ func checkRoots(document any, directory string) error {
 // checkCertificates loads each pair of certFile and keyFile within value, if it can read both. Outside directory, Traefik may be able to read more.
 func checkCertificates(value any, directory string) (err error) {
 	children, _ := value.([]any)
-	pair := map[string][]byte{}
+	pair, fieldCount := map[string][]byte{}, 0
 	for name, field := range getFields(value) {
 		children = append(children, field)
 		text, _ := field.(string)
-		switch name = strings.ToLower(name); {
-		case name != "certfile" && name != "keyfile":
-		case strings.Contains(text, "-----BEGIN"):
-			pair[name] = []byte(text)
-		default:
-			content, err := readPEMFile(text)
-			if err == nil {
-				pair[name] = content
-			} else if strings.HasPrefix(filepath.Clean(text), directory) {
-				return err
-			}
+		if name = strings.ToLower(name); name != "certfile" && name != "keyfile" || getFields(field) != nil {
+			continue
 		}
+		fieldCount++
+		content, err := loadPEM(text, directory)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		} else if content != nil {
+			pair[name] = content
+		}
+	}
+	if fieldCount == 1 {
+		return errors.New("expected both certFile and keyFile")
 	}
 	if len(pair) == 2 {
 		_, err = tls.X509KeyPair(pair["certfile"], pair["keyfile"])
@@ -154,13 +159,30 @@ func checkCertificates(value any, directory string) (err error) {
 	return err
 }
 
+// loadPEM returns the content that text has or names, or nil for a path outside directory that only Traefik may be able to read.
+func loadPEM(text, directory string) ([]byte, error) {
+	switch {
+	case strings.Contains(text, "-----BEGIN"):
+		return []byte(text), nil
+	case text == "" || strings.Contains(text, "\n") || strings.HasPrefix(text, base64PEMPrefix):
+		return nil, errors.New("expected PEM text or a path")
+	case !filepath.IsAbs(text): // It depends on Traefik's working directory.
+		return nil, nil
+	}
+	content, err := readPEMFile(text)
+	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)) && !strings.HasPrefix(filepath.Clean(text), directory) {
+		return nil, nil
+	}
+	return content, err
+}
+
 func readPEMFile(filePath string) ([]byte, error) {
 	info, err := os.Stat(filePath)
 	if err != nil {
 		return nil, err
 	}
-	if !filepath.IsAbs(filePath) || !info.Mode().IsRegular() || info.Size() == 0 || info.Size() > maxPEMFileSize {
-		return nil, fmt.Errorf("%q is not the absolute path of a regular file of 1 to %d bytes", filePath, maxPEMFileSize)
+	if !info.Mode().IsRegular() || info.Size() == 0 || info.Size() > maxPEMFileSize {
+		return nil, fmt.Errorf("%q is not a regular file of 1 to %d bytes", filePath, maxPEMFileSize)
 	}
 	return os.ReadFile(filePath)
 }
