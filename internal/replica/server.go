@@ -27,6 +27,10 @@ func (s replicationServer) Subscribe(request *peerpb.SubscribeRequest, stream pe
 	return s.subscriptions.Subscribe(request, stream)
 }
 
+func (s replicationServer) UpdateSubscription(ctx context.Context, request *peerpb.UpdateSubscriptionRequest) (*peerpb.UpdateSubscriptionResponse, error) {
+	return s.subscriptions.UpdateSubscription(ctx, request)
+}
+
 func (s replicationServer) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer) error {
 	s.node.subscriberCount.Add(1)
 	defer s.node.subscriberCount.Add(-1)

@@ -77,8 +77,9 @@ type Copier struct {
 	suspension sync.RWMutex
 
 	mutex sync.Mutex
-	// schedule is nil between passes.
+	// schedule is nil between passes. It partitions missing.
 	schedule    *Schedule
+	missing     *store.MissingValues
 	startedAt   time.Duration
 	copiedBytes int64
 }
@@ -122,7 +123,7 @@ func (c *Copier) GetMissingRanges() []*peerpb.VersionRange {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.schedule == nil {
+	if c.schedule == nil || c.missing.IsOutdated() {
 		return []*peerpb.VersionRange{{Last: math.MaxUint64}}
 	}
 	return c.schedule.GetMissingRanges()
@@ -150,7 +151,7 @@ func (c *Copier) runPass(ctx context.Context) {
 	missing, missingBytes := c.options.Store.ListMissingValues(), c.options.Store.GetHead().CopyTarget.MissingBytes
 	schedule := NewSchedule(c.options.Self, missing, missingBytes, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	c.suspension.Lock()
-	c.updateState(func() { c.schedule, c.startedAt, c.copiedBytes = schedule, startedAt, 0 })
+	c.updateState(func() { c.schedule, c.missing, c.startedAt, c.copiedBytes = schedule, missing, startedAt, 0 })
 	c.suspension.Unlock()
 	c.options.Logger.Info("copying values", "count", missing.GetLength(), "bytes", missingBytes)
 
@@ -175,7 +176,7 @@ func (c *Copier) runPass(ctx context.Context) {
 	cancel()
 	c.options.Logger.Info("copied values", "bytes", c.copiedBytes, "missing_count", c.options.Store.GetHead().CopyTarget.MissingCount,
 		"duration", (c.options.Clock.GetElapsed() - startedAt).Round(time.Millisecond))
-	c.updateState(func() { c.schedule = nil })
+	c.updateState(func() { c.schedule, c.missing = nil, nil })
 }
 
 func (c *Copier) startProbes(ctx context.Context, group *sync.WaitGroup) {

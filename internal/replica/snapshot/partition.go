@@ -82,9 +82,3 @@ func listMissingRanges(partitions []*Partition) []*peerpb.VersionRange {
 	}
 	return ranges
 }
-
-// overlapsRanges reports whether one of the ordered ranges has a version from first to last.
-func overlapsRanges(ranges []*peerpb.VersionRange, first, last uint64) bool {
-	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].Last >= first })
-	return index < len(ranges) && ranges[index].First <= last
-}

@@ -62,7 +62,7 @@ func TestPartitionsDivideTheListAtVersionBoundaries(t *testing.T) {
 		require.Len(t, versions, end)
 		ranges := listMissingRanges(partitions)
 		for _, partition := range partitions {
-			require.Equal(t, partition.state != partitionDone, overlapsRanges(ranges, partition.FirstVersion, partition.LastVersion))
+			require.Equal(t, partition.state != partitionDone, peerpb.OverlapsRanges(ranges, partition.FirstVersion, partition.LastVersion))
 		}
 	})
 }

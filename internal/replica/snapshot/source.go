@@ -59,5 +59,5 @@ func (s *source) mayHavePartition(partition *Partition) bool {
 }
 
 func (s *source) offersPartition(partition *Partition) bool {
-	return !overlapsRanges(s.status.MissingRanges, partition.FirstVersion, partition.LastVersion)
+	return !peerpb.OverlapsRanges(s.status.MissingRanges, partition.FirstVersion, partition.LastVersion)
 }

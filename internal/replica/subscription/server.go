@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,8 @@ type Server struct {
 	Reader *store.Reader
 	// IsCompressing is set on voters, because only they send to other regions.
 	IsCompressing bool
+
+	missingValues sync.Map // From subscription ID to *atomic.Pointer[peerpb.MissingValues].
 }
 
 // Subscribe implements peerpb.ReplicationServer.
@@ -32,9 +35,11 @@ func (s *Server) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Repli
 	if request.StripeCount > 1 {
 		return status.Error(codes.FailedPrecondition, peerpb.NewReleaseError("the subscriber").Error())
 	}
+	missing, stopTracking := s.trackMissingValues(request)
+	defer stopTracking()
 	for next := request.AfterIndex + 1; ; {
 		applied := s.Reader.GetBatchChannel(next)
-		group, err := s.ReadGroup(next, request.AcceptsDeltas)
+		group, err := s.ReadDecodableGroup(next, request.AcceptsDeltas, missing.Load())
 		if err != nil {
 			return err
 		}
@@ -65,6 +70,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 		}
 	}()
 	var isPulling, acceptsDeltas bool
+	var missing *peerpb.MissingValues
 	// sentIndex never decreases, so repeated pulls cost at most one copy of the journal.
 	var sentIndex, announcedIndex uint64
 	// announcementDue is nil unless announcedIndex has yet to be sent.
@@ -77,7 +83,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 		}
 		switch headIndex := s.Reader.GetHead().Index; {
 		case isPulling && headIndex > sentIndex:
-			group, err := s.ReadGroup(sentIndex+1, acceptsDeltas)
+			group, err := s.ReadDecodableGroup(sentIndex+1, acceptsDeltas, missing)
 			if err != nil {
 				return err
 			}
@@ -98,6 +104,7 @@ func (s *Server) SubscribeBackup(stream peerpb.Replication_SubscribeBackupServer
 		case <-applied:
 		case request := <-requests:
 			isPulling, acceptsDeltas, sentIndex = request.IsPulling, request.AcceptsDeltas, max(sentIndex, request.AfterIndex)
+			missing = request.MissingValues
 		case <-announcementDue:
 			announcementDue = nil
 			if err := stream.Send(&peerpb.BatchGroup{AfterIndex: announcedIndex}); err != nil {

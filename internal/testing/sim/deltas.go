@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -117,7 +118,21 @@ func (s *simulation) checkDecodedBatch(b batch.Batch) {
 	}
 }
 
-func (p *process) acceptsDeltas() bool {
+func (p *process) allowsDeltas() bool {
+	return p.sim.hasDeltas() && (p.deltaBackoff == nil || p.deltaBackoff.AllowsDeltas(p.store.GetHead().Index+1))
+}
+
+func (p *process) acceptsDeltas() bool { return p.allowsDeltas() && p.store.GetHead().IsComplete() }
+
+// describeMissingValues returns nil unless p is copying values and allows deltas.
+func (p *process) describeMissingValues() *peerpb.MissingValues {
 	head := p.store.GetHead()
-	return p.sim.hasDeltas() && head.IsComplete() && (p.deltaBackoff == nil || p.deltaBackoff.AllowsDeltas(head.Index+1))
+	if !p.allowsDeltas() || head.IsComplete() {
+		return nil
+	}
+	missing := &peerpb.MissingValues{Cursor: head.Cursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
+	if p.copyPass != nil && !p.copyPass.missing.IsOutdated() {
+		missing.Ranges = p.copyPass.schedule.GetMissingRanges()
+	}
+	return missing
 }

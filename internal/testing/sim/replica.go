@@ -115,9 +115,9 @@ func (h replicaHost) SubscribeToPeer(peer *peerpb.Peer, _ tree.Mode, onFailure f
 		if started.isCanceled {
 			return
 		}
-		afterIndex := h.store.GetHead().Index
+		afterIndex, missing := h.store.GetHead().Index, h.describeMissingValues()
 		h.callPeer(h.sim.findMachine(peer.Address), func(server *process) func() {
-			tail, isComplete := server.readTail(afterIndex, h.acceptsDeltas())
+			tail, isComplete := server.readTail(afterIndex, h.acceptsDeltas(), missing)
 			headIndex := server.store.GetHead().Index
 			return func() {
 				if started.receivedIndex = headIndex; !started.isCanceled && (!h.applyTail(tail) || !isComplete) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/subscription"
 	"github.com/dosmark/tidemark/internal/replica/tree"
 	"github.com/dosmark/tidemark/internal/store"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 // exportLifetime is how long a source keeps a snapshot open, whatever became of its receiver.
@@ -20,7 +21,7 @@ const exportLifetime = 5 * time.Second
 // pullJournal brings a voter's store to a recent head of source: by its tail, or by a snapshot and then its tail.
 func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
 	ownIndex, ownCursor := p.store.GetHead().Index, p.store.GetHead().Cursor
-	onFailure := func() { onDone(false) }
+	missing, onFailure := p.describeMissingValues(), func() { onDone(false) }
 	p.callPeer(source, func(server *process) func() {
 		switch status := server.buildNodeStatus(); {
 		case !status.HasData():
@@ -37,15 +38,15 @@ func (p *process) pullJournal(source *machine, onDone func(hasSucceeded bool)) {
 				}
 			}, onFailure)
 		}
-		tail, isComplete := server.readTail(ownIndex, p.acceptsDeltas())
+		tail, isComplete := server.readTail(ownIndex, p.acceptsDeltas(), missing)
 		return func() { onDone(p.applyTail(tail) && isComplete) }
 	}, onFailure)
 }
 
 // readTail returns what a stream would send at once. isComplete is false if it reaches a batch that is trimmed.
-func (p *process) readTail(afterIndex uint64, acceptsDeltas bool) (encodedBatches [][]byte, isComplete bool) {
+func (p *process) readTail(afterIndex uint64, acceptsDeltas bool, missing *peerpb.MissingValues) (encodedBatches [][]byte, isComplete bool) {
 	for next := afterIndex + 1; next <= p.store.GetHead().Index; {
-		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadGroup(next, acceptsDeltas)
+		group, err := (&subscription.Server{Reader: p.store.Reader}).ReadDecodableGroup(next, acceptsDeltas, missing)
 		if status.Code(err) == codes.OutOfRange {
 			return encodedBatches, false
 		}

@@ -2,6 +2,7 @@ package peerpb
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/dosmark/tidemark/internal/model/batch"
 )
@@ -54,4 +55,10 @@ func (m *NodeStatus) IsComplete() bool { return m.HasData() && m.MissingValueCou
 // GetNeighbors returns every node that the status names.
 func (m *NodeStatus) GetNeighbors() []*Peer {
 	return slices.Concat(m.GetRelays(), m.GetPath(), m.GetChildren(), m.GetVoters())
+}
+
+// OverlapsRanges reports whether one of the ordered ranges has a version from first to last.
+func OverlapsRanges(ranges []*VersionRange, first, last uint64) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].Last >= first })
+	return index < len(ranges) && ranges[index].First <= last
 }

@@ -794,8 +794,13 @@ type SubscribeRequest struct {
 	StripeCount uint32 `protobuf:"varint,3,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	// The subscriber has every value, so a batch may arrive with deltas.
 	AcceptsDeltas bool `protobuf:"varint,4,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set instead of accepts_deltas while the subscriber copies values. A batch may then arrive with the deltas
+	// whose bases the subscriber has. Format version 4 does not imply support, and a node without it sends whole values.
+	MissingValues *MissingValues `protobuf:"bytes,5,opt,name=missing_values,json=missingValues,proto3" json:"missing_values,omitempty"`
+	// A random number, set with missing_values.
+	SubscriptionId uint64 `protobuf:"fixed64,6,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -849,20 +854,178 @@ func (x *SubscribeRequest) GetAcceptsDeltas() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetMissingValues() *MissingValues {
+	if x != nil {
+		return x.MissingValues
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+// MissingValues bounds the values that a subscriber lacks. It has every version after
+// cursor, and the current value of each key unless its version is in one of ranges.
+type MissingValues struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// In increasing order.
+	Ranges        []*VersionRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingValues) Reset() {
+	*x = MissingValues{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingValues) ProtoMessage() {}
+
+func (x *MissingValues) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingValues.ProtoReflect.Descriptor instead.
+func (*MissingValues) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MissingValues) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *MissingValues) GetRanges() []*VersionRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type UpdateSubscriptionRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	MissingValues  *MissingValues         `protobuf:"bytes,2,opt,name=missing_values,json=missingValues,proto3" json:"missing_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpdateSubscriptionRequest) Reset() {
+	*x = UpdateSubscriptionRequest{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSubscriptionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSubscriptionRequest) ProtoMessage() {}
+
+func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
+func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpdateSubscriptionRequest) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *UpdateSubscriptionRequest) GetMissingValues() *MissingValues {
+	if x != nil {
+		return x.MissingValues
+	}
+	return nil
+}
+
+type UpdateSubscriptionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateSubscriptionResponse) Reset() {
+	*x = UpdateSubscriptionResponse{}
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSubscriptionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSubscriptionResponse) ProtoMessage() {}
+
+func (x *UpdateSubscriptionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSubscriptionResponse.ProtoReflect.Descriptor instead.
+func (*UpdateSubscriptionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{10}
+}
+
 type PullRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True asks for every batch after after_index, until the next request. False asks for announcements.
 	IsPulling  bool   `protobuf:"varint,1,opt,name=is_pulling,json=isPulling,proto3" json:"is_pulling,omitempty"`
 	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// As in SubscribeRequest.
-	AcceptsDeltas bool `protobuf:"varint,3,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	AcceptsDeltas bool           `protobuf:"varint,3,opt,name=accepts_deltas,json=acceptsDeltas,proto3" json:"accepts_deltas,omitempty"`
+	MissingValues *MissingValues `protobuf:"bytes,4,opt,name=missing_values,json=missingValues,proto3" json:"missing_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1037,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1050,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PullRequest) GetIsPulling() bool {
@@ -911,6 +1074,13 @@ func (x *PullRequest) GetAcceptsDeltas() bool {
 	return false
 }
 
+func (x *PullRequest) GetMissingValues() *MissingValues {
+	if x != nil {
+		return x.MissingValues
+	}
+	return nil
+}
+
 type BatchGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In index order, for batch.Unpack.
@@ -923,7 +1093,7 @@ type BatchGroup struct {
 
 func (x *BatchGroup) Reset() {
 	*x = BatchGroup{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1105,7 @@ func (x *BatchGroup) String() string {
 func (*BatchGroup) ProtoMessage() {}
 
 func (x *BatchGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1118,7 @@ func (x *BatchGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGroup.ProtoReflect.Descriptor instead.
 func (*BatchGroup) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchGroup) GetBatches() [][]byte {
@@ -975,7 +1145,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1157,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1170,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenSnapshotRequest) GetWithRequests() bool {
@@ -1019,7 +1189,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1201,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1214,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotHeader) GetSnapshotId() uint64 {
@@ -1063,7 +1233,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1245,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1258,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotId() uint64 {
@@ -1107,7 +1277,7 @@ type RenewSnapshotRequest struct {
 
 func (x *RenewSnapshotRequest) Reset() {
 	*x = RenewSnapshotRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1289,7 @@ func (x *RenewSnapshotRequest) String() string {
 func (*RenewSnapshotRequest) ProtoMessage() {}
 
 func (x *RenewSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1302,7 @@ func (x *RenewSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RenewSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenewSnapshotRequest) GetSnapshotId() uint64 {
@@ -1150,7 +1320,7 @@ type RenewSnapshotResponse struct {
 
 func (x *RenewSnapshotResponse) Reset() {
 	*x = RenewSnapshotResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1332,7 @@ func (x *RenewSnapshotResponse) String() string {
 func (*RenewSnapshotResponse) ProtoMessage() {}
 
 func (x *RenewSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1345,7 @@ func (x *RenewSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RenewSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 type SnapshotChunk struct {
@@ -1189,7 +1359,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1371,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1384,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetSequence() uint64 {
@@ -1246,7 +1416,7 @@ type ReadValuesRequest struct {
 
 func (x *ReadValuesRequest) Reset() {
 	*x = ReadValuesRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1428,7 @@ func (x *ReadValuesRequest) String() string {
 func (*ReadValuesRequest) ProtoMessage() {}
 
 func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1441,7 @@ func (x *ReadValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesRequest.ProtoReflect.Descriptor instead.
 func (*ReadValuesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadValuesRequest) GetKeys() [][]byte {
@@ -1318,7 +1488,7 @@ type ReadValuesResponse struct {
 
 func (x *ReadValuesResponse) Reset() {
 	*x = ReadValuesResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1500,7 @@ func (x *ReadValuesResponse) String() string {
 func (*ReadValuesResponse) ProtoMessage() {}
 
 func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1513,7 @@ func (x *ReadValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValuesResponse.ProtoReflect.Descriptor instead.
 func (*ReadValuesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadValuesResponse) GetValues() [][]byte {
@@ -1384,7 +1554,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1566,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[18]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1579,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyRequest) GetWithValues() bool {
@@ -1435,7 +1605,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1617,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[19]
+	mi := &file_internal_transport_peerpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1630,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_peerpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyResponse) GetPosition() *JournalPosition {
@@ -1583,18 +1753,28 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"relayLimit\x12'\n" +
 	"\x0funusable_relays\x18\x03 \x03(\tR\x0eunusableRelays\x12\x1b\n" +
 	"\tis_backup\x18\x04 \x01(\bR\bisBackup\x120\n" +
-	"\x14has_stagnant_backlog\x18\x05 \x01(\bR\x12hasStagnantBacklog\"\x83\x01\n" +
+	"\x14has_stagnant_backlog\x18\x05 \x01(\bR\x12hasStagnantBacklog\"\xf4\x01\n" +
 	"\x10SubscribeRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12!\n" +
 	"\fstripe_count\x18\x03 \x01(\rR\vstripeCount\x12%\n" +
-	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltasJ\x04\b\x02\x10\x03\"t\n" +
+	"\x0eaccepts_deltas\x18\x04 \x01(\bR\racceptsDeltas\x12F\n" +
+	"\x0emissing_values\x18\x05 \x01(\v2\x1f.tidemark.peer.v1.MissingValuesR\rmissingValues\x12'\n" +
+	"\x0fsubscription_id\x18\x06 \x01(\x06R\x0esubscriptionIdJ\x04\b\x02\x10\x03\"_\n" +
+	"\rMissingValues\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x126\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1e.tidemark.peer.v1.VersionRangeR\x06ranges\"\x8c\x01\n" +
+	"\x19UpdateSubscriptionRequest\x12'\n" +
+	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12F\n" +
+	"\x0emissing_values\x18\x02 \x01(\v2\x1f.tidemark.peer.v1.MissingValuesR\rmissingValues\"\x1c\n" +
+	"\x1aUpdateSubscriptionResponse\"\xbc\x01\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
 	"is_pulling\x18\x01 \x01(\bR\tisPulling\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12%\n" +
-	"\x0eaccepts_deltas\x18\x03 \x01(\bR\racceptsDeltas\"G\n" +
+	"\x0eaccepts_deltas\x18\x03 \x01(\bR\racceptsDeltas\x12F\n" +
+	"\x0emissing_values\x18\x04 \x01(\v2\x1f.tidemark.peer.v1.MissingValuesR\rmissingValues\"G\n" +
 	"\n" +
 	"BatchGroup\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1f\n" +
@@ -1635,10 +1815,11 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x0fcomputed_digest\x18\x02 \x01(\x06R\x0ecomputedDigest\x12.\n" +
 	"\x13missing_value_count\x18\x03 \x01(\x04R\x11missingValueCount\x12;\n" +
 	"\x1adamaged_history_file_count\x18\x04 \x01(\x04R\x17damagedHistoryFileCount\x12'\n" +
-	"\x0fpending_history\x18\x05 \x01(\tR\x0ependingHistory2\xf3\x04\n" +
+	"\x0fpending_history\x18\x05 \x01(\tR\x0ependingHistory2\xe4\x05\n" +
 	"\vReplication\x12K\n" +
 	"\x06Attach\x12\x1f.tidemark.peer.v1.AttachRequest\x1a\x1c.tidemark.peer.v1.NodeStatus(\x010\x01\x12O\n" +
-	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12R\n" +
+	"\tSubscribe\x12\".tidemark.peer.v1.SubscribeRequest\x1a\x1c.tidemark.peer.v1.BatchGroup0\x01\x12o\n" +
+	"\x12UpdateSubscription\x12+.tidemark.peer.v1.UpdateSubscriptionRequest\x1a,.tidemark.peer.v1.UpdateSubscriptionResponse\x12R\n" +
 	"\x0fSubscribeBackup\x12\x1d.tidemark.peer.v1.PullRequest\x1a\x1c.tidemark.peer.v1.BatchGroup(\x010\x01\x12Y\n" +
 	"\fOpenSnapshot\x12%.tidemark.peer.v1.OpenSnapshotRequest\x1a .tidemark.peer.v1.SnapshotHeader0\x01\x12X\n" +
 	"\fReadSnapshot\x12%.tidemark.peer.v1.ReadSnapshotRequest\x1a\x1f.tidemark.peer.v1.SnapshotChunk0\x01\x12`\n" +
@@ -1662,29 +1843,32 @@ func file_internal_transport_peerpb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_transport_peerpb_replication_proto_rawDescData
 }
 
-var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_transport_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_transport_peerpb_replication_proto_goTypes = []any{
-	(*Peer)(nil),                  // 0: tidemark.peer.v1.Peer
-	(*ProbeRequest)(nil),          // 1: tidemark.peer.v1.ProbeRequest
-	(*NodeStatus)(nil),            // 2: tidemark.peer.v1.NodeStatus
-	(*BatchAge)(nil),              // 3: tidemark.peer.v1.BatchAge
-	(*JournalPosition)(nil),       // 4: tidemark.peer.v1.JournalPosition
-	(*VersionRange)(nil),          // 5: tidemark.peer.v1.VersionRange
-	(*AttachRequest)(nil),         // 6: tidemark.peer.v1.AttachRequest
-	(*SubscribeRequest)(nil),      // 7: tidemark.peer.v1.SubscribeRequest
-	(*PullRequest)(nil),           // 8: tidemark.peer.v1.PullRequest
-	(*BatchGroup)(nil),            // 9: tidemark.peer.v1.BatchGroup
-	(*OpenSnapshotRequest)(nil),   // 10: tidemark.peer.v1.OpenSnapshotRequest
-	(*SnapshotHeader)(nil),        // 11: tidemark.peer.v1.SnapshotHeader
-	(*ReadSnapshotRequest)(nil),   // 12: tidemark.peer.v1.ReadSnapshotRequest
-	(*RenewSnapshotRequest)(nil),  // 13: tidemark.peer.v1.RenewSnapshotRequest
-	(*RenewSnapshotResponse)(nil), // 14: tidemark.peer.v1.RenewSnapshotResponse
-	(*SnapshotChunk)(nil),         // 15: tidemark.peer.v1.SnapshotChunk
-	(*ReadValuesRequest)(nil),     // 16: tidemark.peer.v1.ReadValuesRequest
-	(*ReadValuesResponse)(nil),    // 17: tidemark.peer.v1.ReadValuesResponse
-	(*VerifyRequest)(nil),         // 18: tidemark.peer.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 19: tidemark.peer.v1.VerifyResponse
-	(*Diagnosis)(nil),             // 20: tidemark.peer.v1.Diagnosis
+	(*Peer)(nil),                       // 0: tidemark.peer.v1.Peer
+	(*ProbeRequest)(nil),               // 1: tidemark.peer.v1.ProbeRequest
+	(*NodeStatus)(nil),                 // 2: tidemark.peer.v1.NodeStatus
+	(*BatchAge)(nil),                   // 3: tidemark.peer.v1.BatchAge
+	(*JournalPosition)(nil),            // 4: tidemark.peer.v1.JournalPosition
+	(*VersionRange)(nil),               // 5: tidemark.peer.v1.VersionRange
+	(*AttachRequest)(nil),              // 6: tidemark.peer.v1.AttachRequest
+	(*SubscribeRequest)(nil),           // 7: tidemark.peer.v1.SubscribeRequest
+	(*MissingValues)(nil),              // 8: tidemark.peer.v1.MissingValues
+	(*UpdateSubscriptionRequest)(nil),  // 9: tidemark.peer.v1.UpdateSubscriptionRequest
+	(*UpdateSubscriptionResponse)(nil), // 10: tidemark.peer.v1.UpdateSubscriptionResponse
+	(*PullRequest)(nil),                // 11: tidemark.peer.v1.PullRequest
+	(*BatchGroup)(nil),                 // 12: tidemark.peer.v1.BatchGroup
+	(*OpenSnapshotRequest)(nil),        // 13: tidemark.peer.v1.OpenSnapshotRequest
+	(*SnapshotHeader)(nil),             // 14: tidemark.peer.v1.SnapshotHeader
+	(*ReadSnapshotRequest)(nil),        // 15: tidemark.peer.v1.ReadSnapshotRequest
+	(*RenewSnapshotRequest)(nil),       // 16: tidemark.peer.v1.RenewSnapshotRequest
+	(*RenewSnapshotResponse)(nil),      // 17: tidemark.peer.v1.RenewSnapshotResponse
+	(*SnapshotChunk)(nil),              // 18: tidemark.peer.v1.SnapshotChunk
+	(*ReadValuesRequest)(nil),          // 19: tidemark.peer.v1.ReadValuesRequest
+	(*ReadValuesResponse)(nil),         // 20: tidemark.peer.v1.ReadValuesResponse
+	(*VerifyRequest)(nil),              // 21: tidemark.peer.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 22: tidemark.peer.v1.VerifyResponse
+	(*Diagnosis)(nil),                  // 23: tidemark.peer.v1.Diagnosis
 }
 var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 0: tidemark.peer.v1.NodeStatus.peer:type_name -> tidemark.peer.v1.Peer
@@ -1696,33 +1880,39 @@ var file_internal_transport_peerpb_replication_proto_depIdxs = []int32{
 	0,  // 6: tidemark.peer.v1.NodeStatus.voters:type_name -> tidemark.peer.v1.Peer
 	4,  // 7: tidemark.peer.v1.NodeStatus.requested_position:type_name -> tidemark.peer.v1.JournalPosition
 	3,  // 8: tidemark.peer.v1.NodeStatus.batch_ages:type_name -> tidemark.peer.v1.BatchAge
-	20, // 9: tidemark.peer.v1.NodeStatus.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
+	23, // 9: tidemark.peer.v1.NodeStatus.diagnosis:type_name -> tidemark.peer.v1.Diagnosis
 	0,  // 10: tidemark.peer.v1.AttachRequest.peer:type_name -> tidemark.peer.v1.Peer
-	5,  // 11: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
-	4,  // 12: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
-	6,  // 13: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
-	7,  // 14: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
-	8,  // 15: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
-	10, // 16: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
-	12, // 17: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
-	13, // 18: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
-	16, // 19: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
-	1,  // 20: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
-	18, // 21: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
-	2,  // 22: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
-	9,  // 23: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
-	9,  // 24: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
-	11, // 25: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
-	15, // 26: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
-	14, // 27: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
-	17, // 28: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
-	2,  // 29: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
-	19, // 30: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 11: tidemark.peer.v1.SubscribeRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
+	5,  // 12: tidemark.peer.v1.MissingValues.ranges:type_name -> tidemark.peer.v1.VersionRange
+	8,  // 13: tidemark.peer.v1.UpdateSubscriptionRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
+	8,  // 14: tidemark.peer.v1.PullRequest.missing_values:type_name -> tidemark.peer.v1.MissingValues
+	5,  // 15: tidemark.peer.v1.ReadValuesResponse.missing_ranges:type_name -> tidemark.peer.v1.VersionRange
+	4,  // 16: tidemark.peer.v1.VerifyResponse.position:type_name -> tidemark.peer.v1.JournalPosition
+	6,  // 17: tidemark.peer.v1.Replication.Attach:input_type -> tidemark.peer.v1.AttachRequest
+	7,  // 18: tidemark.peer.v1.Replication.Subscribe:input_type -> tidemark.peer.v1.SubscribeRequest
+	9,  // 19: tidemark.peer.v1.Replication.UpdateSubscription:input_type -> tidemark.peer.v1.UpdateSubscriptionRequest
+	11, // 20: tidemark.peer.v1.Replication.SubscribeBackup:input_type -> tidemark.peer.v1.PullRequest
+	13, // 21: tidemark.peer.v1.Replication.OpenSnapshot:input_type -> tidemark.peer.v1.OpenSnapshotRequest
+	15, // 22: tidemark.peer.v1.Replication.ReadSnapshot:input_type -> tidemark.peer.v1.ReadSnapshotRequest
+	16, // 23: tidemark.peer.v1.Replication.RenewSnapshot:input_type -> tidemark.peer.v1.RenewSnapshotRequest
+	19, // 24: tidemark.peer.v1.Replication.ReadValues:input_type -> tidemark.peer.v1.ReadValuesRequest
+	1,  // 25: tidemark.peer.v1.Inspection.Probe:input_type -> tidemark.peer.v1.ProbeRequest
+	21, // 26: tidemark.peer.v1.Inspection.Verify:input_type -> tidemark.peer.v1.VerifyRequest
+	2,  // 27: tidemark.peer.v1.Replication.Attach:output_type -> tidemark.peer.v1.NodeStatus
+	12, // 28: tidemark.peer.v1.Replication.Subscribe:output_type -> tidemark.peer.v1.BatchGroup
+	10, // 29: tidemark.peer.v1.Replication.UpdateSubscription:output_type -> tidemark.peer.v1.UpdateSubscriptionResponse
+	12, // 30: tidemark.peer.v1.Replication.SubscribeBackup:output_type -> tidemark.peer.v1.BatchGroup
+	14, // 31: tidemark.peer.v1.Replication.OpenSnapshot:output_type -> tidemark.peer.v1.SnapshotHeader
+	18, // 32: tidemark.peer.v1.Replication.ReadSnapshot:output_type -> tidemark.peer.v1.SnapshotChunk
+	17, // 33: tidemark.peer.v1.Replication.RenewSnapshot:output_type -> tidemark.peer.v1.RenewSnapshotResponse
+	20, // 34: tidemark.peer.v1.Replication.ReadValues:output_type -> tidemark.peer.v1.ReadValuesResponse
+	2,  // 35: tidemark.peer.v1.Inspection.Probe:output_type -> tidemark.peer.v1.NodeStatus
+	22, // 36: tidemark.peer.v1.Inspection.Verify:output_type -> tidemark.peer.v1.VerifyResponse
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_replication_proto_init() }
@@ -1738,7 +1928,7 @@ func file_internal_transport_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_replication_proto_rawDesc), len(file_internal_transport_peerpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replication_Attach_FullMethodName          = "/tidemark.peer.v1.Replication/Attach"
-	Replication_Subscribe_FullMethodName       = "/tidemark.peer.v1.Replication/Subscribe"
-	Replication_SubscribeBackup_FullMethodName = "/tidemark.peer.v1.Replication/SubscribeBackup"
-	Replication_OpenSnapshot_FullMethodName    = "/tidemark.peer.v1.Replication/OpenSnapshot"
-	Replication_ReadSnapshot_FullMethodName    = "/tidemark.peer.v1.Replication/ReadSnapshot"
-	Replication_RenewSnapshot_FullMethodName   = "/tidemark.peer.v1.Replication/RenewSnapshot"
-	Replication_ReadValues_FullMethodName      = "/tidemark.peer.v1.Replication/ReadValues"
+	Replication_Attach_FullMethodName             = "/tidemark.peer.v1.Replication/Attach"
+	Replication_Subscribe_FullMethodName          = "/tidemark.peer.v1.Replication/Subscribe"
+	Replication_UpdateSubscription_FullMethodName = "/tidemark.peer.v1.Replication/UpdateSubscription"
+	Replication_SubscribeBackup_FullMethodName    = "/tidemark.peer.v1.Replication/SubscribeBackup"
+	Replication_OpenSnapshot_FullMethodName       = "/tidemark.peer.v1.Replication/OpenSnapshot"
+	Replication_ReadSnapshot_FullMethodName       = "/tidemark.peer.v1.Replication/ReadSnapshot"
+	Replication_RenewSnapshot_FullMethodName      = "/tidemark.peer.v1.Replication/RenewSnapshot"
+	Replication_ReadValues_FullMethodName         = "/tidemark.peer.v1.Replication/ReadValues"
 )
 
 // ReplicationClient is the client API for Replication service.
@@ -42,6 +43,8 @@ type ReplicationClient interface {
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AttachRequest, NodeStatus], error)
 	// Subscribe streams saved batches. OUT_OF_RANGE means that they are trimmed.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BatchGroup], error)
+	// UpdateSubscription replaces the missing_values of a Subscribe stream. It ignores an unknown stream.
+	UpdateSubscription(ctx context.Context, in *UpdateSubscriptionRequest, opts ...grpc.CallOption) (*UpdateSubscriptionResponse, error)
 	// SubscribeBackup announces the node's head, and streams batches only while the caller pulls them.
 	SubscribeBackup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PullRequest, BatchGroup], error)
 	// OpenSnapshot cuts the index at the node's head and sends one header. The
@@ -97,6 +100,16 @@ func (c *replicationClient) Subscribe(ctx context.Context, in *SubscribeRequest,
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_SubscribeClient = grpc.ServerStreamingClient[BatchGroup]
+
+func (c *replicationClient) UpdateSubscription(ctx context.Context, in *UpdateSubscriptionRequest, opts ...grpc.CallOption) (*UpdateSubscriptionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateSubscriptionResponse)
+	err := c.cc.Invoke(ctx, Replication_UpdateSubscription_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *replicationClient) SubscribeBackup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PullRequest, BatchGroup], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -186,6 +199,8 @@ type ReplicationServer interface {
 	Attach(grpc.BidiStreamingServer[AttachRequest, NodeStatus]) error
 	// Subscribe streams saved batches. OUT_OF_RANGE means that they are trimmed.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[BatchGroup]) error
+	// UpdateSubscription replaces the missing_values of a Subscribe stream. It ignores an unknown stream.
+	UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*UpdateSubscriptionResponse, error)
 	// SubscribeBackup announces the node's head, and streams batches only while the caller pulls them.
 	SubscribeBackup(grpc.BidiStreamingServer[PullRequest, BatchGroup]) error
 	// OpenSnapshot cuts the index at the node's head and sends one header. The
@@ -215,6 +230,9 @@ func (UnimplementedReplicationServer) Attach(grpc.BidiStreamingServer[AttachRequ
 }
 func (UnimplementedReplicationServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[BatchGroup]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
+}
+func (UnimplementedReplicationServer) UpdateSubscription(context.Context, *UpdateSubscriptionRequest) (*UpdateSubscriptionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateSubscription not implemented")
 }
 func (UnimplementedReplicationServer) SubscribeBackup(grpc.BidiStreamingServer[PullRequest, BatchGroup]) error {
 	return status.Error(codes.Unimplemented, "method SubscribeBackup not implemented")
@@ -269,6 +287,24 @@ func _Replication_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) e
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replication_SubscribeServer = grpc.ServerStreamingServer[BatchGroup]
+
+func _Replication_UpdateSubscription_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateSubscriptionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).UpdateSubscription(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_UpdateSubscription_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).UpdateSubscription(ctx, req.(*UpdateSubscriptionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Replication_SubscribeBackup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ReplicationServer).SubscribeBackup(&grpc.GenericServerStream[PullRequest, BatchGroup]{ServerStream: stream})
@@ -331,6 +367,10 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.peer.v1.Replication",
 	HandlerType: (*ReplicationServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "UpdateSubscription",
+			Handler:    _Replication_UpdateSubscription_Handler,
+		},
 		{
 			MethodName: "RenewSnapshot",
 			Handler:    _Replication_RenewSnapshot_Handler,
