@@ -88,7 +88,7 @@ func (r *keyReader) Prefetch(keys [][]byte) {
 	r.index.PrefetchKeys(len(keys), func(i int) []byte { return keys[i] })
 	for i, key := range keys {
 		source := r.newSource(r.index.Get(key, math.MaxUint64))
-		ranges[i] = segment.Range{Segment: source.segment, Offset: source.Location.Offset, Size: source.GetStoredSize()}
+		ranges[i] = source.getRange()
 	}
 	readLock.Unlock()
 	segment.PrefetchRanges(ranges[:len(keys)])

@@ -110,14 +110,3 @@ func (v *Voter) newReportDecoder(ctx context.Context) func(*peerpb.VoterReport) 
 		return decodeReport(report)
 	}
 }
-
-// newAppendDecoder returns the decoder for the stream of ctx.
-func (v *Voter) newAppendDecoder(ctx context.Context) func(*peerpb.VoterAppend) (consensus.Message, error) {
-	sender := auth.GetClient(ctx)
-	return func(message *peerpb.VoterAppend) (consensus.Message, error) {
-		if v.options.Permissions.CheckConsensusPeer(sender) != nil {
-			return nil, errDropped
-		}
-		return decodeAppend(message, v.readBase)
-	}
-}

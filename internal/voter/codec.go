@@ -93,8 +93,9 @@ func decodeReport(m *peerpb.VoterReport) (consensus.Message, error) {
 	}, nil
 }
 
-func decodeAppend(m *peerpb.VoterAppend, readBase batch.BaseReader) (consensus.Message, error) {
-	b, err := batch.UnpackForRelay(m.Batch, readBase)
+// decodeAppend takes the unpacker of m.Batch.
+func decodeAppend(m *peerpb.VoterAppend, unpacker *batch.Unpacker, readBase batch.BaseReader) (consensus.Message, error) {
+	b, err := unpacker.Finish(readBase)
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func FuzzDecodeAppend(f *testing.F) {
 		if encoded.UnmarshalOwned(data) != nil {
 			return
 		}
-		if message, err := decodeAppend(&encoded, nil); err == nil {
+		if message, err := decodeAppend(&encoded, batch.NewUnpackerForRelay(encoded.Batch), nil); err == nil {
 			require.NoError(t, reference.UnmarshalVT(data))
 			require.Equal(t, reference.Epoch, message.(*consensus.Append).Epoch)
 			require.Equal(t, reference.Batch, encoded.Batch)

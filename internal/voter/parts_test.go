@@ -31,7 +31,7 @@ func (c appendCollector) SendBatches(stream peerpb.Consensus_SendBatchesServer) 
 		c.appends <- message
 		return nil
 	}}
-	return bypass.ReceiveRequests(stream, nil, joiner.receivePart)
+	return bypass.ReceiveRequests(stream.Context(), stream, nil, joiner.receivePart)
 }
 
 func TestBatchLargerThanARequestArrivesWhole(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/serving/auth"
@@ -59,15 +60,22 @@ func (s consensusServer) SendReports(stream peerpb.Consensus_SendReportsServer) 
 	})
 }
 
-// SendBatches decodes each batch and runs its cycle on the goroutine that reads the connection.
+// SendBatches decodes the batches in parallel, and runs their cycles in order.
 func (s consensusServer) SendBatches(stream peerpb.Consensus_SendBatchesServer) error {
-	v, decode := s.voter, s.voter.newAppendDecoder(stream.Context())
-	joiner := partJoiner{
-		observePart:  func(index uint64) { v.runCycle(func(core *Core) { core.ObservePart(index) }) },
-		receiveBatch: func(message *peerpb.VoterAppend) error { return v.receiveMessage(decode(message)) },
-	}
+	v, sender := s.voter, auth.GetClient(stream.Context())
 	return v.serveConsensusStream(stream.Context(), func() error {
-		return bypass.ReceiveRequests(stream, transport.NewServerIDHeader(v.options.Config.Name), joiner.receivePart)
+		pipeline, ctx := batch.NewUnpackPipeline(stream.Context())
+		defer pipeline.Close()
+		joiner := partJoiner{
+			observePart: func(index uint64) { v.runCycle(func(core *Core) { core.ObservePart(index) }) },
+			receiveBatch: func(message *peerpb.VoterAppend) error {
+				if v.options.Permissions.CheckConsensusPeer(sender) == nil { // Otherwise the message is skipped, as for errDropped.
+					return v.submitAppend(pipeline, message)
+				}
+				return nil
+			},
+		}
+		return bypass.ReceiveRequests(ctx, stream, transport.NewServerIDHeader(v.options.Config.Name), joiner.receivePart)
 	})
 }
 

@@ -3,13 +3,10 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dosmark/tidemark/internal/model/wire"
-	"github.com/dosmark/tidemark/internal/platform/syncutil"
 )
 
 // A delta batch exists only in transit. It is a batch with deltaBatchFlag in its version, which Parse
@@ -82,42 +79,6 @@ func isDeltaBatch(data []byte) bool {
 	return len(data) >= version4HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == FormatVersion4|deltaBatchFlag
 }
 
-// The value of a delta is needed only while it is decoded, and its stored form until it is copied to the batch.
-var (
-	valueBuffers  = syncutil.NewFreeList(func() *[]byte { return new([]byte) })
-	storedBuffers = syncutil.NewFreeList(func() *[]replacement { return new([]replacement) })
-)
-
-// expandDeltas returns the encoding of the batch that the delta batch data stands for.
-func expandDeltas(data []byte, readBase BaseReader) ([]byte, error) {
-	b := Batch{data: data}
-	mutations, err := b.listDeltaMutations()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	buffers := storedBuffers.Get()
-	defer storedBuffers.Put(buffers)
-	*buffers = slices.Grow((*buffers)[:0], len(mutations))
-	replacements := (*buffers)[:len(mutations)]
-	var size atomic.Int64
-	size.Store(int64(len(data)))
-	err = syncutil.RunInParallel(len(mutations), func(i int) error {
-		stored, err := expandValue(replacements[i].data, &mutations[i], readBase)
-		if err != nil {
-			return err
-		}
-		if size.Add(int64(len(stored)-len(mutations[i].Value.Data))) > MaxSize {
-			return fmt.Errorf("%w: its deltas decode to more than %d bytes", ErrCorrupt, MaxSize)
-		}
-		replacements[i] = replacement{mutations[i].ValueOffset, stored}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return b.replaceValues(FormatVersion4, replacements, int(size.Load())+binary.MaxVarintLen32*len(mutations)), nil
-}
-
 // listDeltaMutations also establishes what replaceValues relies on.
 func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
 	if actual := computeChecksum(b.data); actual != Hash(b.data) {
@@ -140,14 +101,4 @@ func (b Batch) listDeltaMutations() (mutations []Mutation, _ error) {
 		}
 	}
 	return mutations, entries.GetError()
-}
-
-// expandValue returns the Data of a compression.StoredValue for a mutation that holds a delta. It overwrites buffer.
-func expandValue(buffer []byte, mutation *Mutation, readBase BaseReader) ([]byte, error) {
-	value := valueBuffers.Get()
-	defer valueBuffers.Put(value)
-	decoded := DecodedDelta{Value: *value, Stored: buffer}
-	err := decodeStoredDelta(mutation.Value.Data).Decode(&decoded, readBase, mutation.Key, mutation.Value.Size, mutation.ValueHash)
-	*value = decoded.Value
-	return decoded.Stored, err
 }

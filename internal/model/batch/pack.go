@@ -75,29 +75,6 @@ func isCompressed(data []byte) bool {
 	return len(data) >= HeaderSize && binary.LittleEndian.Uint32(data[versionOffset:]) == packedVersion
 }
 
-// Unpack is Parse for the result of Pack, PackWhole or GetBytes. It decodes each delta with readBase, and then
-// returns ErrBaseMissing or a batch of whole values. The result does not refer to data, so the caller may reuse that.
-func Unpack(data []byte, readBase BaseReader) (Batch, error) {
-	input := data
-	if !isCompressed(data) {
-		input = bytes.Clone(data)
-	}
-	b, err := decodePacked(input, readBase)
-	if err == nil && b.HasDeltas() {
-		b.retainPacked(bytes.Clone(data))
-	}
-	return b, err
-}
-
-// UnpackForRelay is Unpack for a node that sends every batch on. The result retains data, which its Pack returns.
-func UnpackForRelay(data []byte, readBase BaseReader) (Batch, error) {
-	b, err := decodePacked(data, readBase)
-	if err == nil {
-		b.retainPacked(data)
-	}
-	return b, err
-}
-
 func (b Batch) retainPacked(data []byte) {
 	form := &b.packed.whole
 	if b.HasDeltas() {
@@ -115,22 +92,4 @@ func decompressPacked(data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return data, nil
-}
-
-func decodePacked(packed []byte, readBase BaseReader) (Batch, error) {
-	data, err := decompressPacked(packed)
-	if err != nil {
-		return Batch{}, err
-	}
-	if !isDeltaBatch(data) {
-		return Parse(data)
-	}
-	if data, err = expandDeltas(data, readBase); err != nil {
-		return Batch{}, err
-	}
-	b, err := Parse(data)
-	if err == nil {
-		b.packed.hasDeltas = true
-	}
-	return b, err
 }

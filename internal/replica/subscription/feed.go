@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -44,20 +42,21 @@ type Feed struct {
 	Progress transport.Progress
 
 	group sync.WaitGroup
-	// applyLock can be waited for with a context. A canceled subscription holds up to a flow control window
-	// of batches, which a slow disk would otherwise keep in memory, once for each change of the upstream.
-	applyLock *semaphore.Weighted
-	// pushedIndex is the newest batch that a push subscription has delivered. It is written under applyLock.
+	// applyLock has one element while a subscription has batches in its pipeline. Those follow the store's head without a gap.
+	applyLock chan struct{}
+	// appliedAt is when the latest batch was applied. applyLock guards it.
+	appliedAt time.Time
+	// pushedIndex is the newest batch that a push subscription has delivered.
 	pushedIndex  atomic.Uint64
 	deltaBackoff batch.DeltaBackoff
-	// pushingCount is the number of push subscriptions that are delivering a message.
+	// pushingCount counts the messages and the batches that push subscriptions are delivering.
 	pushingCount              atomic.Int32
 	appliedBytes, remoteBytes atomic.Uint64
 }
 
 // NewFeed returns a feed without subscriptions for a node in region.
 func NewFeed(target *store.Store, tracker *liveness.Tracker, pool *transport.Pool, region string) *Feed {
-	return &Feed{Store: target, Liveness: tracker, Pool: pool, Region: region, applyLock: semaphore.NewWeighted(1)}
+	return &Feed{Store: target, Liveness: tracker, Pool: pool, Region: region, applyLock: make(chan struct{}, 1)}
 }
 
 // Wait returns once all subscriptions have ended. None may start meanwhile.
@@ -77,43 +76,67 @@ func (f *Feed) acceptsDeltas() bool {
 	return head.IsComplete() && f.deltaBackoff.AllowsDeltas(head.Index+1)
 }
 
-// deliverBatch applies the batch at index unless the store has it. It retries while the
-// disk fails: another upstream would not help, and flow control holds back this one.
-func (f *Feed) deliverBatch(ctx context.Context, index uint64, data []byte, isPushed bool) error {
-	for {
-		isRetryable, err := f.applyBatch(ctx, index, data, isPushed)
-		if !isRetryable || !clock.Sleep(ctx, applyRetryInterval) {
-			return err
-		}
+func (f *Feed) recordPush(index uint64) {
+	for previous := f.pushedIndex.Load(); previous < index && !f.pushedIndex.CompareAndSwap(previous, index); {
+		previous = f.pushedIndex.Load()
 	}
 }
 
-func (f *Feed) applyBatch(ctx context.Context, index uint64, data []byte, isPushed bool) (isRetryable bool, err error) {
-	if err := f.applyLock.Acquire(ctx, 1); err != nil {
-		return false, err
+// lockForBatch takes applyLock and reports true, unless the store has the batch at index first, or ctx ends.
+// A duplicate of a batch in another pipeline thus waits, and takes its place if that pipeline fails.
+func (f *Feed) lockForBatch(ctx context.Context, index uint64) bool {
+	for ctx.Err() == nil && f.Store.GetHead().Index < index {
+		applied := f.Store.GetBatchChannel(index)
+		if f.Store.GetHead().Index >= index {
+			break
+		}
+		select {
+		case f.applyLock <- struct{}{}:
+			if f.Store.GetHead().Index < index {
+				return true
+			}
+			<-f.applyLock
+		case <-applied:
+		case <-ctx.Done():
+		}
 	}
-	defer f.applyLock.Release(1)
-	if isPushed && index > f.pushedIndex.Load() {
-		f.pushedIndex.Store(index)
-	}
-	if index <= f.Store.GetHead().Index {
-		return false, nil // A duplicate is not even decoded.
-	}
-	defer f.Stages.RecordSince(stage.Apply, time.Now())
-	received, err := batch.Unpack(data, f.Store.ReadBase)
+	return false
+}
+
+// convertUnpackError returns the error that ends the stream of the batch at index.
+func (f *Feed) convertUnpackError(index uint64, err error) error {
 	if errors.Is(err, batch.ErrBaseMissing) {
 		f.deltaBackoff.RecordMissingBase(index)
-		return false, fmt.Errorf("batch %d: %w", index, err)
+		return fmt.Errorf("batch %d: %w", index, err)
 	}
-	if err != nil {
-		return false, fmt.Errorf("batch %d is invalid: %w", index, err)
+	return fmt.Errorf("batch %d is invalid: %w", index, err)
+}
+
+// applyBatch requires applyLock. It retries while the disk fails: another upstream would not help, and flow control holds back this one.
+// received had packedSize bytes on the wire, and arrived at arrivalTime.
+func (f *Feed) applyBatch(ctx context.Context, received batch.Batch, packedSize int, arrivalTime time.Time) error {
+	for {
+		err := f.Store.Apply(received)
+		f.recordApplyDuration(arrivalTime)
+		switch {
+		case err == nil:
+			f.Liveness.ObserveBatch(received)
+			f.appliedBytes.Add(uint64(packedSize))
+			return nil
+		case store.IsMismatch(err):
+			return &MismatchError{Position: received.GetPosition(), Err: err}
+		case !clock.Sleep(ctx, applyRetryInterval):
+			return err
+		}
+		arrivalTime = time.Now()
 	}
-	if err := f.Store.Apply(received); store.IsMismatch(err) {
-		return false, &MismatchError{Position: received.GetPosition(), Err: err}
-	} else if err != nil {
-		return true, err
+}
+
+// recordApplyDuration omits the time for which a batch waited for its predecessors.
+func (f *Feed) recordApplyDuration(arrivalTime time.Time) {
+	if arrivalTime.After(f.appliedAt) {
+		f.appliedAt = arrivalTime
 	}
-	f.Liveness.ObserveBatch(received)
-	f.appliedBytes.Add(uint64(len(data)))
-	return false, nil
+	f.Stages.RecordSince(stage.Apply, f.appliedAt)
+	f.appliedAt = time.Now()
 }

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -42,7 +43,11 @@ func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup 
 	f.group.Go(func() {
 		defer cancel()
 		err := f.Pool.UseTargetWithProgress(source, &f.Progress, func(connection *grpc.ClientConn) error {
-			return receiveAcrossEncodings(ctx, connection, receive)
+			return receiveAcrossEncodings(func() error {
+				d := f.startDelivery(ctx, !isBackup)
+				defer d.pipeline.Close()
+				return receive(connection, d)
+			})
 		})
 		if ctx.Err() == nil {
 			onFailure(err)
@@ -55,12 +60,9 @@ func (f *Feed) Subscribe(ctx context.Context, source transport.Target, isBackup 
 var errEncodingChanged = errors.New("the subscriber needs another encoding")
 
 // receiveAcrossEncodings opens a new stream whenever receive returns errEncodingChanged.
-func receiveAcrossEncodings(ctx context.Context, connection *grpc.ClientConn, receive func(context.Context, *grpc.ClientConn) error) error {
+func receiveAcrossEncodings(receive func() error) error {
 	for {
-		streamCtx, cancel := context.WithCancel(ctx)
-		err := receive(streamCtx, connection)
-		cancel()
-		if !errors.Is(err, errEncodingChanged) {
+		if err := receive(); !errors.Is(err, errEncodingChanged) {
 			return err
 		}
 	}
@@ -72,29 +74,32 @@ func (s *Subscription) Cancel() { s.cancel() }
 // GetReceivedIndex returns the newest batch that has arrived on this stream, first or not, or 0.
 func (s *Subscription) GetReceivedIndex() uint64 { return s.receivedIndex.Load() }
 
-// receivePushes applies the batches on the goroutine that reads connection.
-func (s *Subscription) receivePushes(ctx context.Context, connection *grpc.ClientConn) error {
+// receivePushes delivers the batches on the goroutine that reads connection.
+func (s *Subscription) receivePushes(connection *grpc.ClientConn, d *delivery) error {
 	afterIndex, acceptsDeltas := s.feed.Store.GetHead().Index, s.feed.acceptsDeltas()
 	request := &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1, AcceptsDeltas: acceptsDeltas}
-	return bypass.ReceiveResponses(ctx, connection, peerpb.Replication_Subscribe_FullMethodName, request, transport.MaxResponseSize, func(encoding []byte) error {
+	err := bypass.ReceiveResponses(d.ctx, connection, peerpb.Replication_Subscribe_FullMethodName, request, transport.MaxResponseSize, func(encoding []byte) error {
 		var group peerpb.BatchGroup
 		if err := group.UnmarshalOwned(encoding); err != nil {
 			return err
 		}
-		s.feed.pushingCount.Add(1)
-		err := s.deliverBatches(ctx, afterIndex, group.Batches, true)
-		s.feed.pushingCount.Add(-1)
-		if acceptsDeltas && errors.Is(err, batch.ErrBaseMissing) || err == nil && !acceptsDeltas && s.feed.acceptsDeltas() {
+		err := s.deliverBatches(d, afterIndex, group.Batches)
+		if err == nil && !acceptsDeltas && s.feed.acceptsDeltas() {
 			return errEncodingChanged
 		}
 		afterIndex += uint64(len(group.Batches))
 		return err
 	})
+	err = cmp.Or(d.pipeline.Wait(), err)
+	if acceptsDeltas && errors.Is(err, batch.ErrBaseMissing) {
+		return errEncodingChanged
+	}
+	return err
 }
 
 // receiveAnnouncements pulls from the first announced batch that is overdue, until a push subscription has caught up.
-func (s *Subscription) receiveAnnouncements(ctx context.Context, connection *grpc.ClientConn) error {
-	stream, err := peerpb.NewReplicationClient(connection).SubscribeBackup(ctx)
+func (s *Subscription) receiveAnnouncements(connection *grpc.ClientConn, d *delivery) error {
+	stream, err := peerpb.NewReplicationClient(connection).SubscribeBackup(d.ctx)
 	if err != nil {
 		return err
 	}
@@ -103,7 +108,9 @@ func (s *Subscription) receiveAnnouncements(ctx context.Context, connection *grp
 		if err != nil {
 			return err
 		}
-		err = s.deliverBatches(ctx, group.AfterIndex, group.Batches, false)
+		// Without the wait, a pull would stay ahead of a push subscription that has caught up.
+		err = s.deliverBatches(d, group.AfterIndex, group.Batches)
+		err = cmp.Or(d.pipeline.Wait(), err)
 		if errors.Is(err, batch.ErrBaseMissing) {
 			return errEncodingChanged
 		}
@@ -112,7 +119,7 @@ func (s *Subscription) receiveAnnouncements(ctx context.Context, connection *grp
 		}
 		pushedIndex := s.feed.pushedIndex.Load()
 		hasCaughtUp := pushedIndex > request.AfterIndex && pushedIndex >= group.AfterIndex
-		if request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(ctx, group.AfterIndex) {
+		if request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(d.ctx, group.AfterIndex) {
 			request = &peerpb.PullRequest{IsPulling: !request.IsPulling, AfterIndex: s.feed.Store.GetHead().Index, AcceptsDeltas: s.feed.acceptsDeltas()}
 			_ = stream.Send(request) // Recv returns the cause of a failure.
 		}
@@ -132,14 +139,16 @@ func (f *Feed) isOverdue(ctx context.Context, index uint64) bool {
 	return false
 }
 
-func (s *Subscription) deliverBatches(ctx context.Context, afterIndex uint64, batches [][]byte, isPushed bool) error {
+func (s *Subscription) deliverBatches(d *delivery, afterIndex uint64, batches [][]byte) error {
+	d.addPushingCount(1)
+	defer d.addPushingCount(-1)
 	for offset, data := range batches {
 		index := afterIndex + 1 + uint64(offset)
 		s.receivedIndex.Store(index)
 		if s.source.Region != s.feed.Region {
 			s.feed.remoteBytes.Add(uint64(len(data)))
 		}
-		if err := s.feed.deliverBatch(ctx, index, data, isPushed); err != nil {
+		if err := d.deliverBatch(index, data, offset == len(batches)-1); err != nil {
 			return err
 		}
 	}

@@ -145,8 +145,7 @@ func TestBatchOfAnotherHistoryEndsItsSubscription(t *testing.T) {
 func TestCanceledSubscriptionEndsWhileAnotherWaitsForTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		require.True(t, f.feed.applyLock.TryAcquire(1))
-		defer f.feed.applyLock.Release(1)
+		require.True(t, f.feed.lockForBatch(t.Context(), 1))
 		canceled := f.feed.Subscribe(t.Context(), transport.Target{Address: "backup"}, false, func(err error) { f.failures <- err })
 		require.NoError(t, f.backup.Apply(f.journal.BuildBatch()))
 		synctest.Wait()

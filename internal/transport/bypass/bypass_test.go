@@ -110,7 +110,7 @@ func TestRequestsArriveAtEitherRelease(t *testing.T) {
 	for _, hasBypass := range []bool{false, true} {
 		var received [][]byte
 		connection := connectToServer(t, hasBypass, func(stream grpc.ServerStream) error {
-			return ReceiveRequests(stream, nil, func(encoding []byte) error {
+			return ReceiveRequests(context.Background(), stream, nil, func(encoding []byte) error {
 				if received = append(received, append([]byte{}, encoding...)); len(received) == len(buildMessages()) {
 					return status.Error(codes.Aborted, "enough")
 				}

@@ -125,9 +125,11 @@ func ReceiveResponses(ctx context.Context, connection *grpc.ClientConn, method s
 	return r.runStream(getConn(stream.Context()), stream, func() { _ = stream.SendMsg(request) }) // RecvMsg returns the cause of a failure.
 }
 
-// ReceiveRequests sends the header of stream, and returns the error of the stream or of handle. The caller must then end the stream.
-func ReceiveRequests(stream grpc.ServerStream, header metadata.MD, handle Handler) error {
+// ReceiveRequests sends the header of stream, and returns the error of the stream or of handle, or the cause of ctx.
+// The caller must then end the stream.
+func ReceiveRequests(ctx context.Context, stream grpc.ServerStream, header metadata.MD, handle Handler) error {
 	r, c := newReceiver(rpc.MaxRequestSize, handle), getConn(stream.Context())
+	defer context.AfterFunc(ctx, func() { r.endStream(context.Cause(ctx)) })()
 	if c != nil {
 		header = metadata.Join(header, metadata.Pairs(receiverMetadataKey, r.encodeID()))
 	}

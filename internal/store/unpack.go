@@ -1,0 +1,39 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
+	"github.com/dosmark/tidemark/internal/store/segment"
+)
+
+// NewUnpackTask returns the task that decodes those deltas of unpacker whose bases the store has applied.
+// The caller adds a Commit, which calls unpacker.Finish for the others.
+func (r *keyReader) NewUnpackTask(unpacker *batch.Unpacker) syncutil.Task {
+	return syncutil.Task{
+		Size:    unpacker.GetDecodedSize(),
+		Load:    func() { r.PrefetchBases(unpacker.ListBases()) },
+		Prepare: func() { unpacker.DecodeThrough(r.GetHead().Cursor, r.ReadBase) },
+	}
+}
+
+// PrefetchBases is Prefetch for ReadBase. The device then reads all bases that are not in the page cache at once.
+func (r *keyReader) PrefetchBases(bases []batch.BaseID) {
+	for group := range slices.Chunk(bases, PrefetchLength) {
+		ranges := make([]segment.Range, 0, PrefetchLength)
+		readLock := r.mutex.RLock()
+		r.index.PrefetchKeys(len(group), func(i int) []byte { return group[i].Key })
+		for _, base := range group {
+			if source := r.newSource(r.index.Get(base.Key, base.Version)); source.Version == base.Version {
+				ranges = append(ranges, source.getRange())
+			}
+		}
+		readLock.Unlock()
+		segment.PrefetchRanges(ranges)
+	}
+}
+
+func (s *valueSource) getRange() segment.Range {
+	return segment.Range{Segment: s.segment, Offset: s.Location.Offset, Size: s.GetStoredSize()}
+}
