@@ -49,7 +49,8 @@ func (a *applier) Apply(b batch.Batch) error {
 	if err := a.verifyBatch(b); err != nil {
 		return err
 	}
-	a.deltaCache.addBatch(b)
+	a.deltaLog.LimitMemory()
+	a.deltaLog.AppendBatch(b, a.options.Clock.GetElapsed())
 	a.applyBatch(b, a.buffers.bufferBatch(b))
 	a.changed.Broadcast()
 	a.getBatchSignal(b.GetIndex()).Broadcast()

@@ -8,6 +8,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/chunk"
+	"github.com/dosmark/tidemark/internal/store/deltalog"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/requests"
 	"github.com/dosmark/tidemark/internal/store/rwlock"
@@ -28,7 +29,8 @@ type state struct {
 	subscriberPin readPin
 	archivePin    archivePin
 	valueCache    valueCache
-	deltaCache    deltaCache
+	// deltaLog is set by the first resetState.
+	deltaLog *deltalog.Log
 	// closed is set under the mutex of every role that writes.
 	closed atomic.Bool
 
@@ -75,7 +77,7 @@ func (s *state) resetState(snapshot chunk.Snapshot, firstLogID uint32) {
 		retainedEnd:   s.retainedRequests.GetEnd(),
 	})
 	clear(s.pins)
-	s.deltaCache.removeBatches()
+	s.resetDeltaLog()
 	s.staged, s.stagedCursor, s.lacksRequests = nil, 0, false
 	s.publishHead(snapshot.ClusterID)
 }

@@ -69,6 +69,7 @@ func (t *trimmer) trimHistory() (hasDamagedFile bool) {
 		t.options.Logger.Warn("trimmed the history up to a corrupt batch", "index", corruptIndex)
 	}
 	runSteps(t.mutex, func() bool { return t.index.TrimHistory(historyEnd) })
+	t.maintainDeltaLog(now)
 	return hasDamagedFile
 }
 

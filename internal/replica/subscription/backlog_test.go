@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"crypto/rand"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,11 +11,10 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 func TestEditCostsALaggingSubscriberNoMoreThanACurrentOne(t *testing.T) {
-	const backlogSize, fillerSize = 40 << 20, 1 << 20
+	const backlogSize, fillerSize = 64 << 20, 1 << 20
 	source, err := store.Open(store.Options{FS: faultfs.NewMemory(1), Directory: "store", Clock: new(clock.Manual)})
 	require.NoError(t, err)
 	journal, server, filler := batchtest.NewJournal(), Server{Reader: source.Reader}, make([]byte, fillerSize)
@@ -38,8 +36,5 @@ func TestEditCostsALaggingSubscriberNoMoreThanACurrentOne(t *testing.T) {
 	for range backlogSize / fillerSize {
 		applyEdit(batchtest.Write{Key: "filler", Value: filler})
 	}
-	if laggingSize := getSentSize(); laggingSize > 2*currentSize {
-		err = fmt.Errorf("the edit takes %d bytes for a lagging subscriber, and %d for a current one", laggingSize, currentSize)
-	}
-	knownbug.ExpectFailure(t, "K867", err, "for a lagging subscriber")
+	require.Equal(t, currentSize, getSentSize())
 }

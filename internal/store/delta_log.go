@@ -1,0 +1,54 @@
+package store
+
+import (
+	"time"
+
+	"github.com/dosmark/tidemark/internal/store/deltalog"
+)
+
+const (
+	// maxTrimmedDeltaAge bounds how long the delta log keeps text that the store has trimmed.
+	maxTrimmedDeltaAge = 3 * time.Minute
+	// The trimmed batches of the delta log give up deficitFactor bytes for each byte that the disk lacks of its reserve.
+	deficitFactor = 4
+)
+
+// GetPackedDeltas returns the batch at batchIndex as this node received or sent it, if it had deltas and the node has not
+// restarted since. It also returns the last CountPackedBatches trimmed batches, with deltas or not. Otherwise it returns nil.
+func (r *journalReader) GetPackedDeltas(batchIndex uint64) []byte {
+	head := r.GetHead()
+	if batchIndex > head.Index {
+		return nil
+	}
+	return r.deltaLog.ReadBatch(batchIndex, batchIndex > head.TrimIndex)
+}
+
+// CountPackedBatches returns the number of batches through head.TrimIndex that GetPackedDeltas still has.
+// Edits are a tenth as large in that form, so a subscriber can be much further behind than the retention.
+func (r *journalReader) CountPackedBatches(head *Head) uint64 {
+	return r.deltaLog.CountBatchesThrough(head.TrimIndex)
+}
+
+func (s *state) resetDeltaLog() {
+	if s.deltaLog == nil {
+		s.deltaLog = deltalog.New(deltalog.Options{Directory: s.directory, Logger: s.options.Logger, FileSize: s.options.SegmentSize})
+	}
+	s.deltaLog.RemoveAll()
+}
+
+// maintainDeltaLog keeps a trimmed batch only if the limits of size have trimmed it, and not a purge, a Compact request or its age.
+func (t *trimmer) maintainDeltaLog(now time.Duration) {
+	readLock := t.mutex.RLock()
+	newest := t.journal.getNewest()
+	trimIndex, purgeEnd, compactCursor, uptime := t.GetHead().TrimIndex, t.journal.getPurgeEnd(), newest.compactCursor, newest.cluster.Uptime
+	readLock.Unlock()
+	maxSize, maxAge := t.options.Retention.MaxBytes, min(t.options.Retention.MaxAge, maxTrimmedDeltaAge)
+	if t.options.GetSpareDiskSize != nil && t.deltaLog.GetDiskSize() > 0 {
+		maxSize += deficitFactor * min(t.options.GetSpareDiskSize(), 0)
+	}
+	t.deltaLog.TrimEntries(trimIndex, maxSize, func(entry *deltalog.Entry) bool {
+		return entry.PreviousCursor < purgeEnd || entry.Cursor < compactCursor || max(now-entry.AppliedAt, uptime-entry.Uptime) > maxAge
+	})
+	t.deltaLog.FlushExcess()
+	t.deltaLog.RemoveFiles(now)
+}
