@@ -134,6 +134,7 @@ func New(options Options) *Replicator {
 		Self: n.self, Store: options.Store, Pool: n.pool, Topology: copyTopology{n},
 		Clock: options.Clock, Logger: options.Logger, RateLimit: options.CopyRateLimit,
 	})
+	n.feed.GetMissingRanges = n.copier.GetMissingRanges
 	n.snapshots = snapshot.NewServer(options.Store.Reader, n.copier.GetMissingRanges)
 	return n
 }

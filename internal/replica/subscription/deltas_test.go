@@ -1,10 +1,8 @@
 package subscription
 
 import (
-	"crypto/rand"
-	"errors"
-	"io"
-	"slices"
+	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,28 +15,22 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const (
 	documentKey  = "document"
 	documentSize = 15 << 10
+	// maxDeltaBatchSize bounds a batch with one small edit.
+	maxDeltaBatchSize = 300
 )
 
 // writeDocument gives source an edit of base, or a new document if base is absent. It returns the bytes that the feed applied.
 func (f *fixture) writeDocument(source *store.Store, base kv.Record) uint64 {
-	value := append(slices.Clone(base.Value), "edit"...)
 	if len(base.Value) == 0 {
-		value = make([]byte, documentSize)
-		_, _ = rand.Read(value)
+		return f.applyWrite(source, newDocument(documentKey))
 	}
-	appliedBytes := f.feed.GetAppliedBytes()
-	require.NoError(f.t, source.Apply(f.journal.BuildBatch(batchtest.Write{Key: documentKey, Value: value, Base: base})))
-	time.Sleep(4 * MaxPullDelay)
-	actual, err := f.feed.Store.Get([]byte(documentKey), store.HeadCursor, nil)
-	require.NoError(f.t, err)
-	require.Equal(f.t, f.journal.Records[documentKey], actual)
-	require.Empty(f.t, f.failures)
-	return f.feed.GetAppliedBytes() - appliedBytes
+	return f.applyWrite(source, newEdit(base))
 }
 
 func TestSubscriberThatLacksTheBaseReceivesTheWholeValue(t *testing.T) {
@@ -50,7 +42,7 @@ func TestSubscriberThatLacksTheBaseReceivesTheWholeValue(t *testing.T) {
 				source = f.parent
 			}
 			f.writeDocument(source, kv.Record{})
-			require.Less(t, f.writeDocument(source, f.journal.Records[documentKey]), uint64(300))
+			require.Less(t, f.writeDocument(source, f.journal.Records[documentKey]), uint64(maxDeltaBatchSize))
 			require.NotNil(t, f.feed.Store.GetPackedDeltas(f.feed.Store.GetHead().Index), "a relay passes the delta on")
 
 			absent := f.journal.Records[documentKey]
@@ -60,28 +52,94 @@ func TestSubscriberThatLacksTheBaseReceivesTheWholeValue(t *testing.T) {
 	}
 }
 
-func TestJoinerReceivesWholeValuesUntilItHasEveryBase(t *testing.T) {
+// startJoiner replaces the fixture's feed by one whose store has the index of source, and no value. missingFrom is the first version that it reports as missing.
+func (f *fixture) startJoiner(source *store.Store, address string, missingFrom *atomic.Uint64) {
+	f.feed = NewFeed(openJoinerStore(f.t, source), liveness.NewTracker(&clock.Manual{}), transport.NewPool(transport.Network{Dialer: f}), "")
+	f.feed.GetMissingRanges = func() []*peerpb.VersionRange {
+		return []*peerpb.VersionRange{{First: missingFrom.Load(), Last: math.MaxUint64}}
+	}
+	f.t.Cleanup(f.feed.Wait)
+	f.feed.Subscribe(f.t.Context(), transport.Target{Address: address}, address == "backup", func(err error) { f.failures <- err })
+}
+
+// applyWrite gives source a batch with write, and returns the bytes that the feed applied.
+func (f *fixture) applyWrite(source *store.Store, write batchtest.Write) uint64 {
+	appliedBytes := f.feed.GetAppliedBytes()
+	require.NoError(f.t, source.Apply(f.journal.BuildBatch(write)))
+	time.Sleep(4 * MaxPullDelay)
+	actual, err := f.feed.Store.Get([]byte(write.Key), store.HeadCursor, nil)
+	require.NoError(f.t, err)
+	require.Equal(f.t, f.journal.Records[write.Key], actual)
+	require.Empty(f.t, f.failures)
+	return f.feed.GetAppliedBytes() - appliedBytes
+}
+
+func TestJoinerReceivesWholeOnlyTheValuesThatItLacks(t *testing.T) {
+	for _, address := range []string{"parent", "backup"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			source := map[string]*store.Store{"parent": f.parent, "backup": f.backup}[address]
+			for _, key := range []string{"copied", "edited", "untouched"} {
+				f.applyWrite(source, newDocument(key))
+			}
+			var missingFrom atomic.Uint64
+			f.startJoiner(source, address, &missingFrom)
+			applyEdit := func(key string) uint64 { return f.applyWrite(source, newEdit(f.journal.Records[key])) }
+			require.Greater(t, applyEdit("edited"), uint64(documentSize))
+			require.Less(t, applyEdit("edited"), uint64(maxDeltaBatchSize))
+
+			require.NoError(t, f.feed.Store.FillValues([]kv.Record{f.journal.Records["copied"]}))
+			missingFrom.Store(f.journal.Records["untouched"].Version)
+			time.Sleep(updateInterval)
+			require.Less(t, applyEdit("edited"), uint64(maxDeltaBatchSize))
+			require.Less(t, applyEdit("copied"), uint64(maxDeltaBatchSize))
+
+			missingFrom.Store(math.MaxUint64) // The report is wrong, as after the corruption of a value.
+			time.Sleep(updateInterval)
+			require.Less(t, applyEdit("edited"), uint64(maxDeltaBatchSize))
+			require.Greater(t, applyEdit("untouched"), uint64(documentSize))
+		})
+	}
+}
+
+// releasedServer ignores missing_values, as bde1430 does.
+type releasedServer struct {
+	unimplementedServer
+	server *Server
+}
+
+func (s releasedServer) Subscribe(request *peerpb.SubscribeRequest, stream peerpb.Replication_SubscribeServer) error {
+	request.MissingValues = nil
+	return s.server.Subscribe(request, stream)
+}
+
+func TestJoinerBelowAnEarlierReleaseReceivesWholeValuesUntilItHasEveryBase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		require.NoError(t, f.parent.Apply(f.journal.BuildBatch(batchtest.Write{Key: "other", Value: []byte("value")})))
-		f.writeDocument(f.parent, kv.Record{})
-		joiner := f.openStore()
-		export, err := f.parent.ExportSnapshot(false)
-		require.NoError(t, err)
-		defer export.Close()
-		install := joiner.BeginInstall()
-		for chunk, err := export.ReadChunk(); !errors.Is(err, io.EOF); chunk, err = export.ReadChunk() {
-			require.NoError(t, err)
-			require.NoError(t, install.AddChunk(chunk))
+		f.serveReplication("released", releasedServer{server: &Server{Reader: f.parent.Reader}})
+		f.applyWrite(f.parent, newDocument("other"))
+		f.applyWrite(f.parent, newDocument(documentKey))
+		f.startJoiner(f.parent, "released", new(atomic.Uint64))
+		for range 2 {
+			require.Greater(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(documentSize))
+			time.Sleep(updateInterval)
 		}
-		require.NoError(t, install.Commit())
-		f.feed = NewFeed(joiner, liveness.NewTracker(&clock.Manual{}), transport.NewPool(transport.Network{Dialer: f}), "")
-		t.Cleanup(f.feed.Wait)
-		f.feed.Subscribe(t.Context(), transport.Target{Address: "parent"}, false, func(err error) { f.failures <- err })
+		require.NoError(t, f.feed.Store.FillValues([]kv.Record{f.journal.Records["other"]}))
+		f.writeBatches(supersededBatchCount, f.parent)
+		require.Less(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(maxDeltaBatchSize))
+	})
+}
 
-		require.Greater(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(documentSize))
-		require.NoError(t, joiner.FillValues([]kv.Record{f.journal.Records["other"]}))
-		f.writeDocument(f.parent, f.journal.Records[documentKey])
-		require.Less(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(300))
+func TestJoinerThatIsCompleteStillReceivesEditsOfSkippedVersionsWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.applyWrite(f.parent, newDocument(documentKey))
+		skipped := f.journal.Records[documentKey]
+		f.startJoiner(f.parent, "parent", new(atomic.Uint64))
+		for range 3 {
+			require.Greater(t, f.writeDocument(f.parent, skipped), uint64(documentSize))
+			require.True(t, f.feed.Store.GetHead().IsComplete())
+		}
+		require.Less(t, f.writeDocument(f.parent, f.journal.Records[documentKey]), uint64(maxDeltaBatchSize), "no base was missing, so deltas are not suspended")
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dosmark/tidemark/internal/replica/liveness"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 const applyRetryInterval = 100 * time.Millisecond
@@ -40,6 +41,8 @@ type Feed struct {
 	Stages stage.Recorder
 	// Progress covers all subscriptions.
 	Progress transport.Progress
+	// GetMissingRanges returns the versions of which Store may lack a current value. If it is nil, Store may lack any.
+	GetMissingRanges func() []*peerpb.VersionRange
 
 	group sync.WaitGroup
 	// applyLock has one element while a subscription has batches in its pipeline. Those follow the store's head without a gap.
@@ -49,6 +52,8 @@ type Feed struct {
 	// pushedIndex is the newest batch that a push subscription has delivered.
 	pushedIndex  atomic.Uint64
 	deltaBackoff batch.DeltaBackoff
+	// deltasIndex is the lowest head at which the store decodes encodingDeltas.
+	deltasIndex atomic.Uint64
 	// pushingCount counts the messages and the batches that push subscriptions are delivering.
 	pushingCount              atomic.Int32
 	appliedBytes, remoteBytes atomic.Uint64
@@ -70,11 +75,6 @@ func (f *Feed) GetAppliedBytes() uint64 { return f.appliedBytes.Load() }
 
 // GetRemoteBytes returns the size on the wire of all batches that have arrived from other regions.
 func (f *Feed) GetRemoteBytes() uint64 { return f.remoteBytes.Load() }
-
-func (f *Feed) acceptsDeltas() bool {
-	head := f.Store.GetHead()
-	return head.IsComplete() && f.deltaBackoff.AllowsDeltas(head.Index+1)
-}
 
 func (f *Feed) recordPush(index uint64) {
 	for previous := f.pushedIndex.Load(); previous < index && !f.pushedIndex.CompareAndSwap(previous, index); {

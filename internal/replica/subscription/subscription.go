@@ -76,22 +76,23 @@ func (s *Subscription) GetReceivedIndex() uint64 { return s.receivedIndex.Load()
 
 // receivePushes delivers the batches on the goroutine that reads connection.
 func (s *Subscription) receivePushes(connection *grpc.ClientConn, d *delivery) error {
-	afterIndex, acceptsDeltas := s.feed.Store.GetHead().Index, s.feed.acceptsDeltas()
-	request := &peerpb.SubscribeRequest{AfterIndex: afterIndex, StripeCount: 1, AcceptsDeltas: acceptsDeltas}
+	requested := s.feed.selectEncoding()
+	request := s.feed.buildSubscribeRequest(d.ctx, connection, requested)
+	afterIndex := request.AfterIndex
 	err := bypass.ReceiveResponses(d.ctx, connection, peerpb.Replication_Subscribe_FullMethodName, request, transport.MaxResponseSize, func(encoding []byte) error {
 		var group peerpb.BatchGroup
 		if err := group.UnmarshalOwned(encoding); err != nil {
 			return err
 		}
 		err := s.deliverBatches(d, afterIndex, group.Batches)
-		if err == nil && !acceptsDeltas && s.feed.acceptsDeltas() {
+		if err == nil && s.feed.selectEncoding() > requested {
 			return errEncodingChanged
 		}
 		afterIndex += uint64(len(group.Batches))
 		return err
 	})
 	err = cmp.Or(d.pipeline.Wait(), err)
-	if acceptsDeltas && errors.Is(err, batch.ErrBaseMissing) {
+	if requested != encodingWhole && errors.Is(err, batch.ErrBaseMissing) {
 		return errEncodingChanged
 	}
 	return err
@@ -103,7 +104,7 @@ func (s *Subscription) receiveAnnouncements(connection *grpc.ClientConn, d *deli
 	if err != nil {
 		return err
 	}
-	for request := (&peerpb.PullRequest{}); ; {
+	for request, sentAt := (&peerpb.PullRequest{}), time.Now(); ; {
 		group, err := stream.Recv()
 		if err != nil {
 			return err
@@ -119,10 +120,16 @@ func (s *Subscription) receiveAnnouncements(connection *grpc.ClientConn, d *deli
 		}
 		pushedIndex := s.feed.pushedIndex.Load()
 		hasCaughtUp := pushedIndex > request.AfterIndex && pushedIndex >= group.AfterIndex
-		if request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(d.ctx, group.AfterIndex) {
-			request = &peerpb.PullRequest{IsPulling: !request.IsPulling, AfterIndex: s.feed.Store.GetHead().Index, AcceptsDeltas: s.feed.acceptsDeltas()}
-			_ = stream.Send(request) // Recv returns the cause of a failure.
+		switch {
+		case request.IsPulling && hasCaughtUp || !request.IsPulling && s.feed.isOverdue(d.ctx, group.AfterIndex):
+			request = s.feed.buildPullRequest(!request.IsPulling, s.feed.Store.GetHead().Index)
+		case request.IsPulling && !request.AcceptsDeltas && time.Since(sentAt) >= updateInterval:
+			request = s.feed.buildPullRequest(true, request.AfterIndex)
+		default:
+			continue
 		}
+		sentAt = time.Now()
+		_ = stream.Send(request) // Recv returns the cause of a failure.
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/dosmark/tidemark/internal/dev/faultfs"
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
@@ -56,19 +55,20 @@ func (f *fixture) DialContext(ctx context.Context, _, address string) (net.Conn,
 	return f.listeners[address].DialContext(ctx)
 }
 
-func (f *fixture) openStore() *store.Store {
-	opened, err := store.Open(store.Options{FS: faultfs.NewMemory(0), Directory: "store", Clock: &clock.Manual{}})
-	require.NoError(f.t, err)
-	return opened
-}
+func (f *fixture) openStore() *store.Store { return openMemoryStore(f.t) }
 
 func (f *fixture) startSource(address string) *store.Store {
-	source, server, listener := f.openStore(), transport.NewServer(nil), bufconn.Listen(1<<20)
+	source := f.openStore()
+	f.serveReplication(address, testServer{Server: &Server{Reader: source.Reader}})
+	return source
+}
+
+func (f *fixture) serveReplication(address string, service peerpb.ReplicationServer) {
+	server, listener := transport.NewServer(nil), bufconn.Listen(1<<20)
 	f.listeners[address] = listener
-	peerpb.RegisterReplicationServer(server, testServer{Server: &Server{Reader: source.Reader}})
+	peerpb.RegisterReplicationServer(server, service)
 	go func() { _ = server.Serve(listener) }()
 	f.t.Cleanup(server.Stop)
-	return source
 }
 
 // writeBatches gives sources one batch each millisecond. It checks that the feed has each within MaxPullDelay.

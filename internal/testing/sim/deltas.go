@@ -130,7 +130,7 @@ func (p *process) describeMissingValues() *peerpb.MissingValues {
 	if !p.allowsDeltas() || head.IsComplete() {
 		return nil
 	}
-	missing := &peerpb.MissingValues{Cursor: head.Cursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
+	missing := &peerpb.MissingValues{Cursor: head.TrimCursor, Ranges: []*peerpb.VersionRange{{Last: math.MaxUint64}}}
 	if p.copyPass != nil && !p.copyPass.missing.IsOutdated() {
 		missing.Ranges = p.copyPass.schedule.GetMissingRanges()
 	}
