@@ -263,6 +263,31 @@ Three alternating runs each, with six voters and 0.1% loss. The later commit als
 
 The slow start halves the other writes' delay, and costs this import of 6 s over a third of its rate.
 
+## A node that is behind
+
+### Problem
+A node's window measures the loop through the writer and back through its own feed. A relay that is a second behind therefore sees a queue of a second, and the rate that tolerates it is 1 MB/s ([K869](bugs/K869-lagging-node-refuses-writes.md)).
+Its own writes are a sixth of the journal, so refusing them does not end the lag. But when all feeds are too slow, or the node's own import is what it cannot apply, the same signal is right.
+
+### Options
+All but the last were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Subtract the node's lag from each sample | The window then has to hold the rate times the lag, and learns of a real overload only one lag later |
+| No window while the node gains on the journal's clock | Nodes also gain while their windows drain a common queue, and would all refill it at once |
+| Receipts for every write | No window would see a feed, so nothing would limit an import through a slow node, or a load that no feed carries |
+| The writer sends the outcome, and the node answers at once | A client would not read its own write there, unless reads waited for the whole lag |
+| **Receipts for a node whose lag is its own** | Chosen. Only the writer can compare the nodes, and each request already names its node's applied index |
+
+The common delay is the one that the nodes with a third of the forwarded bytes stay within. A node gets receipts beyond twice that, plus 30 ms. A node that writes alone is its own reference, and gets none.
+
+| At 307 MB/s in simulation, with links of 1.25 times that | Refused in 4 s, without receipts | With them |
+|---|---|---|
+| Three of six feeds stop for 1 s | 1,872 of 20,000 | 0 |
+| One feed has half its bandwidth for 2 s | 1,561 | 0 |
+| A relay or a follower pauses for 500 ms, or the writer for 300 ms | 0 | 0 |
+
 ## The rules in full
 
 This is the behavior when format version 4 was introduced. The manual has what users rely on.

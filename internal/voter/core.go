@@ -118,6 +118,8 @@ type Output struct {
 	Completed []*Submission
 	// Refusals answer the writes of Aborted and of the open batch.
 	Refusals []*peerpb.ForwardRefusal
+	// Receipts are for the forwarders that lag behind the others.
+	Receipts []Receipt
 	// ScanTasks run outside the cycle. The completion of each is an input.
 	ScanTasks []*sequencer.ScanTask
 }
@@ -222,6 +224,9 @@ func (c *Core) orderSubmissions() {
 		}
 		size += submission.Size
 		c.completeSubmission(submission, c.sequencer.Add(submission.Request, c.proposeBatch))
+		if submission.needsReceipt && submission.Err == nil {
+			c.flow.queueReceipt(submission, c.sequencer.HasEntries())
+		}
 	}
 }
 
@@ -297,7 +302,7 @@ func (c *Core) Flush() Output {
 			c.proposeBatch(c.sequencer.Seal(change))
 		}
 	}
-	output := Output{Output: c.machine.Flush(), ScanTasks: scanTasks}
+	output := Output{Output: c.machine.Flush(), ScanTasks: scanTasks, Receipts: c.flow.takeReceipts()}
 	hasEpochEnded := c.sequencer != nil && !c.IsWriterOf(c.sequencerEpoch)
 	if hasEpochEnded || !c.IsWriter() {
 		c.rejectSubmissions()

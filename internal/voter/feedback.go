@@ -134,6 +134,7 @@ type sessionFeedback struct {
 	bulkClient  identity.Client
 	bulkEndTime time.Duration
 	requestTime time.Duration
+	feed        feedDelay
 }
 
 // feedbackSet has an element for each session that forwards writes.
@@ -142,10 +143,11 @@ type feedbackSet map[uint64]*sessionFeedback
 func (s feedbackSet) observeSubmission(submission *Submission, client identity.Client, history *batchHistory, now time.Duration) {
 	session := s[submission.Session]
 	if session == nil {
-		session = &sessionFeedback{pathEstimator: newPathEstimator(now), liveSize: admission.Window{Duration: loadDuration}}
+		session = &sessionFeedback{pathEstimator: newPathEstimator(now), liveSize: admission.Window{Duration: loadDuration}, feed: newFeedDelay()}
 		s[submission.Session] = session
 	}
 	session.requestTime = now
+	session.feed.observeSubmission(submission, history, now)
 	if submission.IsBulk {
 		session.bulkClient, session.bulkEndTime = client, now+idleTimeout
 		return

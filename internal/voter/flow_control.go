@@ -6,6 +6,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/flowlimit"
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/serving/admission"
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 	"github.com/dosmark/tidemark/internal/voter/sequencer"
 )
 
@@ -27,8 +28,10 @@ type Submission struct {
 	// Err is set when the submission appears in Output.Completed. It is nil if the writes were ordered.
 	Err error
 
-	arrivalTime time.Duration
-	// These two are Voter's. trace may be nil.
+	arrivalTime  time.Duration
+	needsReceipt bool
+	// These three are Voter's. trace may be nil.
+	receipts  chan<- *peerpb.ForwardReceipt
 	completed chan struct{}
 	trace     *messageTrace
 }
@@ -61,9 +64,14 @@ type flowController struct {
 	throttle    archiveThrottle
 	feedback    feedbackSet
 	regions     regionLag
+	// commonFeedDelay is the latest result of feedbackSet.measureCommonFeedDelay.
+	commonFeedDelay time.Duration
+	// receipts wait until their batches are applied, in the order of those.
+	receipts []Receipt
 
 	// orderedSize and appliedSize are running totals of Submission.Size. appliedSize <= orderedSize.
 	orderedSize, appliedSize int
+	appliedIndex             uint64
 	history                  batchHistory
 
 	// waitDurations is as in flowlimit.Status, until waitRecordTime.
@@ -82,6 +90,7 @@ func (f *flowController) advanceTime(now time.Duration) {
 		return
 	}
 	f.intervalEndTime = now + pacerInterval
+	f.commonFeedDelay = f.feedback.measureCommonFeedDelay(now)
 	load := f.feedback.measureLoad(now)
 	path := f.feedback.selectMeasurement(now)
 	f.hasOtherClients, f.liveRate = path != nil, load.unpacedRate
@@ -102,6 +111,7 @@ func (f *flowController) enqueueSubmission(submission *Submission, now time.Dura
 	submission.arrivalTime = now
 	client := submission.GetWriteClient(0).Decode()
 	f.feedback.observeSubmission(submission, client, &f.history, now)
+	submission.needsReceipt = f.feedback[submission.Session].feed.isOwnLag(f.commonFeedDelay)
 	switch {
 	case submission.IsBulk:
 		f.bulk.PushItem(client, submission, submission.Size)
@@ -195,6 +205,7 @@ func (f *flowController) recordSealed(index uint64, now time.Duration) {
 }
 
 func (f *flowController) recordApplied(index uint64, now time.Duration) {
+	f.appliedIndex = index
 	f.history.recordApplied(index, now)
 	size := max(f.history.getRecord(index).orderedSize-f.appliedSize, 0)
 	f.appliedSize += size

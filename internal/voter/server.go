@@ -136,11 +136,12 @@ type forwardStream struct {
 	// session is that of the stream's latest request.
 	session atomic.Uint64
 	// refusal needs room for one, because a storage failure ends the epoch.
-	refusal chan *peerpb.ForwardRefusal
+	refusal  chan *peerpb.ForwardRefusal
+	receipts chan *peerpb.ForwardReceipt
 }
 
 func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error {
-	v, self := s.voter, &forwardStream{refusal: make(chan *peerpb.ForwardRefusal, 1)}
+	v, self := s.voter, &forwardStream{refusal: make(chan *peerpb.ForwardRefusal, 1), receipts: make(chan *peerpb.ForwardReceipt, maxQueuedReceiptCount)}
 	if !v.runCycle(func(*Core) { v.forwardStreams[self] = struct{}{} }) {
 		return ErrNotRunning
 	}
@@ -152,6 +153,10 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 		select {
 		case refusal := <-self.refusal:
 			if err := stream.Send(refusal); err != nil {
+				return err
+			}
+		case receipt := <-self.receipts:
+			if err := stream.Send(&peerpb.ForwardRefusal{Receipt: receipt}); err != nil {
 				return err
 			}
 		case err := <-receiveErrors:
@@ -182,7 +187,7 @@ func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, s
 		if err != nil {
 			return v.convertDecodeError(err)
 		}
-		if err := v.orderRequest(prepared, isBulk, v.newMessageTrace(request, arrivalTime)); err != nil {
+		if err := v.orderRequest(prepared, isBulk, self.receipts, v.newMessageTrace(request, arrivalTime)); err != nil {
 			return err
 		}
 		if request.ProgressRegion == "" {
@@ -216,8 +221,8 @@ func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.Forwa
 
 // orderRequest waits until the core has ordered request. The stream is not read
 // meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
-func (v *Voter) orderRequest(request sequencer.Request, isBulk bool, trace *messageTrace) error {
-	submission := &Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk, completed: make(chan struct{}), trace: trace}
+func (v *Voter) orderRequest(request sequencer.Request, isBulk bool, receipts chan<- *peerpb.ForwardReceipt, trace *messageTrace) error {
+	submission := &Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk, receipts: receipts, completed: make(chan struct{}), trace: trace}
 	if !v.runCycle(func(core *Core) { core.Forward(submission) }) {
 		return ErrNotRunning
 	}

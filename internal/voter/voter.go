@@ -307,6 +307,7 @@ func (v *Voter) dispatchOutput(output Output) {
 	v.reportStaleReason(staleReason)
 	// The refusals go first, because a rejected submission ends its stream.
 	v.sendRefusals(output.Refusals)
+	sendReceipts(output.Receipts)
 	for _, submission := range output.Completed {
 		close(submission.completed)
 	}

@@ -29,7 +29,7 @@ type sendWindow struct {
 	size float64
 	// pipeSize is the part of the bytes in flight that is in no queue.
 	pipeSize float64
-	// pendingSize counts the class's requests without a result, and inFlightSize those of them that are not in its send queue.
+	// pendingSize counts the class's requests without a result or a receipt, and inFlightSize those of them that are not in its send queue.
 	pendingSize, inFlightSize int
 	// hasStandingQueue is true if the latest queue was over half of the tolerated one.
 	hasStandingQueue bool

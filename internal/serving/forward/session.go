@@ -58,7 +58,7 @@ type Session struct {
 	window        []*pendingRequest
 	firstSequence uint64
 	pendingCount  int
-	// pendingSizes holds the bytes of each client's pending requests. Admission bounds them (I10).
+	// pendingSizes holds the bytes of each client's pending requests without a receipt. Admission bounds them (I10).
 	pendingSizes map[sizeAccount]int
 	// sendQueues holds, by class, the sequence numbers of the requests with isQueued, and of some completed ones.
 	sendQueues [writeClassCount]admission.Queue[sizeAccount, uint64]
@@ -88,6 +88,8 @@ type pendingRequest struct {
 	isInFlight    bool
 	flight        flightRecord
 	mayBeDeferred bool
+	// hasReceipt is true once the writer has reported that the request has left the path. It then counts toward no window, and is not resent in that epoch.
+	hasReceipt bool
 	// isSent is true if a copy was sent in the epoch of Session.applied, and so may be ordered.
 	isSent bool
 	// isAnswered is true for the close of a request whose caller has its result.
@@ -157,11 +159,19 @@ func (s *Session) submitPending(pending *pendingRequest, now time.Duration) uint
 	s.windows[liveClass].resetIfIdle(initialWindowSize, now)
 	s.windows[controlClass].resetIfIdle(initialWindowSize, now)
 	s.windows[bulkClass].resetIfIdle(min(s.windows[liveClass].size, initialWindowSize), now)
-	s.pendingSizes[pending.getSizeAccount()] += pending.size
-	pending.class = s.selectWriteClass(pending, s.pendingSizes[pending.getSizeAccount()], now)
-	s.windows[pending.class].pendingSize += pending.size
+	pending.class = s.selectWriteClass(pending, s.pendingSizes[pending.getSizeAccount()]+pending.size, now)
+	s.addPendingSize(pending, pending.size)
 	s.enqueueRequest(pending)
 	return pending.write.Sequence
+}
+
+// addPendingSize adds size, which may be negative, to the accounts of the client and the class of pending.
+func (s *Session) addPendingSize(pending *pendingRequest, size int) {
+	account := pending.getSizeAccount()
+	s.windows[pending.class].pendingSize += size
+	if s.pendingSizes[account] += size; s.pendingSizes[account] == 0 {
+		delete(s.pendingSizes, account)
+	}
 }
 
 // GetNonce returns the nonce of a request that is submitted at now. A snapshot of the machine
@@ -296,7 +306,9 @@ func (s *Session) ObserveBatch(saved batch.Batch, now time.Duration) {
 			if pending.ReportRecipient != "" {
 				result.ReportIndex = saved.GetIndex()
 			}
-			s.windows[pending.class].recordResult(pending, &s.path, now)
+			if !pending.hasReceipt {
+				s.windows[pending.class].recordResult(pending, &s.path, now)
+			}
 			s.completeRequest(pending, result)
 		}
 	}
@@ -310,6 +322,7 @@ func (s *Session) endEpoch(cause *batch.EpochCause) {
 			return
 		}
 		pending.isSent = false
+		s.discardReceipt(pending)
 		// After a failure a write is not resent, since its sync may be what failed (I3).
 		failure := pending.storageFailure
 		mayResend := cause.Planned || pending.isRepeatable()
@@ -409,7 +422,7 @@ func (s *Session) visitRequests(visit func(*pendingRequest)) {
 }
 
 func (s *Session) enqueueRequest(pending *pendingRequest) {
-	if !pending.isQueued {
+	if !pending.isQueued && !pending.hasReceipt {
 		pending.isQueued = true
 		s.windows[pending.class].setInFlight(pending, false)
 		cost := pending.size
@@ -474,9 +487,8 @@ func (s *Session) completeRequest(pending *pendingRequest, result Result) {
 		}
 	}
 	s.windows[pending.class].setInFlight(pending, false)
-	s.windows[pending.class].pendingSize -= pending.size
-	if s.pendingSizes[pending.getSizeAccount()] -= pending.size; s.pendingSizes[pending.getSizeAccount()] == 0 {
-		delete(s.pendingSizes, pending.getSizeAccount())
+	if !pending.hasReceipt {
+		s.addPendingSize(pending, -pending.size)
 	}
 	s.window[pending.write.Sequence-s.firstSequence] = nil
 	for len(s.window) > 0 && s.window[0] == nil {

@@ -84,7 +84,13 @@ func (f *Forwarder) runStream(ctx context.Context, client peerpb.ForwardingClien
 			if err != nil {
 				return err
 			}
-			f.updateSession(func(session *Session) { session.ObserveRefusal(refusal) })
+			f.updateSession(func(session *Session) {
+				if refusal.Receipt != nil {
+					session.ObserveReceipt(refusal.Receipt, f.options.Clock.GetElapsed())
+				} else {
+					session.ObserveRefusal(refusal)
+				}
+			})
 		}
 	})
 	// A failed Send leaves it to Recv to report why the stream ended, after any last refusals.

@@ -75,6 +75,7 @@ type loadVoter struct {
 	applyDelay time.Duration
 	// isRevoked drops this voter's reports, and isReplaced lets it halt.
 	isRevoked, isReplaced bool
+	process               pausableProcess
 }
 
 type loadGateway struct {
@@ -86,6 +87,32 @@ type loadGateway struct {
 	streams [2][]*voter.Submission
 	// The connections for live and for bulk writes open at these times, the second not before the first.
 	liveOpenTime, bulkOpenTime time.Duration
+	process                    pausableProcess
+}
+
+// pausableProcess holds the inputs of a process whose host withholds its cores.
+type pausableProcess struct {
+	isPaused bool
+	inputs   []func()
+}
+
+func (p *pausableProcess) runInput(input func()) {
+	if p.isPaused {
+		p.inputs = append(p.inputs, input)
+	} else {
+		input()
+	}
+}
+
+func (c *loadCluster) pauseProcess(p *pausableProcess, duration time.Duration) {
+	p.isPaused = true
+	c.scheduleEvent(duration, func() {
+		inputs := p.inputs
+		*p = pausableProcess{}
+		for _, input := range inputs {
+			input()
+		}
+	})
 }
 
 // loadClient records the writes of one client.
@@ -174,6 +201,10 @@ func (c *loadCluster) sendBatch(link *loadLink, b batch.Batch, receive func()) {
 }
 
 func (c *loadCluster) runCycle(v *loadVoter, input func()) {
+	v.process.runInput(func() { c.runUnpausedCycle(v, input) })
+}
+
+func (c *loadCluster) runUnpausedCycle(v *loadVoter, input func()) {
 	v.core.Tick(c.now)
 	input()
 	output := v.core.Flush()
@@ -230,11 +261,12 @@ func (c *loadCluster) dispatchWriterOutput(output voter.Output) {
 	for _, b := range output.Applied {
 		c.unappliedSize -= getUncompressedSize(b)
 		for _, g := range c.gateways {
-			c.sendBatch(&g.link, b, func() {
-				g.session.ObserveBatch(b, c.now)
-				c.runSession(g)
-			})
+			c.sendBatch(&g.link, b, func() { c.updateSession(g, func() { g.session.ObserveBatch(b, c.now) }) })
 		}
+	}
+	for _, receipt := range output.Receipts {
+		g := c.gateways[receipt.Session]
+		c.scheduleEvent(g.link.delay, func() { c.updateSession(g, func() { g.session.ObserveReceipt(receipt.ForwardReceipt, c.now) }) })
 	}
 	for _, submission := range output.Completed {
 		if submission.ProgressRegion != "" { // A report of progress continues after the writer has stepped down.
@@ -258,6 +290,13 @@ func (g *loadGateway) getStream(isBulk bool) *[]*voter.Submission {
 
 func (c *loadCluster) forwardSubmission(submission *voter.Submission) {
 	c.scheduleCycle(c.voters[0], getTransferDuration(submission.Size, loadDecodeRate), func() { c.voters[0].core.Forward(submission) })
+}
+
+func (c *loadCluster) updateSession(g *loadGateway, update func()) {
+	g.process.runInput(func() {
+		update()
+		c.runSession(g)
+	})
 }
 
 func (c *loadCluster) runSession(g *loadGateway) {
@@ -286,6 +325,9 @@ func (c *loadCluster) runSession(g *loadGateway) {
 
 func (c *loadCluster) tickSessions() {
 	for _, g := range c.gateways {
+		if g.process.isPaused {
+			continue
+		}
 		g.session.Tick(c.now)
 		if c.shedsLoad {
 			g.session.ShedLoad(c.now)

@@ -41,7 +41,7 @@ func TestOverloadOfASlowThrottleLeavesNoWriteUnknown(t *testing.T) {
 	knownbug.ExpectFailure(t, "K865", err, "writes are unknown")
 }
 
-// The node's feed has a backlog of 5 s, and a quarter more bandwidth than the journal needs. Nothing delays the node's writes on their way to the writer.
+// K869. The node's feed has a backlog of 5 s, and a quarter more bandwidth than the journal needs. Nothing delays the node's writes on their way to the writer.
 func TestNodeThatCatchesUpRefusesNoWrite(t *testing.T) {
 	c := startLoadCluster(t, gigabitRate)
 	feed, counts := &c.gateways[3].link, c.startCountedLoad(recordSize, overloadCapacity)
@@ -50,9 +50,6 @@ func TestNodeThatCatchesUpRefusesNoWrite(t *testing.T) {
 	require.Zero(t, counts[forward.Refused])
 	feed.idleTime = c.now + 5*time.Second
 	c.runFor(15 * time.Second)
-	var err error
-	if counts[forward.Refused] > 0 {
-		err = fmt.Errorf("%d writes were refused", counts[forward.Refused])
-	}
-	knownbug.ExpectFailure(t, "K869", err, "writes were refused")
+	require.Zero(t, counts[forward.Refused])
+	require.Zero(t, counts[forward.Unknown])
 }

@@ -32,8 +32,7 @@ type openClient struct {
 func (c *loadCluster) startOpenClient(g *loadGateway, name string, valueSize int, rate float64) *openClient {
 	c.shedsLoad = true
 	client := &openClient{loadClient: loadClient{name: name, value: make([]byte, valueSize)}, rate: rate}
-	var submitNext func()
-	submitNext = func() {
+	submit := func() {
 		startTime, put := c.now, txn.NewPut(fmt.Append(nil, c.random.IntN(1000)), client.value)
 		g.session.Submit(forward.Request{Transaction: txn.New(put), Client: identity.Client{Name: name}}, func(result forward.Result) {
 			if result.Outcome == forward.Saved {
@@ -45,7 +44,10 @@ func (c *loadCluster) startOpenClient(g *loadGateway, name string, valueSize int
 			}
 			client.refusedCount, client.slowestRefusal = client.refusedCount+1, max(client.slowestRefusal, c.now-startTime)
 		}, c.now)
-		c.runSession(g)
+	}
+	var submitNext func()
+	submitNext = func() {
+		c.updateSession(g, submit)
 		c.scheduleEvent(time.Duration(c.random.ExpFloat64()*float64(getTransferDuration(valueSize, client.rate))), submitNext)
 	}
 	submitNext()

@@ -906,7 +906,9 @@ type ForwardRefusal struct {
 	Sequences []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// That of the first batch with one of the writes. A release of format version 3 sends 0.
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// If set, this is the only field, and nothing is refused. An earlier release ignores the message, because its epoch is 0.
+	Receipt       *ForwardReceipt `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,75 @@ func (x *ForwardRefusal) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *ForwardRefusal) GetReceipt() *ForwardReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// ForwardReceipt tells a forwarder that lags behind the others that these writes have left the path
+// to the writer and its quorum. It affects only flow control: the outcomes are in the journal.
+type ForwardReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardReceipt) Reset() {
+	*x = ForwardReceipt{}
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardReceipt) ProtoMessage() {}
+
+func (x *ForwardReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_peerpb_forward_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardReceipt.ProtoReflect.Descriptor instead.
+func (*ForwardReceipt) Descriptor() ([]byte, []int) {
+	return file_internal_transport_peerpb_forward_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ForwardReceipt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ForwardReceipt) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ForwardReceipt) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
 }
 
 var File_internal_transport_peerpb_forward_proto protoreflect.FileDescriptor
@@ -1050,13 +1121,18 @@ const file_internal_transport_peerpb_forward_proto_rawDesc = "" +
 	"\bStateRow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x8c\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xc8\x01\n" +
 	"\x0eForwardRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index*p\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12:\n" +
+	"\areceipt\x18\x06 \x01(\v2 .tidemark.peer.v1.ForwardReceiptR\areceipt\"^\n" +
+	"\x0eForwardReceipt\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12\x1c\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences*p\n" +
 	"\vLeaseAction\x12\x18\n" +
 	"\x14LEASE_ACTION_INSPECT\x10\x00\x12\x16\n" +
 	"\x12LEASE_ACTION_GRANT\x10\x01\x12\x16\n" +
@@ -1079,7 +1155,7 @@ func file_internal_transport_peerpb_forward_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_peerpb_forward_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_transport_peerpb_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(LeaseAction)(0),        // 0: tidemark.peer.v1.LeaseAction
 	(*ForwardRequest)(nil),  // 1: tidemark.peer.v1.ForwardRequest
@@ -1091,13 +1167,14 @@ var file_internal_transport_peerpb_forward_proto_goTypes = []any{
 	(*StateUpdate)(nil),     // 7: tidemark.peer.v1.StateUpdate
 	(*StateRow)(nil),        // 8: tidemark.peer.v1.StateRow
 	(*ForwardRefusal)(nil),  // 9: tidemark.peer.v1.ForwardRefusal
-	(*txn.Transaction)(nil), // 10: tidemark.txn.v1.Transaction
-	(*GrantEdit)(nil),       // 11: tidemark.peer.v1.GrantEdit
+	(*ForwardReceipt)(nil),  // 10: tidemark.peer.v1.ForwardReceipt
+	(*txn.Transaction)(nil), // 11: tidemark.txn.v1.Transaction
+	(*GrantEdit)(nil),       // 12: tidemark.peer.v1.GrantEdit
 }
 var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
 	3,  // 0: tidemark.peer.v1.ForwardRequest.writes:type_name -> tidemark.peer.v1.ForwardedWrite
 	2,  // 1: tidemark.peer.v1.ForwardRequest.clients:type_name -> tidemark.peer.v1.Client
-	10, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
+	11, // 2: tidemark.peer.v1.ForwardedWrite.transaction:type_name -> tidemark.txn.v1.Transaction
 	7,  // 3: tidemark.peer.v1.ForwardedWrite.state_update:type_name -> tidemark.peer.v1.StateUpdate
 	6,  // 4: tidemark.peer.v1.ForwardedWrite.lease:type_name -> tidemark.peer.v1.LeaseRequest
 	5,  // 5: tidemark.peer.v1.ForwardedWrite.encoded_values:type_name -> tidemark.peer.v1.EncodedValue
@@ -1105,14 +1182,15 @@ var file_internal_transport_peerpb_forward_proto_depIdxs = []int32{
 	0,  // 7: tidemark.peer.v1.LeaseRequest.action:type_name -> tidemark.peer.v1.LeaseAction
 	8,  // 8: tidemark.peer.v1.StateUpdate.expected:type_name -> tidemark.peer.v1.StateRow
 	8,  // 9: tidemark.peer.v1.StateUpdate.changes:type_name -> tidemark.peer.v1.StateRow
-	11, // 10: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
-	1,  // 11: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
-	9,  // 12: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 10: tidemark.peer.v1.StateUpdate.grant_edit:type_name -> tidemark.peer.v1.GrantEdit
+	10, // 11: tidemark.peer.v1.ForwardRefusal.receipt:type_name -> tidemark.peer.v1.ForwardReceipt
+	1,  // 12: tidemark.peer.v1.Forwarding.Forward:input_type -> tidemark.peer.v1.ForwardRequest
+	9,  // 13: tidemark.peer.v1.Forwarding.Forward:output_type -> tidemark.peer.v1.ForwardRefusal
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_peerpb_forward_proto_init() }
@@ -1137,7 +1215,7 @@ func file_internal_transport_peerpb_forward_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_peerpb_forward_proto_rawDesc), len(file_internal_transport_peerpb_forward_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

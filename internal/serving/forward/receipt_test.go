@@ -1,0 +1,54 @@
+package forward
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
+)
+
+func newReceipt(message *peerpb.ForwardRequest) *peerpb.ForwardReceipt {
+	receipt := &peerpb.ForwardReceipt{Epoch: message.Epoch, Session: message.Session}
+	for _, write := range message.Writes {
+		receipt.Sequences = append(receipt.Sequences, write.Sequence)
+	}
+	return receipt
+}
+
+func TestReceiptEndsTheResendsOfAWriteAndGivesNoResult(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Transaction: put})
+	session.ObserveReceipt(newReceipt(message), 1)
+	session.ObserveReceipt(newReceipt(message), 1)
+	require.Zero(t, session.windows[liveClass].inFlightSize)
+	session.Tick(ResultTimeout - 1)
+	session.ResendAll()
+	require.Nil(t, session.TakeMessage(ResultTimeout-1))
+	require.Empty(t, session.TakeCompletions())
+
+	cluster.saveMessage(message)
+	cluster.requireResult(session, Saved, nil)
+	require.Empty(t, session.pendingSizes)
+}
+
+func TestWriteWithAReceiptIsResentIfItsEpochEndsWithoutIt(t *testing.T) {
+	cluster := newTestCluster(t)
+	session, message := cluster.startSession(1, Request{Transaction: put})
+	session.ObserveReceipt(newReceipt(message), 1)
+	cluster.startEpoch(true)
+	require.Empty(t, cluster.readResults(session))
+	resent := session.TakeMessage(1)
+	session.ObserveReceipt(newReceipt(message), 1)
+	require.Positive(t, session.windows[liveClass].inFlightSize, "the receipt is of the earlier epoch")
+
+	cluster.saveMessage(resent)
+	cluster.requireResult(session, Saved, nil)
+	require.Empty(t, session.pendingSizes)
+}
+
+func TestNodeWithoutAFeedIgnoresReceipts(t *testing.T) {
+	session, message := newTestCluster(t).startSession(1, Request{Transaction: put})
+	session.ObserveReceipt(newReceipt(message), SendTimeout)
+	require.Positive(t, session.windows[liveClass].inFlightSize)
+}
