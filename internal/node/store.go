@@ -33,9 +33,13 @@ func (n *Node) openStore() (err error) {
 	return err
 }
 
-// getSpareDiskSize leaves out the space that the archive keeps free, so that garbage displaces no history.
+// getSpareDiskSize leaves out the space that a voter's archive keeps free, so that garbage displaces no history.
+// A replica needs no reserve, because the store leaves a quarter of the spare space free.
 func (n *Node) getSpareDiskSize() int64 {
 	space, _ := vfs.GetSpace(n.settings.DataDirectory) // After an error, no space is available.
+	if !n.identity.IsVoter {
+		return space.AvailableSize
+	}
 	return space.AvailableSize - cmp.Or(n.minFreeBytes, space.GetReservedSize())
 }
 

@@ -2,9 +2,11 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store/index"
 	"github.com/dosmark/tidemark/internal/store/segment"
 )
@@ -61,8 +63,11 @@ type compaction struct {
 	// victims is in order of ID, which keeps the copies close to version order.
 	victims []uint32
 	values  map[uint32][]index.ValueID // by victim; nil before the sweep
+	// workers has the memory of each goroutine, which each step reuses.
+	workers []compactionWorker
+}
 
-	// Each step reuses these.
+type compactionWorker struct {
 	selected   RefBuffer
 	readBuffer ReadBuffer
 	moves      []valueMove
@@ -70,20 +75,24 @@ type compaction struct {
 
 func newCompaction(f *filler, victims []uint32) *compaction {
 	slices.Sort(victims)
-	return &compaction{filler: f, victims: victims}
+	return &compaction{filler: f, victims: victims, workers: make([]compactionWorker, f.options.WorkerCount)}
 }
 
 func (c *compaction) discardWork() {}
 
-// runStep sweeps the index in the first step, and copies one victim in each of the others.
+// runStep sweeps the index in the first step, and copies one victim in each of the others,
+// or several in parallel while the load needs as many requests in flight.
 func (c *compaction) runStep() (done bool, err error) {
 	if c.values == nil {
 		c.findValues()
 		return false, nil
 	}
-	victim := c.victims[0]
-	c.victims = c.victims[1:]
-	return len(c.victims) == 0, c.copyValues(victim)
+	errs := make([]error, min(len(c.workers), len(c.victims), c.filler.directory.GetRequiredDepth()))
+	syncutil.RunTasks(len(errs), len(errs), func(workerIndex, i int) {
+		errs[i] = c.workers[workerIndex].copyValues(c.filler, c.victims[i], c.values[c.victims[i]])
+	})
+	c.victims = c.victims[len(errs):]
+	return len(c.victims) == 0, errors.Join(errs...)
 }
 
 func (c *compaction) findValues() {
@@ -99,8 +108,7 @@ func (c *compaction) findValues() {
 }
 
 // copyValues skips a corrupt value: reading it has marked it unreadable, and it keeps the victim alive.
-func (c *compaction) copyValues(victim uint32) error {
-	f, ids := c.filler, c.values[victim]
+func (c *compactionWorker) copyValues(f *filler, victim uint32, ids []index.ValueID) error {
 	index.SortValueIDs(ids)
 	f.resolveValueIDs(&c.selected, f.index, ids, func(value *index.Value) bool { return value.Location.Segment == victim })
 	var copiedBytes int64

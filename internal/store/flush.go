@@ -19,6 +19,8 @@ type writeBuffers struct {
 	*state
 	// flushNeeded wakes Run when a segment is sealed.
 	flushNeeded syncutil.Wakeup
+	// logSealed wakes runLogFlushes when a log segment is full.
+	logSealed   syncutil.Wakeup
 	lastID      uint32
 	log, values openSegment
 	// sealed segments take no more appends and wait for their flush, oldest first.
@@ -87,6 +89,9 @@ func (w *writeBuffers) sealIfFull(open *openSegment) {
 	if open.segment.GetSize() >= open.fullSize {
 		w.sealSegment(open)
 		w.flushNeeded.Notify()
+		if open == &w.log {
+			w.logSealed.Notify()
+		}
 	}
 }
 
@@ -117,6 +122,14 @@ func (w *writeBuffers) flushDueSegments() error {
 	return w.flushSegments(w.sealSegments(func(open *openSegment) bool {
 		return open.flushAt != 0 && open.flushAt <= now || open.flushUptime != 0 && open.flushUptime <= uptime
 	}))
+}
+
+// flushSealedLog writes the log segments that wait for their flush.
+func (w *writeBuffers) flushSealedLog() error {
+	readLock := w.mutex.RLock()
+	sealed := slices.Clone(w.sealed)
+	readLock.Unlock()
+	return w.flushSegments(slices.DeleteFunc(sealed, func(s *segment.Segment) bool { return s.Kind != segment.KindLog }))
 }
 
 // syncSegments makes all segments durable.

@@ -14,6 +14,7 @@ import (
 const (
 	maintenanceInterval = 100 * time.Millisecond
 	cacheCheckInterval  = 5 * time.Second
+	rateInterval        = 500 * time.Millisecond
 	errorRetryInterval  = time.Second
 	// stepsPerSegment is the task steps that each applied segment adds to a call of
 	// Maintain. Otherwise flushes would crowd out tasks when the disk is the
@@ -34,6 +35,8 @@ type maintainer struct {
 	*state
 	buffers     *writeBuffers
 	diskFailure atomic.Pointer[diskFailure]
+	// logFlushMutex lets Close exclude the writes of runLogFlushes.
+	logFlushMutex sync.Mutex
 	// maintenanceMutex guards the fields below.
 	maintenanceMutex sync.Mutex
 	trimmer          trimmer
@@ -42,6 +45,9 @@ type maintainer struct {
 	// appliedSegmentCount is the journal's size, in segments, at the last call of Maintain.
 	appliedSegmentCount int64
 	cacheCheckAt        time.Duration
+	// The journal had rateStartBytes at rateStartTime.
+	rateStartBytes int64
+	rateStartTime  time.Duration
 }
 
 // Maintain trims the history, flushes full segments, warms some segments, and
@@ -54,6 +60,7 @@ func (m *maintainer) Maintain() (more bool, err error) {
 	if m.closed.Load() {
 		return false, ErrClosed
 	}
+	m.measureJournalRate()
 	verifyErr := m.verifySuspectFiles()
 	// A checkpoint reads the state at the trim point, so that must not move.
 	if _, isCheckpointing := m.task.(*checkpoint); !isCheckpointing {
@@ -71,6 +78,18 @@ func (m *maintainer) Maintain() (more bool, err error) {
 		}
 	}
 	return hasWarmed || hasRun, nil
+}
+
+// measureJournalRate tells the directory how fast the journal grows.
+func (m *maintainer) measureJournalRate() {
+	now := m.options.Clock.GetElapsed()
+	if now-m.rateStartTime < rateInterval {
+		return
+	}
+	defer m.mutex.RLock().Unlock()
+	totalBytes := m.journal.getNewest().totalBytes
+	m.directory.SetJournalRate(int64(float64(totalBytes-m.rateStartBytes) / (now - m.rateStartTime).Seconds()))
+	m.rateStartBytes, m.rateStartTime = totalBytes, now
 }
 
 // checkCacheSize tells the directory whether its files fit in the page cache.
@@ -101,12 +120,14 @@ func (m *maintainer) takeStepCount() int {
 // Run calls Maintain until ctx ends. It logs disk errors and keeps trying:
 // meanwhile reads work, and Apply does until its backlog is full.
 func (m *maintainer) Run(ctx context.Context) {
+	var flusher sync.WaitGroup
+	defer flusher.Wait()
+	flusher.Go(func() { m.runLogFlushes(ctx) })
 	for ctx.Err() == nil {
 		more, err := m.Maintain()
 		interval, wake := clock.GetTickDelay(maintenanceInterval), m.buffers.flushNeeded
 		if err != nil {
-			m.options.Logger.Error("store maintenance failed and will be retried", "error", err)
-			m.diskFailure.Store(&diskFailure{err: err, failedAt: m.options.Clock.GetElapsed()})
+			m.reportFailure(err)
 			interval, wake = errorRetryInterval, nil
 		}
 		if !more {
@@ -117,6 +138,30 @@ func (m *maintainer) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// runLogFlushes writes each full log segment at once. One call of Maintain can take seconds, in which the backlog would fill.
+func (m *maintainer) runLogFlushes(ctx context.Context) {
+	for m.buffers.logSealed.Wait(ctx) {
+		if err := m.flushLog(); err != nil {
+			m.reportFailure(err)
+			clock.Sleep(ctx, errorRetryInterval)
+		}
+	}
+}
+
+func (m *maintainer) flushLog() error {
+	m.logFlushMutex.Lock()
+	defer m.logFlushMutex.Unlock()
+	if m.closed.Load() {
+		return nil
+	}
+	return m.buffers.flushSealedLog()
+}
+
+func (m *maintainer) reportFailure(err error) {
+	m.options.Logger.Error("store maintenance failed and will be retried", "error", err)
+	m.diskFailure.Store(&diskFailure{err: err, failedAt: m.options.Clock.GetElapsed()})
 }
 
 // advanceTask runs one step of the current task or of a new one, if one is due.

@@ -7,12 +7,12 @@
 // values that the index still refers to. On disk, the store is the newest index
 // checkpoint, which is cut at a trim point, plus the segments written since.
 //
-// Apply works in memory. All disk writes happen in Maintain, Sync and FillValues,
+// Apply works in memory. All disk writes happen in Run, Maintain, Sync and FillValues,
 // and none under a lock that Apply or a read needs. No goroutine of the package
 // outlives a call, so the simulator can drive it one call at a time.
 //
 // Reader and Store are composed of roles that share one state. Each role that writes has a
-// mutex of its own. Locks are taken in this order: maintenanceMutex, applyMutex, fillMutex, appendMutex, mutex.
+// mutex of its own. Locks are taken in this order: maintenanceMutex, logFlushMutex, applyMutex, fillMutex, appendMutex, mutex.
 package store
 
 import (
@@ -64,7 +64,7 @@ func recoverStore(options Options, directory *segment.Directory, names []segment
 }
 
 func newStore(shared *state) *Store {
-	s := &Store{Reader: newReader(shared), state: shared, buffers: &writeBuffers{state: shared, flushNeeded: syncutil.NewWakeup()}}
+	s := &Store{Reader: newReader(shared), state: shared, buffers: &writeBuffers{state: shared, flushNeeded: syncutil.NewWakeup(), logSealed: syncutil.NewWakeup()}}
 	s.applier = &applier{state: shared, buffers: s.buffers}
 	s.filler = &filler{state: shared, buffers: s.buffers, values: s.valueReader}
 	s.maintainer = &maintainer{
@@ -80,6 +80,8 @@ func (s *Store) GetWorkerCount() int { return s.options.WorkerCount }
 func (s *Store) Close() error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	s.logFlushMutex.Lock()
+	defer s.logFlushMutex.Unlock()
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	s.fillMutex.Lock()

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -95,6 +96,13 @@ func GetSpace(path string) (Space, error) {
 		return Space{}, &os.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	return Space{TotalSize: int64(status.Blocks) * status.Frsize, AvailableSize: int64(status.Bavail) * status.Frsize}, nil
+}
+
+// GetDescriptorLimit returns the number of files that the process may open, or 0 if that is unknown.
+func GetDescriptorLimit() int64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int64(min(limit.Cur, math.MaxInt64))
 }
 
 type osFile struct {

@@ -34,11 +34,15 @@ const (
 	lightColdReadRate = 100
 	// heavyLoadCount is the number of segments that are then loaded at once.
 	heavyLoadCount = 16
+	// From minEditRate edits per second on, cold reads are never heavy. Each edit waits for the read
+	// of its base, which those loads would delay, and reads no value twice.
+	minEditRate = 200
 )
 
 // warmer decides which segments of a directory to load into the page cache.
 type warmer struct {
 	coldReadCount atomic.Int64 // since windowStart
+	editCount     atomic.Int64 // transactions in batches with deltas, since windowStart
 	isHeavy       atomic.Bool
 	exceedsCache  atomic.Bool
 
@@ -101,18 +105,18 @@ func (s *Segment) addReadCost(cost int64) {
 func (d *Directory) WarmSegments(now time.Duration) bool {
 	segments := d.warmer.takeSegments(now)
 	if len(segments) == 1 {
-		d.loadSegment(segments[0], d.readPermits)
+		d.loadSegment(segments[0], d.deviceQueue)
 		return true
 	}
 	var loads sync.WaitGroup
 	for _, s := range segments {
-		loads.Go(func() { d.loadSegment(s, make(permits, 1)) })
+		loads.Go(func() { d.loadSegment(s, newDeviceQueue()) })
 	}
 	loads.Wait()
 	return len(segments) > 0
 }
 
-func (d *Directory) loadSegment(s *Segment, readPermits permits) {
+func (d *Directory) loadSegment(s *Segment, queue *deviceQueue) {
 	file, err := d.fs.OpenFile(d.getPath(s.Name), 0)
 	if err != nil {
 		return // Compaction has removed it, or the next read will report the error.
@@ -122,7 +126,7 @@ func (d *Directory) loadSegment(s *Segment, readPermits permits) {
 	defer ioBuffers.Put(buffer)
 	for offset := 0; offset < len(mapping) && err == nil; offset += readSize {
 		if size := min(readSize, len(mapping)-offset); !file.IsCached(mapping, offset, size) {
-			_, err = bulkReader{file, readPermits}.ReadAt(buffer[:size], int64(offset))
+			_, err = bulkReader{file, queue}.ReadAt(buffer[:size], int64(offset))
 		}
 	}
 	s.isLoaded.Store(err == nil)
@@ -133,7 +137,8 @@ func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
 	defer w.mutex.Unlock()
 	if elapsed := now - w.windowStart; elapsed >= rateWindow {
 		rate := float64(w.coldReadCount.Swap(0)) / elapsed.Seconds()
-		w.isHeavy.Store(rate >= heavyColdReadRate || w.isHeavy.Load() && rate >= lightColdReadRate)
+		editRate := float64(w.editCount.Swap(0)) / elapsed.Seconds()
+		w.isHeavy.Store(editRate < minEditRate && (rate >= heavyColdReadRate || w.isHeavy.Load() && rate >= lightColdReadRate))
 		w.windowStart = now
 	}
 	limit := 1

@@ -84,9 +84,7 @@ func OpenDirectory(fs vfs.FS, path string) (*Directory, []Name, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err
 	}
-	directory := &Directory{fs: fs, path: path, deviceQueue: new(deviceQueue)}
-	directory.setQueueDepth(1)
-	directory.SetBacklog(0)
+	directory := &Directory{fs: fs, path: path, deviceQueue: newDeviceQueue()}
 	var names []Name
 	for _, entry := range entries {
 		finalName, isTemporary := strings.CutSuffix(entry, temporarySuffix)

@@ -227,5 +227,5 @@ func (d *Directory) ReadFromDevice(name Name, offset int64, size int, buffer *Bu
 		return nil, err
 	}
 	defer file.Close()
-	return buffer.readRange(bulkReader{file, d.readPermits}, offset, size)
+	return buffer.readRange(bulkReader{file, d.deviceQueue}, offset, size)
 }

@@ -26,6 +26,7 @@ type Segment struct {
 	mapping   atomic.Pointer[[]byte]      // the whole file; nil before Flush
 	// releaseMapping is set before mapping, whose addresses stay reserved while it is reachable.
 	releaseMapping func() error
+	handle         *fileHandle
 	readCost       atomic.Int64
 	isLoaded       atomic.Bool
 	contents       contents
@@ -60,7 +61,7 @@ func (m *memoryImage) findExtent(offset uint32) int {
 
 // NewSegment returns an empty segment that exists only in memory.
 func (d *Directory) NewSegment(name Name) *Segment {
-	s := &Segment{Name: name, directory: d}
+	s := &Segment{Name: name, directory: d, handle: new(fileHandle)}
 	s.memory.Store(&memoryImage{})
 	s.contents.entriesOffset.Store(noEntries)
 	return s
@@ -68,7 +69,7 @@ func (d *Directory) NewSegment(name Name) *Segment {
 
 // OpenSegment maps an existing file. It reads nothing.
 func (d *Directory) OpenSegment(name Name) (*Segment, error) {
-	s := &Segment{Name: name, directory: d}
+	s := &Segment{Name: name, directory: d, handle: new(fileHandle)}
 	return s, s.mapFile()
 }
 
@@ -93,13 +94,17 @@ func (s *Segment) mapFile() error {
 }
 
 // Remove deletes the file of a flushed segment. Its mapping would keep the blocks allocated until a garbage collection.
-func (s *Segment) Remove() error { return errors.Join(s.directory.Remove(s.Name), s.releaseMapping()) }
+func (s *Segment) Remove() error {
+	s.handle.closeFile()
+	return errors.Join(s.directory.Remove(s.Name), s.releaseMapping())
+}
 
 // AppendBatch adds b to a log segment and returns its offset.
 func (s *Segment) AppendBatch(b batch.Batch) uint32 {
 	offset := s.appendExtent(extent{data: b.GetBytes(), batch: b})
 	if b.HasDeltas() {
 		s.addReadCost(expectedReadCostFactor * int64(b.GetSize()))
+		s.directory.warmer.editCount.Add(int64(b.GetPosition().Cursor - b.GetPreviousCursor()))
 	}
 	for range b.GetEntries() {
 		s.contents.entriesOffset.CompareAndSwap(noEntries, offset)
@@ -226,14 +231,8 @@ func (s *Segment) appendFromMemory(buffer []byte, offset, size uint32) (_ []byte
 // appendFromFile waits for the device in a system call. A goroutine that waits in a
 // page fault cannot be preempted, so a garbage collection would make all others wait too.
 func (s *Segment) appendFromFile(buffer []byte, offset int64, size int) ([]byte, error) {
-	file, err := s.directory.fs.OpenFile(s.directory.getPath(s.Name), 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
 	result := slices.Grow(buffer, size)[:len(buffer)+size]
-	_, err = file.ReadAt(result[len(buffer):], offset)
-	return result, err
+	return result, s.readFromFile(result[len(buffer):], offset)
 }
 
 // ReadBatches returns the batches in a range of a log segment. Those in memory
@@ -273,12 +272,12 @@ func (s *Segment) VisitRange(offset, size uint32, visit func(data []byte)) {
 	}
 }
 
-// readRange uses the page cache only if the segment is already there.
+// readRange uses the page cache only if the range is already there.
 func (s *Segment) readRange(offset, size uint32, buffer *Buffer) ([]byte, error) {
 	// Reading a segment once, as a joiner or compaction does, is no reason to cache it.
 	s.addReadCost(singleReadCost + int64(size)/2)
 	mode := vfs.ModeDirect
-	if s.IsWarm() {
+	if s.isRangeCached(int(offset), int(size)) {
 		mode = 0
 	}
 	file, err := s.directory.fs.OpenFile(s.directory.getPath(s.Name), mode)
@@ -287,7 +286,7 @@ func (s *Segment) readRange(offset, size uint32, buffer *Buffer) ([]byte, error)
 	}
 	defer file.Close()
 	if mode == vfs.ModeDirect {
-		return buffer.readRange(bulkReader{file, s.directory.readPermits}, int64(offset), int(size))
+		return buffer.readRange(bulkReader{file, s.directory.deviceQueue}, int64(offset), int(size))
 	}
 	return buffer.readRange(file, int64(offset), int(size))
 }

@@ -56,7 +56,7 @@ func (f TemporaryFile) ReadRange(offset int64, size int) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return new(Buffer).readRange(bulkReader{file, f.directory.readPermits}, offset, size)
+	return new(Buffer).readRange(bulkReader{file, f.directory.deviceQueue}, offset, size)
 }
 
 // Remove deletes the file if it exists.
