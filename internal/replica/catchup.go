@@ -45,7 +45,12 @@ func (n *Replicator) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) err
 	defer n.feed.Wait()
 	defer cancel(nil)
 	// The subscription must exceed the write rate, which ClassBulk may never reach on a path with jitter.
-	subscribe := func() { n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassJournal), false, cancel) }
+	subscribe := func() {
+		n.feed.Subscribe(ctx, newTarget(source.Peer, transport.ClassJournal), false, func(err error) {
+			n.recordFeedFailure(err)
+			cancel(err)
+		})
+	}
 	if head := n.options.Store.GetHead(); !head.LacksRequests && !tree.NeedsSnapshot(head.Index, source) {
 		subscribe()
 	} else if err := n.installSnapshot(ctx, source, subscribe); err != nil {

@@ -116,12 +116,14 @@ func (n *Replicator) receiveReports(ctx context.Context, connection *grpc.Client
 		if err := n.checkCluster(status); err != nil {
 			return err
 		}
+		n.limitReplay(status)
 		onReport(tree.Report{NodeStatus: status, CreatedAt: sentAt + time.Duration(status.HeldNanos)})
 	}
 }
 
 func (h *treeHost) SubscribeToPeer(peer *peerpb.Peer, mode tree.Mode, onFailure func(error)) tree.Subscription {
 	return h.node.feed.Subscribe(h.ctx, newTarget(peer, transport.ClassJournal), mode == tree.ModeAnnounce, func(err error) {
+		h.node.recordFeedFailure(err)
 		if mismatch, isMismatch := errors.AsType[*subscription.MismatchError](err); isMismatch {
 			h.node.requestAudit(mismatch)
 		}

@@ -39,6 +39,7 @@ func (n *Replicator) probePeer(ctx context.Context, peer *peerpb.Peer, request *
 	if err != nil {
 		return nil, err
 	}
+	n.limitReplay(status)
 	return status, nil
 }
 

@@ -81,6 +81,7 @@ func (n *Replicator) buildNodeStatus() *peerpb.NodeStatus {
 		Head:              peerpb.NewJournalPosition(head.Position),
 		HeadAgeNanos:      -1,
 		TrimIndex:         head.TrimIndex,
+		PackedBatchCount:  n.options.Store.CountPackedBatches(head),
 		TrimCursor:        head.TrimCursor,
 		KeyCount:          uint64(head.KeyCount),
 		MissingValueCount: uint64(head.MissingCount),

@@ -189,3 +189,20 @@ func TestFailedWriteOfDeltasDoesNotFailApply(t *testing.T) {
 	require.Zero(t, f.countPackedBatches())
 	require.Empty(t, f.listDeltaFiles())
 }
+
+func TestSubscriberOfDeltasPinsOnlyABacklogWithAGap(t *testing.T) {
+	for _, hasGap := range []bool{false, true} {
+		f := newDeltaLogFixture(t)
+		f.applyEdits(20)
+		if hasGap {
+			require.NoError(t, f.source.Apply(f.journal.BuildBatch(batchtest.Write{Key: "other", Value: f.model.drawBytes(200 << 10)})))
+		}
+		for range 150 {
+			f.applyEdit(f.model.drawBytes(400))
+		}
+		f.clock.Advance(10 * time.Second)
+		f.source.RetainBacklog(2)
+		f.advanceTime(0)
+		require.Equal(t, hasGap, f.source.GetHead().TrimIndex < 4, "batch 4 is the next edit")
+	}
+}

@@ -42,6 +42,15 @@ func (r *journalReader) ReadSubscribedBatches(afterIndex uint64, maxBytes int) (
 	return batches, err
 }
 
+// RetainBacklog is the pin of ReadSubscribedBatches for a subscriber at afterIndex that reads GetPackedDeltas.
+// It needs none if the delta log has its whole backlog, which would cost ten times as much to retain whole.
+func (r *journalReader) RetainBacklog(afterIndex uint64) {
+	if headIndex := r.GetHead().Index; afterIndex < headIndex && !r.deltaLog.HasRange(afterIndex+1, headIndex) {
+		position, _ := r.GetPosition(afterIndex) // The cursor is 0 if afterIndex is trimmed.
+		r.subscriberPin.addCursor(position.Cursor, r.options.Clock.GetElapsed(), subscriberPinInterval)
+	}
+}
+
 func (p *readPin) addCursor(cursor uint64, now, duration time.Duration) {
 	number := now / duration
 	p.mutex.Lock()

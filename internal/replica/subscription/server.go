@@ -122,7 +122,7 @@ var closedChannel = func() chan struct{} {
 }()
 
 // ReadGroup returns the batches from index first on, up to the head or about maxGroupSize.
-// The error has the code OutOfRange if first is trimmed.
+// The error has the code OutOfRange if first is trimmed, unless acceptsDeltas is set and the delta log has it.
 func (s *Server) ReadGroup(first uint64, acceptsDeltas bool) (*peerpb.BatchGroup, error) {
 	group := &peerpb.BatchGroup{AfterIndex: first - 1}
 	findDeltas := func() []byte {
@@ -135,6 +135,7 @@ func (s *Server) ReadGroup(first uint64, acceptsDeltas bool) (*peerpb.BatchGroup
 		group.Batches = append(group.Batches, data)
 	}
 	if len(group.Batches) > 0 {
+		s.Reader.RetainBacklog(first - 1 + uint64(len(group.Batches)))
 		return group, nil
 	}
 	batches, err := s.Reader.ReadSubscribedBatches(first-1, maxGroupSize)

@@ -73,7 +73,7 @@ func (s *Selector) reconcileRelay() {
 	s.relay.usual.observePrimary(s.primary.peer.Address, s.local.Now)
 	s.updateBacklog()
 	hasLocalBacklog := s.hasLocalBacklog() || s.relay.backlog.usesOtherRelay
-	if !hasLocalBacklog && !s.isAwaitingBetterVoter() {
+	if !hasLocalBacklog && !s.isAwaitingBetterVoter() && !s.isAwaitingLongerJournal() {
 		s.followPrimary()
 	}
 	s.selectRedundantFeeds(voters, partner)
@@ -117,6 +117,13 @@ func (s *Selector) isAwaitingBetterVoter() bool {
 		isNearer := l.peer.Region == s.self.Region && s.primary.peer.Region != s.self.Region
 		return l.role == roleVoter && !l.isEstablished() && l.peer.Name != writerName && (isNearer || s.primary.peer.Name == writerName)
 	})
+}
+
+// isAwaitingLongerJournal keeps a new relay from a snapshot while a voter that may have its batches has yet to report.
+// A voter that has restarted has only the retention, and the others have minutes of deltas.
+func (s *Selector) isAwaitingLongerJournal() bool {
+	return s.local.AppliedIndex > 0 && NeedsSnapshot(s.local.AppliedIndex, s.primary.NodeStatus) && s.local.Now-s.relay.promotedAt < remoteHandshakeTimeout &&
+		slices.ContainsFunc(s.links, func(l *link) bool { return l.role == roleVoter && !l.isEstablished() })
 }
 
 // selectRedundantFeeds gives the region a feed from a second voter, and one from a second voter region.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
 var usualFeeds = map[string]Mode{"west-1": ModePush, "west-2": ModePush, "europe-1": ModePush}
@@ -99,4 +101,37 @@ func TestRelayKeepsTheVoterWhoseReportsItsBacklogDelays(t *testing.T) {
 		h.runRounds(1)
 	}
 	require.Equal(t, "west-2", h.view.Upstream.Peer.Name, "the voter sends neither reports nor batches")
+}
+
+type snapshotCountingHost struct {
+	*scriptedHost
+	snapshotCount int
+}
+
+func (h *snapshotCountingHost) InstallSnapshot(*peerpb.NodeStatus, func(error)) { h.snapshotCount++ }
+
+func TestNewRelayPrefersAVoterWithItsBatchesToASnapshot(t *testing.T) {
+	for _, isOtherVoterSilent := range []bool{false, true} {
+		h := &snapshotCountingHost{scriptedHost: newScriptedHost("tokyo", 160, 160, 90, 90, 140)}
+		h.selector.host, h.backlogLength = h, 10_000
+		sendReport := func(peer *peerpb.Peer, packedBatchCount uint64) {
+			status := h.buildStatus(peer)
+			status.TrimIndex, status.PackedBatchCount = 5000, packedBatchCount
+			h.voters[peer.Name].onReport(Report{NodeStatus: status, CreatedAt: h.local.Now})
+		}
+		for ; h.local.Now < remoteHandshakeTimeout/2; h.local.Now += ReportInterval {
+			h.selector.Tick()
+			sendReport(h.peers[0], 0)
+		}
+		require.Zero(t, h.snapshotCount)
+		if isOtherVoterSilent {
+			h.local.Now = remoteHandshakeTimeout
+			sendReport(h.peers[0], 0)
+			require.Equal(t, 1, h.snapshotCount)
+		} else {
+			sendReport(h.peers[4], 4999)
+			require.Equal(t, map[string]Mode{"europe-1": ModePush}, h.getFeeds())
+			require.Zero(t, h.snapshotCount)
+		}
+	}
 }

@@ -65,7 +65,7 @@ func IsRelay(status *peerpb.NodeStatus) bool { return len(status.Path) == 1 && I
 // NeedsSnapshot reports whether a store at appliedIndex cannot resume from the journal of source.
 // Restored stores differ at index 0, so that is no point to resume from.
 func NeedsSnapshot(appliedIndex uint64, source *peerpb.NodeStatus) bool {
-	return appliedIndex == 0 || appliedIndex < source.TrimIndex
+	return appliedIndex == 0 || appliedIndex+source.PackedBatchCount < source.TrimIndex
 }
 
 // CanCompleteStore reports whether a store at ownIndex that lacks values should keep following source. The other nodes may be ahead and

@@ -147,9 +147,11 @@ type NodeStatus struct {
 	// How long ago the node applied its head batch; negative if unknown.
 	HeadAgeNanos int64 `protobuf:"varint,5,opt,name=head_age_nanos,json=headAgeNanos,proto3" json:"head_age_nanos,omitempty"`
 	// The lowest SubscribeRequest.after_index that the node can serve.
-	TrimIndex  uint64 `protobuf:"varint,6,opt,name=trim_index,json=trimIndex,proto3" json:"trim_index,omitempty"`
-	TrimCursor uint64 `protobuf:"varint,7,opt,name=trim_cursor,json=trimCursor,proto3" json:"trim_cursor,omitempty"`
-	KeyCount   uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	TrimIndex uint64 `protobuf:"varint,6,opt,name=trim_index,json=trimIndex,proto3" json:"trim_index,omitempty"`
+	// A subscriber that accepts deltas can start this many batches before trim_index.
+	PackedBatchCount uint64 `protobuf:"varint,91,opt,name=packed_batch_count,json=packedBatchCount,proto3" json:"packed_batch_count,omitempty"`
+	TrimCursor       uint64 `protobuf:"varint,7,opt,name=trim_cursor,json=trimCursor,proto3" json:"trim_cursor,omitempty"`
+	KeyCount         uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// Empty if the node is live.
 	StaleReason string `protobuf:"bytes,9,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
 	// How far the node is behind the voter at the root of its path.
@@ -282,6 +284,13 @@ func (x *NodeStatus) GetHeadAgeNanos() int64 {
 func (x *NodeStatus) GetTrimIndex() uint64 {
 	if x != nil {
 		return x.TrimIndex
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPackedBatchCount() uint64 {
+	if x != nil {
+		return x.PackedBatchCount
 	}
 	return 0
 }
@@ -1679,7 +1688,7 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"e\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0eposition_index\x18\x01 \x01(\x04R\rpositionIndex\x12.\n" +
-	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\x99\r\n" +
+	"\x13with_missing_ranges\x18\x02 \x01(\bR\x11withMissingRanges\"\xc7\r\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\x04peer\x18\x01 \x01(\v2\x16.tidemark.peer.v1.PeerR\x04peer\x12\x19\n" +
@@ -1689,7 +1698,8 @@ const file_internal_transport_peerpb_replication_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\v2!.tidemark.peer.v1.JournalPositionR\x04head\x12$\n" +
 	"\x0ehead_age_nanos\x18\x05 \x01(\x03R\fheadAgeNanos\x12\x1d\n" +
 	"\n" +
-	"trim_index\x18\x06 \x01(\x04R\ttrimIndex\x12\x1f\n" +
+	"trim_index\x18\x06 \x01(\x04R\ttrimIndex\x12,\n" +
+	"\x12packed_batch_count\x18[ \x01(\x04R\x10packedBatchCount\x12\x1f\n" +
 	"\vtrim_cursor\x18\a \x01(\x04R\n" +
 	"trimCursor\x12\x1b\n" +
 	"\tkey_count\x18\b \x01(\x04R\bkeyCount\x12!\n" +
