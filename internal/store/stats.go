@@ -15,8 +15,8 @@ type Stats struct {
 	// DiskBytes is the size of the checkpoint and of all segments, flushed or not.
 	DiskBytes    int64
 	SegmentCount int
-	// HistoryBytes is the size of the retained batches.
-	HistoryBytes int64
+	// HistoryBytes is the size of the retained batches. AppliedBytes grows by the size of each batch, and has any origin.
+	HistoryBytes, AppliedBytes int64
 	// LiveBytes and DictionaryCount are as in Head.
 	LiveBytes       int64
 	DictionaryCount int
@@ -33,6 +33,7 @@ func (s *state) GetStats() Stats {
 		DiskBytes:       s.checkpointSize,
 		SegmentCount:    len(s.segments),
 		HistoryBytes:    s.journal.getNewest().totalBytes - s.journal.getBase().totalBytes,
+		AppliedBytes:    s.journal.getNewest().totalBytes,
 		LiveBytes:       s.GetHead().LiveBytes,
 		DictionaryCount: len(s.GetHead().Dictionaries),
 

@@ -213,6 +213,9 @@ func (c *Core) Forward(submission *Submission) {
 		c.completeSubmission(submission, nil)
 		return
 	}
+	if c.sequencer != nil { // A resend is no load (K865).
+		submission.Size = max(submission.Size-c.sequencer.GetDuplicateSize(submission.ForwardRequest), 0)
+	}
 	c.flow.enqueueSubmission(submission, c.now)
 }
 

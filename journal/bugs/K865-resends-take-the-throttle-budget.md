@@ -6,6 +6,12 @@
 
 **Cause.** A node keeps at least 128 KiB in flight for each class, which is seconds of such a rate. It resends after 2 s on an unbroken stream, and the writer charges each copy to the throttle before it drops duplicates.
 
-**Status.** Open, and no fix has been built. The writer could charge only what it orders, and a window could fall to the rate times the tolerated delay.
+The window also tolerated a queue of 5 s at that rate, and lost only half of its first 8 MiB in each such round trip.
 
-**Test.** `sim.TestOverloadOfASlowThrottleLeavesNoWriteUnknown` is expected to fail.
+**Fix.** The writer charges only the writes that it has not ordered before. That alone left 5,821 of 7,328 writes unknown in simulation.
+So a window now tolerates at most 2 s, drops at once to what is in flight when it sees more, and can fall to 16 KiB. None is unknown then, also at the throttle's lowest rate.
+A cap of 1.5 s on the tolerated delay itself was tried first. It also changed when a light client's window grows, and delayed that client by 700 ms after its route became longer.
+
+**Cost.** A window that has fallen to its minimum needs three more round trips to recover.
+
+**Tests.** `sim.TestOverloadOfASlowThrottleLeavesNoWriteUnknown` and `sim.TestResendsTakeNoneOfTheThrottledRate`.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A node reports its progress until reportDuration after its store has written busySize bytes within that time.
+	// A node reports its progress until reportDuration after its store has applied busySize bytes within that time.
 	// So a cluster with few writes sends no reports, and a path that carries less slows no import.
 	busySize       = 512 << 10
 	reportDuration = 2 * time.Second
@@ -30,21 +30,21 @@ type activityMeter struct {
 	startTime, busyEndTime time.Duration
 }
 
-// observeTotal takes the bytes that the store has written so far, and reports whether it is busy.
-func (m *activityMeter) observeTotal(writtenSize int64, now time.Duration) bool {
-	isBusy := writtenSize-m.startSize >= busySize
+// observeTotal takes the bytes that the store has applied so far, and reports whether it is busy.
+func (m *activityMeter) observeTotal(appliedSize int64, now time.Duration) bool {
+	isBusy := appliedSize-m.startSize >= busySize
 	if isBusy && m.startTime != 0 {
 		m.busyEndTime = now + reportDuration
 	}
 	if isBusy || m.startTime == 0 || now >= m.startTime+reportDuration {
-		m.startSize, m.startTime = writtenSize, now
+		m.startSize, m.startTime = appliedSize, now
 	}
 	return now < m.busyEndTime
 }
 
 func (f *Forwarder) isReportDue(activity *activityMeter) bool {
 	return f.options.FeedsRegion != nil && f.options.FeedsRegion() && f.options.Store.GetHead().GetFeatures().HasProgressReports &&
-		activity.observeTotal(f.options.Store.GetStats().WrittenBytes, f.options.Clock.GetElapsed())
+		activity.observeTotal(f.options.Store.GetStats().AppliedBytes, f.options.Clock.GetElapsed())
 }
 
 // sendProgressReport uses a stream of its own, because the writer does not read one whose write has to wait.

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"crypto/rand"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,10 +11,9 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch/batchtest"
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/store"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
-// The writer forgets a region whose reports stop, and then does not slow down for it.
+// K866. The writer forgets a region whose reports stop, and then does not slow down for it.
 func TestRelayReportsItsProgressThroughoutABusyJournal(t *testing.T) {
 	const rate, warmUpDuration, duration = 2 * busySize, 10 * time.Second, 25 * time.Second
 	manual, journal := new(clock.Manual), batchtest.NewJournal()
@@ -36,8 +34,5 @@ func TestRelayReportsItsProgressThroughoutABusyJournal(t *testing.T) {
 		}
 	}
 	require.Positive(t, dueCounts[true])
-	if dueCounts[false] > 0 {
-		err = fmt.Errorf("the relay sent no report at %d of %d ticks", dueCounts[false], dueCounts[false]+dueCounts[true])
-	}
-	knownbug.ExpectFailure(t, "K866", err, "sent no report")
+	require.Zero(t, dueCounts[false])
 }

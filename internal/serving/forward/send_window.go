@@ -11,10 +11,13 @@ import (
 const (
 	// initialWindowSize is what a class may send before anything is measured.
 	initialWindowSize = 8 << 20
-	minWindowSize     = 128 << 10
+	// minWindowSize for each class of six nodes is 3 s of the writer's lowest rate.
+	minWindowSize = 16 << 10
 	// A class that saves referenceRate bytes per second tolerates a queue of referenceQueueDelay.
 	referenceRate       = 50e6
 	referenceQueueDelay = 150 * time.Millisecond
+	// maxQueueDelay keeps the queue of a very slow path far below ResultTimeout.
+	maxQueueDelay = 2 * time.Second
 	// windowGain is the part of the way to its desired size that a window moves in one round trip.
 	windowGain = 0.5
 	// probeFraction of the bytes that the path holds without a queue stay in flight during a probe.
@@ -121,6 +124,9 @@ func (w *sendWindow) recordResult(pending *pendingRequest, path *pathState, now 
 	queueDelay, toleratedDelay := latency-baseLatency, getToleratedDelay(rate)
 	desiredSize := rate * (baseLatency + toleratedDelay).Seconds()
 	switch inFlightSize := float64(flight.inFlightSize); {
+	case queueDelay > maxQueueDelay:
+		desiredSize = rate * (baseLatency + min(toleratedDelay, maxQueueDelay)).Seconds()
+		w.size = min(w.size, inFlightSize) // Halving the unused part would take many such round trips.
 	case !flight.isBacklogged && queueDelay < toleratedDelay/4:
 		desiredSize = max(2*inFlightSize, initialWindowSize)
 	case !flight.isBacklogged && queueDelay < toleratedDelay:

@@ -67,6 +67,25 @@ func (f *duplicateFilter) markOrdered(request *peerpb.ForwardRequest, sequence, 
 	return isNew
 }
 
+// GetDuplicateSize returns the bytes of the writes of request that Add will drop, because it has ordered them before.
+func (s *Sequencer) GetDuplicateSize(request *peerpb.ForwardRequest) (size int) {
+	window := s.duplicates.sessions[request.Session]
+	if window == nil || request.Epoch != s.epoch {
+		return 0
+	}
+	for _, write := range request.Writes {
+		if window.isOrdered(write.Sequence) {
+			size += write.SizeVT()
+		}
+	}
+	return size
+}
+
+func (window *sessionWindow) isOrdered(sequence uint64) bool {
+	offset := sequence - window.firstSequence // Wraps around for a sequence number below the window.
+	return offset/64 < uint64(len(window.ordered)) && window.ordered[offset/64]&(1<<(offset%64)) != 0
+}
+
 // unmarkOrdered undoes the last call of markOrdered, which returned true.
 func (window *sessionWindow) unmarkOrdered(sequence uint64) {
 	offset := sequence - window.firstSequence

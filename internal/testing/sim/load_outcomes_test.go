@@ -10,7 +10,6 @@ import (
 	"github.com/dosmark/tidemark/internal/model/identity"
 	"github.com/dosmark/tidemark/internal/model/txn"
 	"github.com/dosmark/tidemark/internal/serving/forward"
-	"github.com/dosmark/tidemark/internal/testing/knownbug"
 )
 
 // startCountedLoad offers rate bytes per second through all gateways, and counts the outcomes, whatever they are.
@@ -28,17 +27,33 @@ func (c *loadCluster) startCountedLoad(valueSize int, rate float64) map[forward.
 	return counts
 }
 
+// K865. The second rate is the throttle's lowest.
 func TestOverloadOfASlowThrottleLeavesNoWriteUnknown(t *testing.T) {
-	const throttledRate = 256 << 10
+	for backlog, throttledRate := range map[float64]float64{0.5: 256 << 10, 0.6: 64 << 10} {
+		t.Run(fmt.Sprint(backlog), func(t *testing.T) {
+			c := startLoadCluster(t, gigabitRate)
+			c.archiveBacklog = backlog
+			counts := c.startCountedLoad(1<<10, 3*throttledRate)
+			c.runFor(time.Minute)
+			require.Zero(t, counts[forward.Unknown])
+			require.InEpsilon(t, 60*throttledRate/(1<<10), counts[forward.Saved], 0.15)
+		})
+	}
+}
+
+// K865. Each resend repeats writes that the writer has ordered, and whose results are on their way.
+func TestResendsTakeNoneOfTheThrottledRate(t *testing.T) {
+	const throttledRate, duration = 256 << 10, 10 * time.Second
 	c := startLoadCluster(t, gigabitRate)
 	c.archiveBacklog = 0.5
-	counts := c.startCountedLoad(1<<10, 3*throttledRate)
-	c.runFor(time.Minute)
-	var err error
-	if counts[forward.Unknown] > 0 {
-		err = fmt.Errorf("%d writes are unknown, and %d saved", counts[forward.Unknown], counts[forward.Saved])
+	counts := c.startCountedLoad(1<<10, 0.8*throttledRate)
+	for range duration / tickInterval {
+		c.runFor(tickInterval)
+		for _, g := range c.gateways {
+			g.session.ResendAll()
+		}
 	}
-	knownbug.ExpectFailure(t, "K865", err, "writes are unknown")
+	require.InEpsilon(t, 0.8*throttledRate*duration.Seconds()/(1<<10), counts[forward.Saved], 0.05)
 }
 
 // K869. The node's feed has a backlog of 5 s, and a quarter more bandwidth than the journal needs. Nothing delays the node's writes on their way to the writer.
