@@ -60,6 +60,11 @@ var Scenarios = append([]Scenario{
 		Rates:   peakRates, Duration: time.Minute, Measure: measureMainJob,
 	},
 	{
+		Name: "edits-phase", Summary: "T23: main-edits on a --cluster that an earlier run has filled; see experiments/full-size",
+		Dataset: workload.Dataset{KeyCount: 2_000_000, ValueSize: 15 << 10, Edits: workload.JSONPolicies},
+		Rates:   peakRates, Duration: time.Minute, Measure: measurePhase,
+	},
+	{
 		Name: "main-dark", Summary: "main, with one path between regions down for 50 ms every 2 s",
 		Dataset: smallDataset, Rates: peakRates, Duration: time.Minute, Measure: measureDarkPath,
 	},
