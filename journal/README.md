@@ -51,6 +51,7 @@ Entries describe the code of their time; [`docs/`](../docs) describes today's. [
 - [Format version 2](format-version-2.md)
 - [Format version 4, and the end of running in versions 1 and 2](format-version-4.md)
 - [The full data set on separate machines](full-size-machines.md)
+- [Where the time goes at the full size](time-at-full-size.md)
 - [The history checker](history-checker.md)
 - [Copying history files whole](history-files.md)
 - [Keeping the history while every disk and voter is replaced](history-rotation.md)
