@@ -17,6 +17,7 @@ import (
 	"github.com/dosmark/tidemark/internal/model/batch"
 	"github.com/dosmark/tidemark/internal/model/stage"
 	"github.com/dosmark/tidemark/internal/platform/clock"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/serving/auth"
 	"github.com/dosmark/tidemark/internal/transport"
 	"github.com/dosmark/tidemark/internal/transport/bypass"
@@ -126,6 +127,10 @@ func getMetadata(ctx context.Context, key string) string {
 	return strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
 }
 
+// The writer decodes up to forwardWindowLength messages of a stream at once, so that a base on the disk does not stall it.
+// The limits are low because each replica can have a stream.
+const maxForwardPipelineSize, forwardWindowLength = 2 << 20, 4
+
 type forwardingServer struct {
 	peerpb.UnimplementedForwardingServer
 	voter *Voter
@@ -147,8 +152,8 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 	}
 	defer v.runCycle(func(*Core) { delete(v.forwardStreams, self) })
 
-	receiveErrors := make(chan error, 1)
-	go func() { receiveErrors <- v.receiveForwardRequests(stream, self) }()
+	pipeline, ctx := syncutil.NewPipeline(stream.Context(), maxForwardPipelineSize, forwardWindowLength)
+	go func() { pipeline.End(v.receiveForwardRequests(stream, self, pipeline)) }()
 	for {
 		select {
 		case refusal := <-self.refusal:
@@ -159,7 +164,11 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 			if err := stream.Send(&peerpb.ForwardRefusal{Receipt: receipt}); err != nil {
 				return err
 			}
-		case err := <-receiveErrors:
+		case <-ctx.Done():
+			err := context.Cause(ctx)
+			if errors.Is(err, io.EOF) {
+				err = nil
+			}
 			// The cycle that ended this voter's epoch has queued its refusals already.
 			if refusal, found := tryReceive(self.refusal); found {
 				return errors.Join(stream.Send(refusal), err)
@@ -169,31 +178,54 @@ func (s forwardingServer) Forward(stream peerpb.Forwarding_ForwardServer) error 
 	}
 }
 
-func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, self *forwardStream) error {
+// receiveForwardRequests returns the error of stream or of pipeline. It is io.EOF once the forwarder's last request is ordered.
+func (v *Voter) receiveForwardRequests(stream peerpb.Forwarding_ForwardServer, self *forwardStream, pipeline *syncutil.Pipeline) error {
 	sender, isBulk := v.newSender(stream.Context()), peerpb.IsBulkStream(stream.Context())
 	for {
 		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
+		if err != nil {
+			return cmp.Or(pipeline.Wait(), err)
 		}
 		if len(request.ClusterId) == 0 {
 			return v.refuseFirstRelease(stream.Context())
 		}
-		self.session.Store(request.Session)
-		arrivalTime := time.Now()
-		prepared, err := v.prepareRequest(sender, request)
-		if err != nil {
-			return v.convertDecodeError(err)
+		task := v.newForwardTask(request, sender, self, isBulk)
+		if task.Load == nil {
+			err = pipeline.RunOrSubmit(task)
+		} else {
+			err = pipeline.Submit(task)
 		}
-		if err := v.orderRequest(prepared, isBulk, self.receipts, v.newMessageTrace(request, arrivalTime)); err != nil {
+		if err != nil {
 			return err
 		}
-		if request.ProgressRegion == "" {
-			v.options.Stages.RecordSince(stage.Order, arrivalTime)
-		}
 	}
+}
+
+// newForwardTask returns the task that decodes and orders request. It has a Load only if request has deltas.
+func (v *Voter) newForwardTask(request *peerpb.ForwardRequest, sender *sequencer.Sender, self *forwardStream, isBulk bool) syncutil.Task {
+	var prepared sequencer.Request
+	var decodeErr error
+	arrivalTime := time.Now()
+	valuesSize, hasDeltas := sequencer.MeasureEncodedValues(request)
+	task := syncutil.Task{
+		Size:    request.SizeVT() + valuesSize,
+		Prepare: func() { prepared, decodeErr = v.prepareRequest(sender, request) },
+		Commit: func() error {
+			self.session.Store(request.Session)
+			if decodeErr != nil {
+				return v.convertDecodeError(decodeErr)
+			}
+			err := v.orderRequest(prepared, isBulk, self.receipts, v.newMessageTrace(request, arrivalTime))
+			if err == nil && request.ProgressRegion == "" {
+				v.options.Stages.RecordSince(stage.Order, arrivalTime)
+			}
+			return err
+		},
+	}
+	if hasDeltas {
+		task.Load = func() { v.options.Store.PrefetchBases(sequencer.ListBases(request)) }
+	}
+	return task
 }
 
 // refuseFirstRelease logs and delays the refusal, because that release hides it and retries at once.
@@ -219,8 +251,8 @@ func (v *Voter) prepareRequest(sender *sequencer.Sender, forwarded *peerpb.Forwa
 	return request, nil
 }
 
-// orderRequest waits until the core has ordered request. The stream is not read
-// meanwhile, so gRPC's flow control passes the backpressure to the forwarder.
+// orderRequest waits until the core has ordered request. The stream's pipeline
+// fills meanwhile, and then gRPC's flow control passes the backpressure to the forwarder.
 func (v *Voter) orderRequest(request sequencer.Request, isBulk bool, receipts chan<- *peerpb.ForwardReceipt, trace *messageTrace) error {
 	submission := &Submission{Request: request, Size: request.SizeVT(), IsBulk: isBulk, receipts: receipts, completed: make(chan struct{}), trace: trace}
 	if !v.runCycle(func(core *Core) { core.Forward(submission) }) {

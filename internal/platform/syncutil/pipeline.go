@@ -8,7 +8,7 @@ import (
 )
 
 // minTaskSizeDivisor bounds the number of pending tasks, and so of goroutines, however small they are.
-const minTaskSizeDivisor = 1024
+const minTaskSizeDivisor = 128
 
 // Task is one item of a Pipeline. Its functions run on one goroutine, in the order of the fields. Only Commit is required.
 type Task struct {
@@ -37,7 +37,7 @@ type Pipeline struct {
 }
 
 // NewPipeline returns a pipeline whose pending tasks have a total Size of at most maxSize, unless there is only one.
-// It ends with ctx, or with the first error of a Commit. The returned context ends with it. The caller must call Close.
+// It ends with ctx, or with the first error of a Commit. The returned context ends with it. The caller must call Close or End.
 func NewPipeline(ctx context.Context, maxSize, windowLength int) (*Pipeline, context.Context) {
 	p := &Pipeline{maxSize: maxSize, capacity: semaphore.NewWeighted(int64(maxSize))}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
@@ -105,6 +105,9 @@ func (p *Pipeline) Wait() error {
 	<-p.window[len(p.window)-1]
 	return context.Cause(p.ctx)
 }
+
+// End ends the pipeline with cause, unless it has ended. No further Commit begins.
+func (p *Pipeline) End(cause error) { p.cancel(cause) }
 
 // Close is Wait, and then ends the pipeline.
 func (p *Pipeline) Close() error {

@@ -1,11 +1,15 @@
 package forward
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/dosmark/tidemark/internal/model/batch"
+	"github.com/dosmark/tidemark/internal/model/txn"
+	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
@@ -67,15 +71,32 @@ func (s *Session) takeDeferredWrites(message *peerpb.ForwardRequest) (writes []d
 }
 
 // encodeDeferredWrites runs without the Forwarder's lock. It replaces writes of message by copies, because the session keeps the originals.
+// One goroutine sends all messages of a stream, so the reads of the bases overlap, and a long message has several workers.
 func encodeDeferredWrites(message *peerpb.ForwardRequest, writes []deferredWrite, saved *store.Reader) {
-	for _, deferred := range writes {
-		deferred.request.EncodeValues(saved)
-		copied := new(peerpb.ForwardedWrite)
-		message.Writes[deferred.index].ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-			copied.ProtoReflect().Set(field, value)
-			return true
+	var keys [][]byte
+	for i := range writes {
+		txn.VisitOperations(writes[i].request.Transaction, func(operation *txn.Operation) {
+			if len(operation.Value) >= batch.MinDeltaValueSize {
+				keys = append(keys, operation.Key)
+			}
 		})
-		deferred.request.encoded.replaceValues(copied)
-		message.Writes[deferred.index] = copied
 	}
+	for group := range slices.Chunk(keys, store.PrefetchLength) {
+		saved.Prefetch(group)
+	}
+	_ = syncutil.RunInParallel(len(writes), func(i int) error { // No call fails.
+		message.Writes[writes[i].index] = writes[i].encodeCopy(message.Writes[writes[i].index], saved)
+		return nil
+	})
+}
+
+func (d *deferredWrite) encodeCopy(original *peerpb.ForwardedWrite, saved *store.Reader) *peerpb.ForwardedWrite {
+	d.request.EncodeValues(saved)
+	copied := new(peerpb.ForwardedWrite)
+	original.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	d.request.encoded.replaceValues(copied)
+	return copied
 }

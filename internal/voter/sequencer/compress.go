@@ -38,9 +38,12 @@ func CompressRequest(forwarded *peerpb.ForwardRequest) Request {
 // DecodeRequest is CompressRequest for writes with EncodedValues, which it moves into the operations
 // of forwarded. It keeps the encodings for the batch. After an error, none of the writes may be ordered.
 func DecodeRequest(forwarded *peerpb.ForwardRequest, readBase batch.BaseReader) (Request, error) {
-	puts, err := takeEncodedPuts(forwarded)
+	puts, err := listEncodedPuts(forwarded)
 	if err != nil {
 		return Request{}, err
+	}
+	for _, write := range forwarded.Writes {
+		write.EncodedValues = nil
 	}
 	request := CompressRequest(forwarded)
 	err = syncutil.RunInParallel(len(puts), func(i int) error { return puts[i].decodeValue(readBase) })
@@ -56,13 +59,32 @@ type encodedPut struct {
 	encodings valueEncodings
 }
 
-func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, _ error) {
-	decodedSize := 0
+// MeasureEncodedValues returns the total size of the values that DecodeRequest would decode, and whether one is a delta.
+func MeasureEncodedValues(forwarded *peerpb.ForwardRequest) (decodedSize int, hasDeltas bool) {
+	for _, write := range forwarded.Writes {
+		for _, value := range write.EncodedValues {
+			decodedSize, hasDeltas = decodedSize+int(value.Size), hasDeltas || value.BaseVersion != 0
+		}
+	}
+	return decodedSize, hasDeltas
+}
+
+// ListBases returns the bases that DecodeRequest would read.
+func ListBases(forwarded *peerpb.ForwardRequest) (bases []batch.BaseID) {
+	puts, _ := listEncodedPuts(forwarded) // DecodeRequest returns the error.
+	for _, put := range puts {
+		if put.value.BaseVersion != 0 {
+			bases = append(bases, batch.BaseID{Key: put.operation.Key, Version: put.value.BaseVersion})
+		}
+	}
+	return bases
+}
+
+func listEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, _ error) {
 	for _, write := range forwarded.Writes {
 		values, index := write.EncodedValues, uint32(0)
 		txn.VisitOperations(write.GetTransaction(), func(operation *txn.Operation) {
 			if len(values) > 0 && values[0].OperationIndex == index {
-				decodedSize += int(values[0].Size)
 				puts, values = append(puts, encodedPut{operation: operation, value: values[0]}), values[1:]
 			}
 			index++
@@ -70,9 +92,8 @@ func takeEncodedPuts(forwarded *peerpb.ForwardRequest) (puts []encodedPut, _ err
 		if len(values) > 0 {
 			return nil, fmt.Errorf("an encoded value names operation %d of %d, or is out of order", values[0].OperationIndex, index)
 		}
-		write.EncodedValues = nil
 	}
-	if decodedSize > maxDecodedSize {
+	if decodedSize, _ := MeasureEncodedValues(forwarded); decodedSize > maxDecodedSize {
 		return nil, fmt.Errorf("the encoded values have %d bytes; the limit is %d", decodedSize, maxDecodedSize)
 	}
 	return puts, nil
