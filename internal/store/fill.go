@@ -71,6 +71,10 @@ func (f *filler) fillIndex(target *index.Index, records []kv.Record) ([]*segment
 	if err != nil {
 		return nil, err
 	}
+	isCached := f.directory.ShouldCacheBases()
+	for i := range moves {
+		moves[i].isFromWarmSegment = isCached
+	}
 	return f.moveValues(target, moves)
 }
 

@@ -44,6 +44,7 @@ type warmer struct {
 	coldReadCount atomic.Int64 // since windowStart
 	editCount     atomic.Int64 // transactions in batches with deltas, since windowStart
 	isHeavy       atomic.Bool
+	hasEdits      atomic.Bool
 	exceedsCache  atomic.Bool
 
 	mutex       sync.Mutex
@@ -53,6 +54,11 @@ type warmer struct {
 
 // SetExceedsCache reports whether the directory's files are larger than the page cache.
 func (d *Directory) SetExceedsCache(exceedsCache bool) { d.warmer.exceedsCache.Store(exceedsCache) }
+
+// ShouldCacheBases reports whether values from a peer belong in the page cache: edits will read them, and they displace no others.
+func (d *Directory) ShouldCacheBases() bool {
+	return d.warmer.hasEdits.Load() && !d.warmer.exceedsCache.Load()
+}
 
 // IsWarm reports whether the whole segment is in the page cache, as far as the directory knows.
 func (s *Segment) IsWarm() bool { return s.isLoaded.Load() && !s.directory.warmer.exceedsCache.Load() }
@@ -138,6 +144,7 @@ func (w *warmer) takeSegments(now time.Duration) (taken []*Segment) {
 	if elapsed := now - w.windowStart; elapsed >= rateWindow {
 		rate := float64(w.coldReadCount.Swap(0)) / elapsed.Seconds()
 		editRate := float64(w.editCount.Swap(0)) / elapsed.Seconds()
+		w.hasEdits.Store(editRate >= minEditRate)
 		w.isHeavy.Store(editRate < minEditRate && (rate >= heavyColdReadRate || w.isHeavy.Load() && rate >= lightColdReadRate))
 		w.windowStart = now
 	}

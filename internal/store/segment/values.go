@@ -33,7 +33,7 @@ var groupBuffers = syncutil.NewFreeList(func() *[GroupBufferSize]byte { return n
 
 // ValueGroup is consecutive values of a values segment. It is encoded without the store's lock.
 type ValueGroup struct {
-	// IsFromWarmSegment keeps values that move in the page cache.
+	// IsFromWarmSegment keeps values in the page cache: those that move from there, and bases that come from a peer.
 	IsFromWarmSegment bool
 
 	body, footer []byte
