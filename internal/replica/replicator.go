@@ -138,6 +138,7 @@ func New(options Options) *Replicator {
 	})
 	n.feed.GetMissingRanges = n.copier.GetMissingRanges
 	n.snapshots = snapshot.NewServer(options.Store.Reader, n.copier.GetMissingRanges)
+	n.snapshots.IsOverloaded = n.feed.IsOverloaded
 	return n
 }
 

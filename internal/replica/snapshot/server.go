@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/platform/syncutil"
 	"github.com/dosmark/tidemark/internal/store"
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
@@ -28,10 +29,16 @@ const (
 	stallTimeout = 5 * time.Second
 	// maxExportPriorityTime is how long an export may delay the copies of values, so that a slow joiner does not stop them (I11).
 	maxExportPriorityTime = 2 * time.Second
+	// maxOverloadWait bounds the wait of one request for an overloaded node, so that a copy from it still ends.
+	maxOverloadWait      = 25 * time.Millisecond
+	overloadPollInterval = 2 * time.Millisecond
 )
 
 // Server implements the snapshot and value methods of peerpb.ReplicationServer.
 type Server struct {
+	// IsOverloaded, if set, reports whether the node applies batches late. Copies of values then wait.
+	IsOverloaded func() bool
+
 	reader           *store.Reader
 	getMissingRanges func() []*peerpb.VersionRange
 	exportPermits    permits
@@ -134,6 +141,16 @@ func (s *Server) waitForExports(ctx context.Context) {
 	}
 }
 
+// waitForCapacity returns once the node is not overloaded, or after maxOverloadWait. A copy competes with the journal for the
+// device and the processors. The joiner's window sees neither, and the node's clients would wait for the journal.
+func (s *Server) waitForCapacity(ctx context.Context) {
+	for deadline := time.Now().Add(maxOverloadWait); s.IsOverloaded != nil && s.IsOverloaded() && time.Now().Before(deadline); {
+		if !clock.Sleep(ctx, overloadPollInterval) {
+			return
+		}
+	}
+}
+
 func (s *Server) findExport(snapshotID uint64) (*openExport, error) {
 	opened, isOpen := s.exports.Load(snapshotID)
 	if !isOpen {
@@ -221,6 +238,7 @@ func (s *Server) ReadValues(stream peerpb.Replication_ReadValuesServer) error {
 		startedAt := time.Now()
 		if !request.IsUrgent {
 			s.waitForExports(stream.Context())
+			s.waitForCapacity(stream.Context())
 		}
 		response, err := buffers.AnswerRequest(s.reader, request)
 		if err != nil {

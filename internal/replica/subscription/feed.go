@@ -17,7 +17,11 @@ import (
 	"github.com/dosmark/tidemark/internal/transport/peerpb"
 )
 
-const applyRetryInterval = 100 * time.Millisecond
+const (
+	applyRetryInterval = 100 * time.Millisecond
+	// maxApplyDelay is several times what a batch of edits needs from its arrival, if it reads its bases from the device.
+	maxApplyDelay = 10 * time.Millisecond
+)
 
 // MismatchError reports a batch that contradicts the store. Either of them may be the wrong one.
 type MismatchError struct {
@@ -49,6 +53,8 @@ type Feed struct {
 	applyLock chan struct{}
 	// appliedAt is when the latest batch was applied. applyLock guards it.
 	appliedAt time.Time
+	// appliedArrivalTime is when the latest applied batch had arrived.
+	appliedArrivalTime atomic.Pointer[time.Time]
 	// pushedIndex is the newest batch that a push subscription has delivered.
 	pushedIndex  atomic.Uint64
 	deltaBackoff batch.DeltaBackoff
@@ -69,6 +75,12 @@ func (f *Feed) Wait() { f.group.Wait() }
 
 // IsBusy reports whether a push subscription is delivering batches at this moment.
 func (f *Feed) IsBusy() bool { return f.pushingCount.Load() > 0 }
+
+// IsOverloaded reports whether a pushed batch may have waited in this node for longer than maxApplyDelay.
+func (f *Feed) IsOverloaded() bool {
+	arrivalTime := f.appliedArrivalTime.Load()
+	return f.IsBusy() && arrivalTime != nil && time.Since(*arrivalTime) > maxApplyDelay
+}
 
 // GetAppliedBytes returns the size on the wire of one copy of the batches that the feed has applied.
 func (f *Feed) GetAppliedBytes() uint64 { return f.appliedBytes.Load() }
@@ -120,6 +132,7 @@ func (f *Feed) applyBatch(ctx context.Context, received batch.Batch, packedSize 
 		f.recordApplyDuration(arrivalTime)
 		switch {
 		case err == nil:
+			f.appliedArrivalTime.Store(new(arrivalTime))
 			f.Liveness.ObserveBatch(received)
 			f.appliedBytes.Add(uint64(packedSize))
 			return nil
