@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/dosmark/tidemark/internal/platform/clock"
 	"github.com/dosmark/tidemark/internal/replica/tree"
@@ -56,23 +58,37 @@ func (n *Replicator) catchUpFromPeer(ctx context.Context, peer *peerpb.Peer) err
 	} else if err := n.installSnapshot(ctx, source, subscribe); err != nil {
 		return err
 	}
-	// The last round starts with a complete store, so its target is recent.
-	for isLastRound := false; !isLastRound; {
+	return n.followSource(ctx, source.Peer)
+}
+
+// maxLastRoundDuration bounds the lag at the end of a catch-up. At the peak load the writer's log covers
+// 2 s, and a voter that is further behind syncs its store, resets its log and subscribes again.
+const maxLastRoundDuration = 250 * time.Millisecond
+
+// followSource waits in rounds for the head that peer reports. The last round starts with
+// a complete store, and is either short or no shorter than the one before it.
+func (n *Replicator) followSource(ctx context.Context, peer *peerpb.Peer) error {
+	for previousDuration := time.Duration(math.MaxInt64); ; {
 		head := n.options.Store.GetHead()
-		isLastRound = head.IsComplete()
-		if !isLastRound {
+		if !head.IsComplete() {
 			clock.Sleep(ctx, retryInterval)
 		}
-		source, err = n.probeSource(ctx, source.Peer)
+		source, err := n.probeSource(ctx, peer)
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		if !n.options.Store.GetHead().IsComplete() && !tree.CanCompleteStore(head.Index, source) {
 			return fmt.Errorf("%s has neither the missing values nor a batch after index %d", source.Peer.Name, head.Index)
 		}
+		probedAt := n.options.Clock.GetElapsed()
 		if err := n.waitForIndex(ctx, source.Head.GetIndex()); err != nil {
 			return fmt.Errorf("journal from %s: %w", source.Peer.Name, err)
 		}
+		if duration := n.options.Clock.GetElapsed() - probedAt; head.IsComplete() {
+			if duration <= maxLastRoundDuration || duration >= previousDuration {
+				return nil
+			}
+			previousDuration = duration
+		}
 	}
-	return nil
 }

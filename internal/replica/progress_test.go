@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,26 @@ func TestCatchUpPassesABatchThatOutlastsTheTimeout(t *testing.T) {
 	dialer.isSlow.Store(true)
 	catchUp()
 	c.requireConverged(lagging)
+}
+
+func TestLongCatchUpAlsoTakesTheBatchesThatWereSavedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, dialer := newTestCluster(t, 1, store.Retention{}), new(faultyDialer)
+	c.putKeys(1, 10)
+	lagging := c.startNode(Options{Name: "lagging", Region: replicaRegion, IsVoter: true, Network: transport.Network{Dialer: dialer}}, faultfs.NewMemory(0))
+	sources := []string{c.voters[0].self.Address}
+	require.NoError(t, lagging.CatchUp(t.Context(), sources))
+	startCursor := lagging.getHead().Cursor
+	c.putKeys(1, 100_000) // It needs 2 s.
+	c.waitUntil("the subscription has ended", func() bool { return c.voters[0].subscriberCount.Load() == 0 })
+	dialer.isSlow.Store(true)
+	result := make(chan error)
+	go func() { result <- lagging.CatchUp(t.Context(), sources) }()
+	c.waitUntil("the voter has subscribed", func() bool { return c.voters[0].subscriberCount.Load() > 0 })
+	time.Sleep(300 * time.Millisecond) // The first probe of the head precedes the next write.
+	c.putKeys(1, 30_000)
+	require.NoError(t, <-result)
+	require.Equal(t, startCursor+2, lagging.getHead().Cursor)
 }
 
 func TestUnreachableRelaysDoNotKeepAReachableReplicaOut(t *testing.T) {

@@ -15,9 +15,13 @@ import (
 	"github.com/dosmark/tidemark/internal/voter/consensus"
 )
 
-// BaseTimeout bounds the wait for a base. It is saved, but another node may learn that first.
-// The timeout is below the writer's for a retransmission.
-const BaseTimeout = 400 * time.Millisecond
+const (
+	// BaseTimeout bounds the wait for a base while the store stands still. The base is saved, but
+	// another node may learn that first. The timeout is below the writer's for a retransmission.
+	BaseTimeout = 400 * time.Millisecond
+	// maxBaseWait replaces it while the store advances. Whole values would only slow a voter that is behind.
+	maxBaseWait = 5 * BaseTimeout
+)
 
 // errBaseMissing ends a stream, so that its sender repeats the rest with whole values.
 var errBaseMissing = status.Error(codes.Unavailable, batch.ErrBaseMissing.Error())
@@ -25,6 +29,8 @@ var errBaseMissing = status.Error(codes.Unavailable, batch.ErrBaseMissing.Error(
 // readBase implements batch.BaseReader. It must not run under the voter's lock, which an apply needs.
 func (v *Voter) readBase(base *compression.Base, key []byte, version uint64) error {
 	var timeout <-chan time.Time
+	var startTime time.Time
+	var headCursor uint64
 	for {
 		changed := v.options.Store.GetChangeChannel()
 		err := v.options.Store.ReadBase(base, key, version)
@@ -32,7 +38,10 @@ func (v *Voter) readBase(base *compression.Base, key []byte, version uint64) err
 			return err
 		}
 		if timeout == nil {
-			timeout = time.After(BaseTimeout)
+			startTime = time.Now()
+		}
+		if cursor := v.options.Store.GetHead().Cursor; timeout == nil || cursor > headCursor {
+			headCursor, timeout = cursor, time.After(min(BaseTimeout, maxBaseWait-time.Since(startTime)))
 		}
 		select {
 		case <-changed:
