@@ -74,6 +74,7 @@ That also covers a proof that is much older than its batch, which a lower limit 
 A new writer cannot use that rule, because its lower bound does not survive a restart. It keeps the test of how much it would count twice, with a limit of 1 s.
 So two failovers without a proof between them now suspend the TTLs if the first outage took 1 s, where they used to shorten each TTL by that outage.
 Storing the uncertainty in the downtime row would avoid the suspension. It was not built: every later key would be refused before its deadline, until the last earlier key had ended.
+Below 1 s, [echoes in the previous writer's batch](bugs/K918-second-failover-shortens-ttls.md) keep the new writer from counting that outage again.
 
 ## Edits
 `Get` followed by `PutIfVersion` made a temporary key permanent. Keeping the TTL in every put would have left imported keys to expire. A condition on

@@ -277,7 +277,7 @@ func (c *Core) Flush() Output {
 			c.sequencer.SetRefusalSecret(c.getRefusalSecret())
 		}
 		c.sequencer.AdvanceTime(0, c.getWallTime())
-		c.sequencer.ResumeTTLClock(c.ttlClock.Estimate(c.now, head))
+		c.resumeTTLClock(head)
 		c.flow.recordSealed(head.Index, c.now)
 		c.leaseClockStart = c.now + maxSaveInterval             // The previous writer may have counted that much without a quorum.
 		c.leaseClockEnd, c.expiryLimit = c.now-1, expiryLimit{} // The first save of an epoch ends an outage.

@@ -158,6 +158,13 @@ func (e *Estimator) Estimate(now time.Duration, head *store.Head) lease.TTLTimes
 	return sample.projectClock(now, head, downtime)
 }
 
+// TightenEstimate lowers a result of Estimate to the upper bound that s gives, whose batch must be at or before head.
+// A lower bound remains one, since s may be from long before its batch.
+func (s Sample) TightenEstimate(estimate lease.TTLTimestamp, now time.Duration, head *store.Head) lease.TTLTimestamp {
+	estimate.Time = min(estimate.Time, s.projectClock(now, head, lease.GetDowntime(head.State)).Time)
+	return estimate
+}
+
 // EstimateBounds returns the time for a read of the keys up to head, at the elapsed time now. It ends a key once the lower
 // bound has reached its deadline, or an upper bound that is within maxEarlyExpiry of that and counts no outage twice.
 func (e *Estimator) EstimateBounds(now time.Duration, head *store.Head) lease.TTLTimestamp {

@@ -22,6 +22,11 @@ func (s *Sequencer) ResumeTTLClock(estimate lease.TTLTimestamp) {
 	s.setDowntime(next)
 }
 
+// RecordEchoes stores the reports that preceded ResumeTTLClock, which it must follow at once.
+func (s *Sequencer) RecordEchoes(echoes []lease.Echo) {
+	s.builder.ChangeState(lease.EncodeEchoes(s.builder.GetCluster().Uptime, echoes))
+}
+
 // SkipTime adds monotonic time in which the writer did not work. It counts for TTLs, but not for granted leases.
 func (s *Sequencer) SkipTime(elapsed time.Duration) {
 	if elapsed > 0 {
